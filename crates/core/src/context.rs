@@ -11,6 +11,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::grid::Grid;
+use crate::members::Members;
 use crate::{Message, NodeId, Output, Roster, Time, Tuning};
 
 pub(crate) struct Context {
@@ -23,6 +24,8 @@ pub(crate) struct Context {
     pub deadline: Time,
     /// On the read path: how far apart asks are left while the processor is full.
     pub strain: Duration,
+    /// Those that are sent nothing unasked. While this node is away itself, that is everyone.
+    pub away: Members,
     pub outputs: VecDeque<Output>,
     /// What this node sent to itself, so that no component treats itself as a special case.
     pub loopback: VecDeque<Message>,
@@ -46,6 +49,7 @@ impl Context {
             now,
             deadline: now,
             strain: Duration::ZERO,
+            away: Members::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
         }
@@ -61,9 +65,16 @@ impl Context {
             to.retain(|peer| *peer != self.me);
             self.loopback.push_back(message.clone());
         }
+        if !self.away.is_empty() && !message.passes_while_away() {
+            to.retain(|peer| !self.away.contains(*peer));
+        }
         if !to.is_empty() {
             self.outputs.push_back(Output::Send { to, message });
         }
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.away.contains(self.me)
     }
 
     /// Sends to every other voter.

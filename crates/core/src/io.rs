@@ -73,6 +73,9 @@ pub trait Machine {
 pub enum Output {
     /// Send if possible. The node copes with loss, duplicates and reordering.
     Send { to: Vec<NodeId>, message: Message },
+    /// From now on, try no other way to `all` these members than the one that a message has: their link is
+    /// full, or else this node's, which is then among them. Throw away what is on its way to or from the `new` ones.
+    Away { all: Members, new: Members },
     /// Store the record, sync it, then call [`Machine::handle_synced`].
     /// Writes must become durable in the order in which they were given out.
     Write(Write),

@@ -190,6 +190,7 @@ fn serve<P: Machine + Send>(
         wakes_rounds,
         orders: Orders::new(transport.waker()),
         greeter: transport.greeter(),
+        is_away: false,
         surveys: Default::default(),
         outcome: None,
         config,

@@ -72,6 +72,11 @@ pub struct Pipe {
 }
 
 impl Pipe {
+    /// Bulk waits in its senders' sockets, and so no longer takes up the link once those are reset.
+    pub(crate) fn discard_bulk(&mut self, now: Time) {
+        self.bulk_free = self.bulk_free.min(self.control_free.max(now) + self.queue);
+    }
+
     /// When the last of `bytes` has passed, unless the queue is full.
     pub(crate) fn pass(&mut self, now: Time, lane: Lane, bytes: usize) -> Option<Time> {
         let Some(rate) = self.bits_per_second else { return Some(now) };

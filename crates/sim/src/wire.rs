@@ -3,7 +3,7 @@
 use stillframe_core::crypto::Signature;
 use stillframe_core::handover::Note;
 use stillframe_core::lattice::{Certificate, Published, Seq};
-use stillframe_core::message::{Goods, Share};
+use stillframe_core::message::{Goods, Lifeline, Share};
 use stillframe_core::{Message, NodeId};
 
 use crate::trace::variant;
@@ -48,6 +48,10 @@ pub fn carried(message: &Message) -> impl Iterator<Item = Carried<'_>> {
         Message::Bundle(pushed) => (pushed, &[]),
         Message::Supply { goods: Goods::Entries(entries), .. } => (&[], entries),
         Message::Plea(entry) => (&[], std::slice::from_ref(entry)),
+        Message::Lifeline(it) => match &**it {
+            Lifeline::Ask { entry, .. } => (&[], entry.as_slice()),
+            _ => (&[], &[]),
+        },
         _ => (&[], &[]),
     };
     let pushed = pushed

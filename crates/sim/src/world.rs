@@ -369,7 +369,14 @@ impl World {
             Output::Send { to, message } => self.send(pid, &to, message),
             // The node finds the result at its next turn. Some never come, as on a busy machine.
             Output::Wake => {}
-            Output::Expected(_) => {}
+            Output::Away { new, .. }
+                if new.len() == self.setup.members && self.nodes_a_machine() == 1 =>
+            {
+                let process = &mut self.processes[pid];
+                process.uplink.discard_bulk(self.now);
+                process.downlink.discard_bulk(self.now);
+            }
+            Output::Expected(_) | Output::Away { .. } => {}
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());

@@ -9,7 +9,8 @@ use strum::{EnumDiscriminants, FromRepr};
 
 use crate::guest::Tagged;
 use crate::{
-    Enclosed, Goods, Health, Lane, Nat, Note, Proof, Proposal, Pushed, Read, Recap, Survey, Want,
+    Enclosed, Goods, Health, Lane, Lifeline, Nat, Note, Proof, Proposal, Pushed, Read, Recap,
+    Survey, Want,
 };
 
 /// The kind of [`Message::Skipping`], on which a transport acts too.
@@ -106,11 +107,21 @@ pub enum Message {
     /// For the recipient's driver, under no roster.
     Survey(Survey) = 28,
     Health(Survey, Box<Health>) = 29,
+
+    /// To all: the sender's link cannot carry the rounds, so send it nothing unasked. Or it is back.
+    Away(bool) = 40,
+    Lifeline(Box<Lifeline>) = 41,
 }
 
 impl From<Read> for Message {
     fn from(read: Read) -> Self {
         Self::Read(read)
+    }
+}
+
+impl From<Lifeline> for Message {
+    fn from(lifeline: Lifeline) -> Self {
+        Self::Lifeline(Box::new(lifeline))
     }
 }
 
@@ -151,6 +162,7 @@ impl Message {
                 Lane::Bulk
             }
             Self::Want { .. } | Self::Supply { .. } | Self::Tracer(_) | Self::Echo(_) => Lane::Bulk,
+            Self::Lifeline(_) => Lane::Bulk,
             Self::Handover(note) => note.lane(),
             Self::Nat(nat) => nat.lane(),
             _ => Lane::Control,
@@ -165,9 +177,23 @@ impl Message {
             Self::Read(_)
                 | Self::Subscribe { .. }
                 | Self::Skipping
+                | Self::Away(_)
+                | Self::Lifeline(_)
                 | Self::Want { .. }
                 | Self::Recap(_)
                 | Self::Inquiry(_)
+        )
+    }
+
+    /// Whether it passes to and from a member that is away. That still starts, and follows rosters.
+    pub fn passes_while_away(&self) -> bool {
+        matches!(
+            self.bare(),
+            Self::Away(_)
+                | Self::Lifeline(_)
+                | Self::Handover(_)
+                | Self::Inquiry(_)
+                | Self::Answer(_)
         )
     }
 
@@ -182,6 +208,7 @@ impl Message {
             Self::Read(Read::Question { .. } | Read::Stated { .. }) => "poll_voter",
             Self::Bundle(_) => "bundle",
             Self::Light(_) => "light",
+            Self::Away(_) | Self::Lifeline(_) => "lifeline",
             Self::Subscribe { .. } => "subscribe",
             Self::Skipping => SKIPPING,
             Self::Slow { .. } | Self::Tracer(_) | Self::Echo(_) => "slow",

@@ -8,7 +8,7 @@ use stillframe_kernel::Held;
 
 use crate::NodeId;
 use crate::lattice::{Equivocation, Round};
-use crate::message::{Report, Request};
+use crate::message::{Nonce, Report, Request};
 
 /// Each list is emptied at its reader's next turn, so this is reached only if that thread hangs.
 const WAITING_MAX: usize = 4096;
@@ -38,6 +38,8 @@ pub(crate) struct Desk {
     /// For the read path, which answers with the hubs' reports.
     pub polls: Vec<GuestPoll>,
     pub(super) reports: Vec<(NodeId, Report)>,
+    /// For the node: the same, on the polls of the voters that it sponsors.
+    pub(super) sponsored: BTreeMap<Nonce, Vec<(NodeId, Report)>>,
     /// For the node: light sites' entries, and the round that they need to end.
     pub entries: Vec<GuestEntry>,
     pub wanted_round: Round,
@@ -65,10 +67,14 @@ impl Desk {
         }
     }
 
-    pub fn add_report(&mut self, hub: NodeId, report: Report) {
+    /// Says whether the node must be woken.
+    pub fn add_report(&mut self, hub: NodeId, report: Report) -> bool {
+        let sponsored = self.sponsored.get_mut(&report.nonce);
+        let is_for_node = sponsored.is_some_and(|list| add(list, (hub, report.clone())));
         if add(&mut self.reports, (hub, report)) {
             self.ring();
         }
+        is_for_node
     }
 
     /// The snapshot or the marks have changed.

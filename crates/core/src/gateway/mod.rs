@@ -5,6 +5,7 @@
 
 mod desk;
 mod reply;
+mod sponsor;
 mod task;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,8 @@ use std::time::Duration;
 
 pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll};
 use self::reply::Stock;
+pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
+pub(crate) use self::sponsor::Sponsor;
 use self::task::Task;
 use crate::context::Budget;
 use crate::crypto::Digest;

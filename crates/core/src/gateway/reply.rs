@@ -10,15 +10,17 @@ use crate::message::guest::{Ask, Errand, MARKS_MAX, Shown, Tagged, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
 /// On a thin link, a guest sees progress after each message of about this size.
-const SLOTS_BYTES: usize = 16 << 10;
+pub(crate) const SLOTS_BYTES: usize = 16 << 10;
 /// What a slot takes besides its value.
-pub(super) const SLOT_BYTES: usize = 15;
+pub(crate) const SLOT_BYTES: usize = 15;
 
 /// What the gateway answers from.
 pub(super) struct Stock {
     pub roster: Arc<Roster>,
     pub snapshot: Arc<Snapshot>,
     pub marks: Marks,
+    /// A view's slots go in messages of about this size.
+    pub piece_bytes: usize,
     /// The snapshot's, once a path has been needed.
     tree: Option<ViewTree>,
 }
@@ -27,7 +29,7 @@ impl Stock {
     pub fn after(last: Option<Self>, witness: &Witness, marks: Marks) -> Self {
         let snapshot = witness.snapshot();
         let tree = last.filter(|it| Arc::ptr_eq(&it.snapshot, &snapshot)).and_then(|it| it.tree);
-        Self { roster: witness.roster().clone(), snapshot, marks, tree }
+        Self { roster: witness.roster().clone(), snapshot, marks, piece_bytes: SLOTS_BYTES, tree }
     }
 
     /// Whether a quorum of this roster has certified the snapshot.
@@ -78,7 +80,7 @@ impl Stock {
             if seq == held.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| held[at].1) {
                 continue;
             }
-            if bytes >= SLOTS_BYTES {
+            if bytes >= self.piece_bytes {
                 messages.push(ToGuest::Slots { number, slots, is_last: false });
                 (slots, bytes) = (Vec::new(), 0);
             }

@@ -134,7 +134,7 @@ impl Task {
         matches!(self.ask.errand, Errand::Poll { singly: true, .. })
     }
 
-    fn is_ready(&self, stock: &Stock) -> bool {
+    pub fn is_ready(&self, stock: &Stock) -> bool {
         let Stock { roster, snapshot, marks, .. } = stock;
         match &self.ask.errand {
             Errand::Poll { .. } => {
@@ -151,7 +151,7 @@ impl Task {
 
     /// Makes its answer if it is time. Returns what that cost, as so many bytes.
     pub fn answer(&mut self, stock: &mut Stock, is_listed: bool, has_room: bool) -> usize {
-        let (height, number) = (stock.snapshot.height(), stock.roster.number());
+        let number = stock.roster.number();
         if !self.outbox.is_empty() || self.is_done() || !stock.is_certified() {
             return 0;
         }
@@ -163,6 +163,12 @@ impl Task {
         if self.ask.roster != number || !is_listed || must_wait || !self.is_ready(stock) {
             return 0;
         }
+        self.show(stock, has_room)
+    }
+
+    /// Makes its answer from whatever it has.
+    pub fn show(&mut self, stock: &mut Stock, has_room: bool) -> usize {
+        let height = stock.snapshot.height();
         let (view, slots) = match self.shown < Some(height) {
             true => stock.view_for(&self.ask).unwrap_or((Vec::new(), stock.roster.slots())),
             false => Default::default(),

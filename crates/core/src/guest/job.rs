@@ -14,6 +14,22 @@ use crate::{NodeId, Roster, Time};
 
 type Items = BTreeMap<NodeId, Arc<Held>>;
 
+/// Returns their values' bytes, or `None` if no view can have these slots after `items`.
+pub(crate) fn add_shown(items: &mut Items, roster: &Roster, slots: Vec<Shown>) -> Option<usize> {
+    let mut bytes = 0;
+    for Shown { slot, seq, value } in slots {
+        let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
+        (is_next && usize::from(slot_of(slot)) < roster.slots()).then_some(())?;
+        let item = match value {
+            Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
+            None => Held::void(slot, seq),
+        };
+        bytes += item.value().len();
+        items.insert(slot, item);
+    }
+    Some(bytes)
+}
+
 /// One gateway's go at the errand.
 #[derive(Default)]
 struct Attempt {
@@ -175,17 +191,9 @@ impl Job {
     pub fn add_slots(&mut self, link: LinkId, roster: &Roster, slots: Vec<Shown>) -> Option<()> {
         let attempt = self.attempts.get_mut(&link)?;
         let (.., items) = attempt.coming.as_mut()?;
-        for Shown { slot, seq, value } in slots {
-            let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
-            (is_next && usize::from(slot_of(slot)) < roster.slots()).then_some(())?;
-            let item = match value {
-                Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
-                None => Held::void(slot, seq),
-            };
-            attempt.bytes += item.value().len();
-            attempt.recent_bytes += item.value().len();
-            items.insert(slot, item);
-        }
+        let bytes = add_shown(items, roster, slots)?;
+        attempt.bytes += bytes;
+        attempt.recent_bytes += bytes;
         Some(())
     }
 

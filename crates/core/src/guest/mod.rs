@@ -17,6 +17,7 @@ use rand_chacha::rand_core::SeedableRng;
 use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, GuestKernel, Held, Nonce, Taken};
 
 use self::job::Job;
+pub(crate) use self::job::add_shown;
 pub use self::links::LinkId;
 use self::links::Links;
 pub(crate) use self::links::distance;
@@ -40,7 +41,7 @@ const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
 /// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
 /// Several hubs may report one voter. A liar must not keep the guest hashing for longer than that takes.
-const TAGS_PER_VOTER_MAX: usize = 16;
+pub(crate) const TAGS_PER_VOTER_MAX: usize = 16;
 /// A light site may save up this many entries. Voters allow more, so that delays do not cost it one.
 const ENTRIES_SAVED: u32 = 3;
 

@@ -67,6 +67,7 @@ pub struct Router {
     verdicts: (Members, Members),
     /// As last given in [`Errand::Indirect`].
     indirect: Members,
+    away: Members,
     errands: VecDeque<Errand>,
 }
 
@@ -79,10 +80,10 @@ impl Router {
         tuning: Tuning,
         entropy: [u8; 32],
     ) -> Self {
-        let (test, knocks, ways, tolls, verdicts, indirect, errands) = Default::default();
+        let (test, knocks, ways, tolls, verdicts, indirect, away, errands) = Default::default();
         let mut cx = Context::new(roster, me, tuning, entropy, Time::ZERO);
         let letters = Letters::new(&mut cx, keys);
-        Self { cx, test, knocks, ways, letters, tolls, verdicts, indirect, errands }
+        Self { cx, test, knocks, ways, letters, tolls, verdicts, indirect, away, errands }
     }
 
     /// `roster` must list this member.
@@ -300,10 +301,15 @@ impl Router {
 
     /// A message has gone directly to `peer`, and the transport has no sign that such messages arrive.
     pub fn handle_unvouched(&mut self, now: Time, peer: NodeId, lane: Lane) {
-        if self.is_peer(peer) {
+        if self.is_peer(peer) && !self.away.contains(peer) {
             self.cx.now = now;
             self.ways.note_used(&mut self.cx, (peer, lane == Lane::Bulk));
         }
+    }
+
+    /// Their link is full, or this node's is. Every way then seems lost, and probes would only fill it further.
+    pub fn set_away(&mut self, members: Members) {
+        self.away = members;
     }
 
     pub fn hidden(&self) -> &Members {
@@ -327,7 +333,7 @@ impl Router {
         }
         let Some(probes) = self.ways.advance(cx, self.letters.life) else { return };
         for (to, probe) in probes {
-            self.signal(to, probe.via, Nat::Probe(probe));
+            (!self.away.contains(to)).then(|| self.signal(to, probe.via, Nat::Probe(probe)));
         }
         let indirect = Members::from_iter(self.ways.indirect());
         if indirect != self.indirect {

@@ -38,7 +38,8 @@ impl Node {
                 self.base.peers.note_voted(id, self.certified_at());
             }
         }
-        if self.base.cx.is_due(self.look_at) {
+        let is_look = self.base.cx.is_due(self.look_at);
+        if is_look {
             self.look_at = self.base.cx.after(LOOK_EVERY);
             self.try_disk();
             self.share_marks();
@@ -73,7 +74,10 @@ impl Node {
             let unheard = absent.iter().filter(is_still).collect();
             self.base.peers.judge(&self.base.cx, unheard, &notices.late);
         }
-        notices.awaits_view
+        let (awaits_view, polled_at) = (notices.awaits_view, notices.unanswered_since);
+        drop(notices);
+        is_look.then(|| self.look_at_links(polled_at));
+        awaits_view
     }
 
     fn take_vitals(&mut self, notices: &Notices, now: Time) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Dated, Witness};
 
-use super::{RoundTrips, gap};
+use super::{Carried, RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
 use crate::gateway::Desk;
@@ -38,6 +38,9 @@ pub(crate) struct Notices {
     pub is_fleet_starting: bool,
     /// From the node, until the read path takes it: those that should not be hubs.
     pub excused: Option<Members>,
+    /// From the node, until the read path takes it: [`Context::away`].
+    pub away: Option<Members>,
+    pub carried: Carried,
     pub trips: RoundTrips,
     /// Those whose answers are usually late or missing, with the worst first.
     pub late: Vec<NodeId>,
@@ -50,6 +53,8 @@ pub(crate) struct Notices {
     able_until: Vec<Time>,
     /// When the last poll that a quorum answered was sent.
     pub quorum_heard_at: Option<Time>,
+    /// When the first poll after that one was sent.
+    pub unanswered_since: Option<Time>,
     pub census: Census,
     pub turnout: Turnout,
     /// A scan has long had its answers, and they are above the snapshot.

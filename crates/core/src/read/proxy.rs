@@ -40,9 +40,10 @@ impl GuestPolls {
     /// As many as a question has room for, from each member in turn. Voters refuse a whole question
     /// that names a stranger.
     pub fn take(&mut self, cx: &Context) -> Vec<(NodeId, Request)> {
+        let is_member = |id| cx.roster.owners().contains(id) || cx.roster.guest(id).is_some();
         let places = std::mem::take(&mut self.0).into_values();
         let mut polls = Vec::from_iter(places.flat_map(|place| place.into_iter().enumerate()));
-        polls.retain(|(_, (_, it))| it.guest.is_some_and(|id| cx.roster.guest(id).is_some()));
+        polls.retain(|(_, (_, it))| it.guest.is_some_and(is_member));
         polls.sort_by_key(|(turn, _)| *turn);
         polls.into_iter().map(|(_, poll)| poll).take(GUESTS_PER_QUESTION_MAX).collect()
     }
@@ -124,13 +125,14 @@ impl Proxy {
     }
 
     /// Leaves a report on a guest's poll for the gateway, if a hub of that block can have made it.
-    pub fn handle_report(cx: &Context, board: &Board, hub: NodeId, report: Report) {
+    pub fn handle_report(cx: &mut Context, board: &Board, hub: NodeId, report: Report) {
         let block = usize::from(report.block);
         let sizes = report.parts.iter().map(|part| part.voters.len().max(part.tags.len()).max(1));
         if (hub == cx.me || cx.grid.block_of(hub) == block)
             && sizes.sum::<usize>() <= cx.grid.block_members(block).len() * ANSWERS_EACH_MAX
+            && board.desk().add_report(hub, report)
         {
-            board.desk().add_report(hub, report);
+            cx.outputs.push_back(Output::Wake);
         }
     }
 }

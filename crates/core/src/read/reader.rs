@@ -86,6 +86,7 @@ impl Reader {
         if let (number, Message::Read(read)) = message.opened()
             && number == self.cx.roster.number()
             && self.cx.roster.peers().contains(from)
+            && !self.cx.is_away()
         {
             self.dispatch(from, read);
         }
@@ -142,6 +143,8 @@ impl Reader {
     /// message came (R18).
     pub fn advance(&mut self, now: Time) {
         self.begin(now);
+        let away = self.board.notices().away.take();
+        away.into_iter().for_each(|away| self.cx.away = away);
         let excused = self.board.notices().excused.take();
         if let Some(excused) = excused {
             self.rota.excused = excused;

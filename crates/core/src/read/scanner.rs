@@ -1,10 +1,13 @@
 //! Sends this node's nonces to hubs, and checks the tags that come back.
 
+mod carried;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stillframe_kernel::{DATE_HOLDS_FOR, Dated, Freshness, Release};
 
+pub(crate) use self::carried::Carried;
 use super::choice::{Choice, Turn};
 use super::confirm::OWN;
 use super::hub::ANSWERS_EACH_MAX;
@@ -180,6 +183,9 @@ impl Scanner {
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &mut Rota, trips: RoundTrips) {
         self.release(cx);
+        if cx.is_away() {
+            return self.carry(cx, board, rota);
+        }
         for poll in &mut self.polls {
             if poll.judge(cx, rota, &mut self.choice) {
                 board.notices().late = rota.attendance.rounds.ranked();
@@ -191,6 +197,8 @@ impl Scanner {
         let is_starting = {
             let mut notices = board.notices();
             notices.scans = (self.freshness.has_scans(), self.served);
+            let sent = self.polls.iter().map(|poll| poll.sent_at).chain(notices.unanswered_since);
+            notices.unanswered_since = sent.filter(|at| Some(*at) > notices.quorum_heard_at).min();
             if notices.is_fleet_starting {
                 return;
             }

@@ -1,6 +1,7 @@
 //! Spreads light sites' entries from their gateways to every voter, in the same two hops as a wave.
 //!
 //! They leave with a wave's messages if those come soon, which costs no further packet or wake-up.
+//! A voter that is away has its sponsor spread its entries this way too.
 //! The gateway's row checks each signature. Every other voter checks only its own tag (G6).
 //!
 //! No round waits for them. A cutter takes one only once it has had twice the
@@ -157,7 +158,7 @@ impl Lights {
             budget.try_spend(now, cost / gateways, PEER_SAVED)
         };
         let is_of_use = |Tagged { entry: it, tags }: &Tagged| {
-            roster.is_light(it.slot)
+            roster.owners().contains(it.slot)
                 && roster.allows(it.slot, &it.value)
                 && tags.len() <= if is_gateway { roster.voters().len() } else { 1 }
                 && it.seq > base.kernel.snapshot().view.seq(it.slot)

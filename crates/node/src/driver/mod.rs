@@ -14,6 +14,7 @@ use stillframe_api::Clock;
 use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
 use stillframe_core::lattice::Equivocation;
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::{Errand, Nat, Router, margin};
 use stillframe_core::roster::Edit;
@@ -59,6 +60,8 @@ pub struct Driver<P> {
     /// The number of the last restart that the log was under at the start. The file may be older.
     pub log_is_past: u32,
     pub evidence: Evidence,
+    /// Whether its link is too thin for the rounds.
+    pub is_away: bool,
     pub surveys: survey::Surveys,
     /// How the run has ended. Once this is set, the core gets no further turn.
     pub outcome: Option<Result<()>>,
@@ -159,6 +162,7 @@ impl<P: Machine> Driver<P> {
                     self.orders.push(Order::Skip(to, message))
                 }
                 Output::Send { to, message } => self.route(now, to, &message),
+                Output::Away { all, new } => self.set_away(all, new),
                 Output::Write(write) => self.store.push(write),
                 Output::Updated { request, seq, superseded, snapshot } => {
                     self.requests.note_updated(request);
@@ -226,6 +230,20 @@ impl<P: Machine> Driver<P> {
         }
     }
 
+    fn set_away(&mut self, all: Members, new: Members) {
+        let me = self.config.me;
+        match (std::mem::replace(&mut self.is_away, all.contains(me)), self.is_away) {
+            (false, true) => tracing::warn!(
+                "this node's link cannot carry the rounds, so it stops voting, and serves its clients \
+                 through one peer at a time"
+            ),
+            (true, false) => tracing::info!("takes part in the rounds again"),
+            _ => {}
+        }
+        self.router.set_away(all.clone());
+        self.orders.push(Order::SetAway { all, new });
+    }
+
     fn set_tidings(&mut self, tidings: Box<Tidings>) {
         if let Some((roster, certificate)) = &tidings.in_force
             && certificate.ballot.names(roster)
@@ -266,6 +284,7 @@ impl<P: Machine> Driver<P> {
             );
         }
         tracing::info!(number, members = roster.voters().len(), "under another roster");
+        self.set_away(Members::default(), Members::default());
         self.reporter.set_roster(&roster);
         self.allowances.set_roster(&roster);
         self.router.set_roster(roster.clone());

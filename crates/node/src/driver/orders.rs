@@ -7,6 +7,7 @@ use std::task::Waker;
 use parking_lot::Condvar;
 use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::{Message, NodeId};
 
@@ -28,6 +29,11 @@ pub enum Order {
     Skip(Vec<NodeId>, Message),
     /// The core has read that the peer skips.
     NoteSkipping(NodeId),
+    /// Passes on `Output::Away`.
+    SetAway {
+        all: Members,
+        new: Members,
+    },
     NoteMet {
         peer: NodeId,
         is_new_process: bool,

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use stillframe_core::NodeId;
+use stillframe_core::members::Members;
 
 use super::Transport;
 use super::link::LinkId;
@@ -21,6 +22,8 @@ const TURNS_EARNED: usize = 4;
 
 pub struct Detours {
     pub silence: Silence,
+    /// Those whose link is full, or all if this node's is. A handshake would only fill it further.
+    pub away: Members,
     began: Instant,
     budget: Budget,
     /// Turns beyond the budget. They lapse when no link waits.
@@ -32,8 +35,8 @@ pub struct Detours {
 
 impl Detours {
     pub fn new(silence: Silence, began: Instant) -> Self {
-        let (waiting, reached) = Default::default();
-        Self { silence, began, budget: DIALS, earned: 0, waiting, reached }
+        let (away, waiting, reached) = Default::default();
+        Self { silence, away, began, budget: DIALS, earned: 0, waiting, reached }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -61,7 +64,7 @@ impl Transport {
     pub(super) fn may_dial(&mut self, id: LinkId) -> bool {
         let (link, detours) = (&mut self.links[id], &mut self.detours);
         // A peer that calls is up.
-        if link.is_called || !detours.silence.covers(id.peer) {
+        if link.is_called || !detours.silence.covers(id.peer) || detours.away.contains(id.peer) {
             link.queue.shed(|_, frame| frame.is_detour);
             return link.is_called || !link.queue.is_empty();
         }

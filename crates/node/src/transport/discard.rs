@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use stillframe_core::NodeId;
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 
 use super::link::{Link, LinkId};
@@ -44,6 +45,19 @@ impl Transport {
     /// Call this once the core has read that `peer` skips.
     pub fn handle_skipping(&mut self, peer: NodeId) {
         self.reset(LinkId { peer, lane: Lane::Bulk });
+    }
+
+    /// Empties both lanes to the `new` ones, and dials none of `all` for the copy of a datagram.
+    pub fn set_away(&mut self, all: Members, new: &Members) {
+        for id in self.links.peers().filter(|it| new.contains(*it)).flat_map(LinkId::both) {
+            // Where no datagram passes, this node needs that connection to say that it is away.
+            let has_datagrams = self.detours.silence.address(id.peer).is_some();
+            match all.contains(self.me) && id.lane != Lane::Bulk && !has_datagrams {
+                true => _ = self.metrics.dropped.inc_by(self.links[id].queue.clear()),
+                false => self.reset(id),
+            }
+        }
+        self.detours.away = all;
     }
 
     fn is_clogged(&self, link: &Link) -> bool {

@@ -1,0 +1,68 @@
+//! The peers that have said that they are away, and so are sent nothing unasked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::lattice::Round;
+use crate::members::Members;
+use crate::message::Lifeline;
+use crate::read::Board;
+use crate::{NodeId, Output, Time};
+
+/// A word that a member is away holds for this long.
+pub(crate) const AWAY_FOR: Duration = Duration::from_secs(60);
+/// Those that are away are called after every so many looks at one open round.
+const STALLED_LOOKS: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct Absences {
+    /// When each last said that it is away, and when its connections were last emptied.
+    said_at: BTreeMap<NodeId, (Time, Time)>,
+    /// The round that has not ended, and at how many looks on end.
+    open: Option<(Round, u32)>,
+}
+
+impl Absences {
+    /// Whatever else a peer sends shows that it is back, so a lost word of that holds up no round.
+    pub fn note(&mut self, cx: &mut Context, board: &Board, peer: NodeId, is_away: bool) {
+        let mut new = Members::default();
+        if is_away {
+            let last = self.said_at.get(&peer).map(|(_, hushed_at)| *hushed_at);
+            // A word that was long on its way must not cut off what the peer has asked for since.
+            let kept = last.filter(|at| cx.away.contains(peer) || cx.now < *at + AWAY_FOR / 2);
+            new.extend(kept.is_none().then_some(peer));
+            self.said_at.insert(peer, (cx.now, kept.unwrap_or(cx.now)));
+        }
+        if cx.away.contains(peer) != is_away {
+            if is_away {
+                cx.away.insert(peer)
+            } else {
+                cx.away.remove(peer)
+            }
+            announce(cx, board, new);
+        }
+    }
+
+    /// Call this at each look. Those that are away would be slow to find out, with dead sponsors to try.
+    pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>) {
+        let looks = self.open.filter(|(round, _)| Some(*round) == open).map_or(0, |it| it.1) + 1;
+        self.open = open.map(|round| (round, looks));
+        if looks.is_multiple_of(STALLED_LOOKS) {
+            cx.send_all(cx.away.iter().collect(), Lifeline::Needed);
+        }
+    }
+
+    pub fn age(&mut self, cx: &mut Context, board: &Board) {
+        let now = cx.now;
+        let lapsed =
+            Vec::from_iter(self.said_at.extract_if(.., |_, (at, _)| now >= *at + AWAY_FOR));
+        lapsed.into_iter().for_each(|(peer, _)| self.note(cx, board, peer, false));
+    }
+}
+
+/// Tells the read path and the driver who is away.
+pub(super) fn announce(cx: &mut Context, board: &Board, new: Members) {
+    board.notices().away = Some(cx.away.clone());
+    cx.outputs.extend([Output::Away { all: cx.away.clone(), new }, Output::Wake]);
+}
