@@ -3,6 +3,7 @@
 
 mod cluster;
 mod fault;
+mod guests;
 mod largest;
 pub mod member;
 mod run;

@@ -30,7 +30,7 @@ use crate::datagram::Endpoint;
 use crate::disk::Store;
 use crate::driver::{Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
-use crate::guests::GatewayThread;
+use crate::guests::{GatewayThread, Meddler};
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
 use crate::reads::{Reads, Sorter};
@@ -50,7 +50,12 @@ pub(crate) const PARTING: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
-    serve(config, |mut site| {
+    run_with_meddler(config, None)
+}
+
+/// [`run`], with a gateway that lies.
+pub fn run_with_meddler(config: Config, meddler: Option<Box<dyn Meddler>>) -> Result<()> {
+    serve(config, meddler, |mut site| {
         let reader = site.take_reader();
         (site, Some(reader))
     })
@@ -58,11 +63,12 @@ pub fn run(config: Config) -> Result<()> {
 
 /// [`run`], with whatever `wrap` makes of the core in its place. That serves scans too.
 pub fn run_with<P: Machine + Send>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
-    serve(config, |site| (wrap(site), None))
+    serve(config, None, |site| (wrap(site), None))
 }
 
 fn serve<P: Machine + Send>(
     mut config: Config,
+    meddler: Option<Box<dyn Meddler>>,
     split: impl FnOnce(Site) -> (P, Option<Reader>),
 ) -> Result<()> {
     let span = tracing::error_span!("node", slot = config.me).entered();
@@ -144,7 +150,7 @@ fn serve<P: Machine + Send>(
     if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
         listen_after_move(&mut transport, later.address)?;
     }
-    let gateway = GatewayThread::new(&config, &site, &mut registry)?;
+    let gateway = GatewayThread::new(&config, &site, meddler, &mut registry)?;
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());

@@ -32,6 +32,6 @@ mod usage;
 mod volatile;
 
 pub use clients::{check_api, interruption};
-pub use daemon::{run, run_with};
-pub use guests::{await_admission, run_guest};
+pub use daemon::{run, run_with, run_with_meddler};
+pub use guests::{Meddler, await_admission, run_guest, run_guest_with};
 pub use transport::Twin;

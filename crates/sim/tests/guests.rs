@@ -213,10 +213,10 @@ fn guests_polls_do_not_push_a_voters_own_out() {
 }
 
 /// A light site's bytes a second, with 130 for each message's headers and acknowledgment.
-fn traffic(light: NodeId, per_second: f64, seconds: u64) -> f64 {
+fn traffic((light, are_scattered): (NodeId, bool), per_second: f64, seconds: u64) -> f64 {
     let crowd =
         Crowd { light, per_second, value_bytes: 256, adjacent: Some(20), ..Crowd::default() };
-    let mut world = fleet(Setup::new(4), crowd);
+    let mut world = fleet(Setup::new(4), Crowd { are_scattered, ..crowd });
     world.clients.loads.fill(Load::default());
     world.guests.as_mut().unwrap().visitors.truncate(20);
     world.start_all();
@@ -231,7 +231,9 @@ fn traffic(light: NodeId, per_second: f64, seconds: u64) -> f64 {
 fn a_light_sites_traffic_hardly_grows_with_the_slots() {
     let gigabytes_a_month = |rate: f64| rate * 30.0 * 86_400.0 / 1e9;
     let [small, large, idle] = [(996, 0.2, 60), (9996, 0.2, 60), (9996, 0.0, 120)]
-        .map(|(light, rate, seconds)| gigabytes_a_month(traffic(light, rate, seconds)));
+        .map(|(light, rate, seconds)| gigabytes_a_month(traffic((light, false), rate, seconds)));
     println!("{small:.2} GB a month at 1,000 slots, {large:.2} at 10,000, and {idle:.2} when idle");
+    let scattered = [996, 9996].map(|light| gigabytes_a_month(traffic((light, true), 0.2, 30)));
+    println!("{scattered:.2?} for scattered slots, of which only the site's own changes");
     assert!(large < 10.0 && large < small * 1.2 && idle < 0.3);
 }

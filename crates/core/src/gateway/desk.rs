@@ -19,6 +19,8 @@ pub(crate) type Marks = Arc<BTreeMap<NodeId, Equivocation>>;
 pub(crate) struct GuestPoll {
     pub request: Request,
     pub effort: u8,
+    /// It is for all slots, which cost so much more that sharing its packets is worth no wait.
+    pub is_urgent: bool,
 }
 
 /// A light site's entry whose signature has been checked, and its tag for each voter.

@@ -84,7 +84,11 @@ impl Task {
         }
         let (thorough, guest) = (singly || effort > 0, Some(guest));
         let request = Request { nonce, singly, thorough, idle: false, guest };
-        std::mem::take(&mut self.is_new).then_some(GuestPoll { request, effort })
+        std::mem::take(&mut self.is_new).then_some(GuestPoll {
+            request,
+            effort,
+            is_urgent: self.ask.slots.is_none(),
+        })
     }
 
     /// Its errand, if that needs the rounds and is due.

@@ -93,12 +93,14 @@ impl Proxy {
             return vec![(0, question(polls))];
         }
         let (since, own) = (*self.waiting_since.get_or_insert(cx.now), own_turns(cx));
-        if own.len() * 2 <= cx.grid.blocks() && !cx.is_due(since + poll_gathering(&cx.roster)) {
+        let can_wait =
+            own.len() * 2 <= cx.grid.blocks() && desk.polls.iter().all(|it| !it.is_urgent);
+        if can_wait && !cx.is_due(since + poll_gathering(&cx.roster)) {
             return Vec::new();
         }
         self.waiting_since = None;
         let mut direct = Vec::new();
-        for GuestPoll { request, effort } in desk.polls.drain(..) {
+        for GuestPoll { request, effort, .. } in desk.polls.drain(..) {
             let voters = cx.roster.voters().len();
             if usize::from(effort) > voters / VOTERS_PER_EFFORT
                 && self.direct.try_spend(cx.now, direct_cost(cx), SAVED)

@@ -44,6 +44,14 @@ const SILENCE_MAX: Duration = Duration::from_secs(150);
 /// Takes the sockets on which a guest has knocked.
 pub type Door = mpsc::Sender<std::net::TcpStream>;
 
+/// Stands between a correct gateway and its guests, so that a test can have it lie.
+pub trait Meddler: Send {
+    /// What the gateway is given in place of `message`.
+    fn hear(&mut self, seat: SeatId, message: ToGateway) -> Option<ToGateway>;
+    /// What is sent in place of `message`, and after how long.
+    fn tell(&mut self, seat: SeatId, message: ToGuest) -> (Vec<ToGuest>, Duration);
+}
+
 #[derive(Default)]
 struct Bell(Notify);
 
@@ -114,11 +122,17 @@ pub struct GatewayThread {
     bell: Arc<Bell>,
     tls: TlsAcceptor,
     metrics: Metrics,
+    meddler: Option<Box<dyn Meddler>>,
     nice: u8,
 }
 
 impl GatewayThread {
-    pub fn new(config: &Config, site: &Site, registry: &mut Registry) -> anyhow::Result<Self> {
+    pub fn new(
+        config: &Config,
+        site: &Site,
+        meddler: Option<Box<dyn Meddler>>,
+        registry: &mut Registry,
+    ) -> anyhow::Result<Self> {
         let metrics = Metrics {
             guests: add(registry, "gateway_guests", "Connections from light sites and observers"),
             bytes_sent: add(registry, "gateway_bytes_sent", "Bytes sent on those"),
@@ -126,7 +140,7 @@ impl GatewayThread {
         };
         let (bell, tls) = (Arc::<Bell>::default(), Tls::new(&config.roster, &config.keys)?);
         let gateway = site.gateway(bell.clone().into());
-        Ok(Self { gateway, bell, tls: tls.server.into(), metrics, nice: config.bulk_nice })
+        Ok(Self { gateway, bell, tls: tls.server.into(), metrics, meddler, nice: config.bulk_nice })
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
@@ -146,7 +160,7 @@ impl GatewayThread {
         [reader, site]: [Waker; 2],
         mut sockets: mpsc::Receiver<std::net::TcpStream>,
     ) {
-        let Self { mut gateway, bell, tls, metrics, .. } = self;
+        let Self { mut gateway, bell, tls, metrics, mut meddler, .. } = self;
         let (events, mut arrivals) = mpsc::unbounded_channel();
         let [handshakes, messages] = [(); 2].map(|()| Toll(Instant::now().into()));
         let hall = Rc::new(Hall { tls, events, handshakes, messages, metrics });
@@ -180,7 +194,13 @@ impl GatewayThread {
                             gateway.handle_seat(now, seat, key);
                         }
                     }
-                    Event::Message(message, bytes) => gateway.handle_message(seat, message, bytes),
+                    Event::Message(message, bytes) => {
+                        let heard = match &mut meddler {
+                            Some(meddler) => meddler.hear(seat, message),
+                            None => Some(message),
+                        };
+                        heard.into_iter().for_each(|it| gateway.handle_message(seat, it, bytes));
+                    }
                     Event::Sent(bytes) => gateway.handle_sent(now, seat, bytes),
                     Event::Closed => {
                         opening.retain(|(id, _)| *id != seat);
@@ -193,7 +213,19 @@ impl GatewayThread {
             while let Some(output) = gateway.poll_output() {
                 match output {
                     GatewayOutput::Send { seat, message, bytes } => {
-                        seats.get(&seat).map(|outbox| outbox.send((message, bytes)));
+                        match (seats.get(&seat), &mut meddler) {
+                            (None, _) => {}
+                            (Some(outbox), None) => _ = outbox.send((message, bytes)),
+                            (Some(outbox), Some(meddler)) => {
+                                let (outbox, (told, delay)) =
+                                    (outbox.clone(), meddler.tell(seat, message));
+                                hall.tell(seat, Event::Sent(bytes));
+                                spawn_local(async move {
+                                    sleep(delay).await;
+                                    told.into_iter().try_for_each(|it| outbox.send((it, 0)).ok())
+                                });
+                            }
+                        }
                     }
                     GatewayOutput::Close(seat) => _ = seats.remove(&seat),
                     GatewayOutput::WakeReader => reader.wake_by_ref(),

@@ -12,7 +12,8 @@ use stillframe_config::{GuestConfig, note_submitted, replace_roster};
 use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::members::Members;
-use stillframe_core::{Guest, GuestOutput, LinkId, RequestId, Roster, Time};
+use stillframe_core::message::guest::{Ask, ToGateway};
+use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
 
@@ -26,8 +27,18 @@ use crate::transport::Tls;
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
 
+type Mischief = Box<dyn FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)>>;
+
 /// Runs a light site or an observer until SIGINT or SIGTERM, or until it must stop.
 pub fn run_guest(config: GuestConfig) -> Result<()> {
+    run_guest_with(config, |_, _| Vec::new())
+}
+
+/// [`run_guest`], for a test. With each of its asks it also sends those that `mischief` gives, each to its voter.
+pub fn run_guest_with(
+    config: GuestConfig,
+    mischief: impl FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)> + 'static,
+) -> Result<()> {
     let GuestConfig { roster, me, keys, api, .. } = config.clone();
     let _span = tracing::error_span!("node", slot = me).entered();
     let signals = clients::Signals::catch()?;
@@ -52,6 +63,7 @@ pub fn run_guest(config: GuestConfig) -> Result<()> {
         clock: Clock::start(),
         dialler: dialler.into(),
         links: HashMap::new(),
+        mischief: Box::new(mischief),
         inbox,
         asked: HashMap::new(),
         statuses: Vec::new(),
@@ -83,6 +95,7 @@ struct Driver {
     clock: Clock,
     dialler: Arc<Dialler>,
     links: HashMap<LinkId, Link>,
+    mischief: Mischief,
     inbox: Inbox,
     /// When each open update and scan arrived, and the requests for the status that wait for a poll.
     asked: HashMap<RequestId, Time>,
@@ -174,6 +187,7 @@ impl Driver {
                 self.links.insert(link, self.dialler.clone().dial(link, voter));
             }
             GuestOutput::Send { link, message } => {
+                self.make_mischief(&message);
                 if !self.links.get(&link).is_some_and(|it| it.send(message)) {
                     self.core.handle_closed(link);
                     self.core.advance(now);
@@ -195,6 +209,22 @@ impl Driver {
             GuestOutput::Halt(cause) => return Err(cause.into()),
         }
         Ok(())
+    }
+
+    /// It goes on links that the core knows nothing of.
+    fn make_mischief(&mut self, message: &ToGateway) {
+        let (ToGateway::Ask(ask), roster) = (message, self.core.roster()) else { return };
+        for (voter, ask) in (self.mischief)(ask, roster) {
+            let (id, member) =
+                (LinkId::MAX - LinkId::from(voter), &roster.listing().members[usize::from(voter)]);
+            let link = self
+                .links
+                .entry(id)
+                .or_insert_with(|| self.dialler.clone().dial(id, member.clone()));
+            if !link.send(ToGateway::Ask(ask.into())) {
+                self.links.remove(&id);
+            }
+        }
     }
 
     /// The file is written before any answer under the new roster, so that no start goes back behind one.

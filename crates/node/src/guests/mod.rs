@@ -10,5 +10,5 @@ mod guest;
 mod link;
 
 pub use self::admission::await_admission;
-pub use gateway::{Door, GatewayThread};
-pub use guest::run_guest;
+pub use gateway::{Door, GatewayThread, Meddler};
+pub use guest::{run_guest, run_guest_with};

@@ -26,6 +26,8 @@ pub struct Crowd {
     /// Each light site scans this many adjacent light slots, and each observer all slots. With none, they
     /// choose at random, and also watch and give up.
     pub adjacent: Option<NodeId>,
+    /// Those slots lie evenly among all the light ones instead.
+    pub are_scattered: bool,
     /// How often each guest starts again on an old folder, is paused, or loses its links unawares.
     pub faults_per_second: f64,
     /// The first light sites tell one of these each.
@@ -56,6 +58,7 @@ impl Plan {
             per_second: any_magnitude(rng, 0.3, 10.0),
             value_bytes: rng.usize(..=256),
             adjacent: None,
+            are_scattered: false,
             faults_per_second: any_magnitude(rng, 0.05, 2.0),
             guest_lies: (0..hostile).flat_map(|_| rng.choice(GuestLie::ALL)).collect(),
             gateway_lies: GatewayLie::ALL.into(),

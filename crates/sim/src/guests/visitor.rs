@@ -184,6 +184,10 @@ impl Guests {
         match self.crowd.adjacent {
             None => (share < 1.0).then(|| (0..slots).filter(|_| self.rng.f64() < share).collect()),
             Some(_) if wish == Wish::Update => Some(Default::default()),
+            Some(count) if self.crowd.are_scattered => {
+                let step = self.crowd.light / count;
+                Some((slots - self.crowd.light + at % step..slots).step_by(step.into()).collect())
+            }
             Some(count) => {
                 let first = slots - self.crowd.light + at / count * count;
                 (at < self.crowd.light).then(|| (first..slots.min(first + count)).collect())

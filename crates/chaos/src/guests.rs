@@ -1,0 +1,47 @@
+//! The lies between guests and their gateways, told by real processes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use stillframe_config::{Config, Loaded};
+use stillframe_core::message::guest::{Errand, ToGateway, ToGuest};
+use stillframe_core::{NodeId, SeatId};
+use stillframe_liars::guests::{GatewayLie, GuestLie, LyingGateway};
+use stillframe_node::Meddler;
+
+pub(crate) fn lie_named(name: &str) -> Result<GuestLie> {
+    let is_it = |lie: &GuestLie| format!("{lie:?}").eq_ignore_ascii_case(name);
+    GuestLie::ALL
+        .into_iter()
+        .find(is_it)
+        .with_context(|| format!("choose from {:?}", GuestLie::ALL))
+}
+
+pub(crate) fn run_hostile(loaded: Loaded, lie: GuestLie) -> Result<()> {
+    let Loaded::Guest(config) = loaded else { bail!("the folder is a voter's") };
+    let (keys, mut rng, mut has_begun) = (config.keys.clone(), fastrand::Rng::new(), false);
+    stillframe_node::run_guest_with(*config, move |ask, roster| {
+        has_begun |= matches!(ask.errand, Errand::Publish(_));
+        let voters = roster.voters().iter().filter(|_| has_begun);
+        voters.map(|voter| (voter, lie.twist(ask, roster, &keys, &mut rng))).collect()
+    })
+}
+
+struct Lying(LyingGateway);
+
+/// A seat's number stands for its guest.
+impl Meddler for Lying {
+    fn hear(&mut self, seat: SeatId, message: ToGateway) -> Option<ToGateway> {
+        self.0.hear(seat as NodeId, message)
+    }
+
+    fn tell(&mut self, seat: SeatId, message: ToGuest) -> (Vec<ToGuest>, Duration) {
+        (self.0.tell(seat as NodeId, message), self.0.delay())
+    }
+}
+
+pub(crate) fn run_lying_gateway(config: Config) -> Result<()> {
+    let lie = GatewayLie::ALL[usize::from(config.me) / 3 % GatewayLie::ALL.len()];
+    println!("this gateway lies: {lie:?}");
+    stillframe_node::run_with_meddler(config, Some(Box::new(Lying(LyingGateway::new(lie)))))
+}
