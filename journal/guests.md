@@ -16,7 +16,7 @@ Only the chosen option of each row was built. The figures for the others are ari
 | Spare gateways | None is kept open. A late gateway is raced | Two kept ready save two round trips after a failure, and treble the connections and the idle traffic |
 | What a gateway remembers | Nothing between asks. The guest names the seqs that it holds, at 10 bytes each | Remembering what was sent costs a whole view at each change of gateway |
 | Light entries in rounds | In the wave's cut, once they have had twice the time to spread | Cuts of their own need a second seal a round, at a pairing and a sync for every voter |
-| Their signatures | R4 as it was, so each is stored with its seal: 124 KB/s | Checking them before vouching would spare that, but the values themselves take 560 KB/s |
+| Their signatures | At first R4 as it was, so each was stored with its seal: 124 KB/s | Checking them before vouching, which [we chose later](#fitting-9400-light-sites-on-600-voters) |
 | The total rate | Every site's gap grows until all fit, so the roster alone decides it | Sharing it as it is used would let hostile sites take the others' part |
 | Slots | In order of admission | Keeping 2,048 for voters keeps certificates short, but gives a cluster of six 2,050 slots |
 
@@ -50,11 +50,48 @@ That is with four voters, and 130 bytes of headers for each message. 600 voters 
 - **An entry for a distant round paid for all before it,** so a hostile light site could pass its rate.
 - We first let the search choose the absent voter of each round, and the order of answers. Two searches then had 1.5 and 2.1 million states, and the third did not end in six minutes. With one stale voter that answers first, each has under 100,000, and they catch their weakenings.
 
+## Fitting 9,400 light sites on 600 voters
+
+**The arithmetic.** They add 1,880 entries and 1,880 polls a second, and a voter has about 0.04 core to spare. A packet costs 56 µs at each end.
+
+| For each voter | Before, cores | Change | After |
+|---|---|---|---|
+| Signatures, at 25 to 50 µs | 0.047 to 0.094 | A tag for each voter (G6). Only the gateway's row checks signatures | 0.002 to 0.004 |
+| Polls, at 16 packets each way | 0.006 | They wait for the gateway's own poll | About half |
+| The cut. 470 light entries of 20 different seqs took 4.7 KB, so five datagrams for each of 600 | 170 ms a round, at the cutter | Packed, under two bytes each. In the simulator among 100, a cut fell from 2,760 bytes to 590 | 34 ms |
+| Views of 10,000 slots, maps by slot, and the gateway's tree | Not known | Lists by slot, and 16 chunks hashed at once | See below |
+
+Signatures alone were over the budget, and the cut had not been suspected at all. A profile of the simulator (`measure -n 100 --light 9400 --telemetry --sync 40ms`, where signatures are free) had 39,600 samples in the voters' cores before, and 29,500 after.
+What is left is flat: cloning and dropping each slot's value twice a round is a ninth of it.
+
+| Checking light entries | Verdict |
+|---|---|
+| Each voter checks a sample, or only some voters check | Unsound. Liars and the voters that miss a forgery make a quorum |
+| Each slot has a panel of 400 | Sound, and saves only a third |
+| **A tag for each voter, or else the signature** | **Chosen.** We had first ruled it out, since a lying owner's slot could then hold an unsigned value. But a lying voter's can already (R4), and no promise covers either. It costs a site 4.8 KB an entry among 600, or 2.5 GB a month |
+| Tags of 32 bits | They would halve that, but a relay learns from each ban whether a guess was right |
+
+A gateway sends each row mate the tags of all who may subscribe to it, and not only of those who do by default. Otherwise every change of source would turn a row's tags back into signatures, just when the fleet is busy.
+
+**On the fleet,** with telemetry at the voters, which scan their own 600 slots. Each row is one run of 15 s, and pairs are scan / acknowledgment p99, in ms.
+
+| Build | Light rate | Voters | Voters with no guests | Light sites | Observers | A voter's cores, against none |
+|---|---|---|---|---|---|---|
+| 8560e8f4: the table above | A quarter | 72 / 612 | 82 / 622 | 205 / 891 | 205 | 0.153, 0.139 |
+| The same | Full | **46% of updates fail** | The same | 45% fail | 3,822 | 0.196 |
+| With f730996d, and with lateness judged by polls | Full | 73 / 618 | 67 / 430 | 209 / 890 | 286 | 0.165, 0.139 |
+
+The second run collapsed as the load began, and was recovering at its end. Its counters showed lateness making work in four ways. Gateways received each entry six times, with all its tags. Guests dialled another gateway at every hedge, and moved 35 GB a month.
+Gateways polled again though they lacked only a view, and in the end asked all 600 themselves. Relays sent light entries in packets of their own. f730996d mends those, and derives the sites' keys before the load.
+The third run had both that and the change to the polls, so what each gains alone is not known. In it no operation failed, the history passed, and the median light site moved 7.8 GB a month without TCP's headers. The busiest moved 13.4.
+
 ## Open
 
 - A light site cannot plead, so its progress among lying cutters rests on the advocates, and not on a run of its own.
-- A light value rests on shards for 16 rounds and is then written whole. So a voter writes nearly every light value, and decodes up to 16 batches after a blackout.
-- A voter on a thin link does not serve its clients by this path. [Its link is full of the rounds' traffic](bug-thin-link-finishes-nothing.md), which a gateway's answers would queue behind. `roster demote` is the remedy today.
-- Hostile guests and lying gateways are tried only in the simulator, where work takes no time.
+- A light value rests on shards for 16 rounds, and is replaced after about 20. So a voter writes nearly every one whole: 1,156 KB/s on the fleet, against 325. A longer rest would spare most of that, and lengthen the return from a blackout.
+- Light sites that send wrong tags bring the signatures' cost back. That has not been tried among 600.
+- **Floods slow real voters fourfold.** With `scripts/bench/guests`, in one run on 32 cores, 200 light sites sent every ask to all 31 voters. The voters' p99s were 26.5 ms for a scan and 298 for an update.
+  Beside ten lying gateways they were 9.6 and 68, and light sites waited 24 and 171 ms, and 3.7 s at most. No operation failed, and the histories passed. The calm figures were not kept.
+- In that run, light sites that were told to equivocate stopped with an error, probably on finding their own mark. So its 9.1 and 71 ms show little.
 - On one commit, `hostile_light_sites_slow_the_voters_by_less_than_half` failed for two of seven lies. Among 16 voters, updates took up to twice as long for 350 ms, once in 9 s, which raised their p99 from 37 to 60 ms.
   It passes after unrelated changes to the rounds, and the cause of that hiccup is not known.
