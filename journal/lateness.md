@@ -51,6 +51,16 @@ The tests then asked for three more changes, which have not run on the fleet by 
 | Where 40% were slow, nodes passed over different ones. A block that was slow throughout was not late against itself | Rounds judge against the quorum, and not against the block |
 | At one scan a second, members that run 10 ms in each 100 were found too late | A scanner with few scans polls four times a second while many verdicts are open |
 
+**On worse machines the part-time case still fails.** A later set lost 0.10 to 0.13 of a core a machine to other tenants, and 0.3.0 took 168 / 778 there when calm. Each figure is one run. No operation failed, but one machine's clock was wrong, so these histories failed the check of order, as 0.3.0's did.
+
+| Build | Calm | 199 part time | Those killed | 199 mixed liars |
+|---|---|---|---|---|
+| The build above | | 600 / 1,767 | | 168 / 1,544 |
+| dc6e3038, in which every poll asks for stragglers while verdicts are open | 160 / 805 | 833 / 1,918 | 280 / 1,641 | 178 / 1,546 |
+| a03f9c44 | | 410 / 2,098 | | 163 / 1,350 |
+
+We first blamed the later changes, but the earlier build does no better there. At dc6e3038 the scans' tail was mostly the wait before a poll goes out, which a scanner lengthens while its node is short of processor time.
+
 ## What failed
 
 - **Longer waits for stand-ins while a quorum has none to spare.** We thought that their rival cuts did the harm. Two and three times as long gave 221-718 and 288-378 for scans. The harm was in the second ballot.
