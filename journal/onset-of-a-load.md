@@ -35,5 +35,15 @@ So fleets of up to 100, where an early cut costs little, are unchanged.
 
 **Test.** `a_large_crowded_fleet_meets_the_timeout_when_its_load_begins`.
 
+**Real nodes still fail.** These are runs of `scripts/bench/crowded PROGRAM 600`, two of each build, in turn. The figures are the updates that failed.
+The host held the machine's cores back for 11 and 56 s in the first build's runs, and for 24 and 4 s in the second's, so they compare only roughly.
+
+| Build | The first light load | The full rates | The light load after them |
+|---|---|---|---|
+| Before (0eb4d1e4) | 99.8%, 99.3% | Not run, 53% | Not run, all |
+| After (f272c6de) | 79%, 83% | 1.7%, none | 67%, 79% |
+
+Both did worse after the full rates than the run at the top of this page, and we have not found out why. After a blackout, f272c6de had all 600 ready in 41 s, and 320 on 8 cores in 38 s.
+
 **What is left.** The first crowd's cut still goes with nobody awaited. At 2,000 a node sent about 1,200 messages a second during the onset, of which about half belonged to polls, and many members told all others twice that they were slow.
 A profile of the core among 1,000 simulated members showed no sweep over all peers that took over 2%.
