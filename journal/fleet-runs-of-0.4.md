@@ -96,3 +96,7 @@ e1591ac also has c3f406e, which stops such words once over f members have spoken
 - A member should say that it is late only when it is later than its peers, so that a busy fleet says nothing.
 - The best run of any set had neither the new waves nor the new hubs: 64 / 378 against 87 / 470, though with less steal. Those two add half as many messages again, and the earlier cut leaves more voters to fetch and to check signatures.
   Take each out in turn, with three runs on one set of machines.
+
+## Fourth set of machines
+
+**Question.** Does judging lateness from polls cure the overload, calm and among liars and slow members? Do aggregators shorten a round at 600? What does each wait of a wave buy?
