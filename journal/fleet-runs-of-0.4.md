@@ -100,3 +100,7 @@ e1591ac also has c3f406e, which stops such words once over f members have spoken
 ## Fourth set of machines
 
 **Question.** Does judging lateness from polls cure the overload, calm and among liars and slow members? Do aggregators shorten a round at 600? What does each wait of a wave buy?
+
+## Fifth set of machines
+
+**Question.** With the cheaper polls, what do a beat from the cut, relays that do not wait, and aggregators gain, calm and when a third is killed?
