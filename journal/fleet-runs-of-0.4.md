@@ -104,3 +104,7 @@ e1591ac also has c3f406e, which stops such words once over f members have spoken
 ## Fifth set of machines
 
 **Question.** With the cheaper polls, what do a beat from the cut, relays that do not wait, and aggregators gain, calm and when a third is killed?
+
+## Sixth set of machines
+
+**Question.** Do 2,000 voters work at the full rates, and do aggregators and larger blocks help there?
