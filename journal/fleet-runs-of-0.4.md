@@ -101,10 +101,60 @@ e1591ac also has c3f406e, which stops such words once over f members have spoken
 
 **Question.** Does judging lateness from polls cure the overload, calm and among liars and slow members? Do aggregators shorten a round at 600? What does each wait of a wave buy?
 
+Each row is one run of a build without link-time optimisation, on top of 9eed51cd. Steal was 0.05 to 0.11 of a machine.
+
+| Build and case | Scan p50 / p99 | Acknowledgment p50 / p99 | Messages a second |
+|---|---|---|---|
+| 0.3.0. It lacked 8 nodes | 46 / 85 | 330 / 468 | 608 |
+| 9eed51cd, twice | 43 / 95 and 42 / 89 | 359 / 649 and 336 / 608 | 952 |
+| That, with no rest and bundles sent at once | 39 / 75 | 335 / 515 | 943 |
+| That, with no scans | | 254 / 370 | 431 |
+| That, with aggregators | 47 / 120 | 369 / 736 | 1,085 |
+| Those among 199 liars | 70 / 693 | 784 / 1,555 | 1,817 |
+| **Lateness judged by polls,** first draft | 44 / 86 | 321 / 523 | 608 |
+| With 199 that run a tenth of the time | 63 / 493 | 953 / 1,620 | 953 |
+| Among 199 liars, with 231 timeouts | 54 / 159 | 644 / 1,761 | 796 |
+| **Its second draft** | 42 / 73 | 282 / 412 | 639 |
+| With 199 that run a tenth of the time | 58 / 146 | 453 / 771 | 934 |
+| With 199 killed as the measured time begins | 67 / 184 | 471 / 1,212 | 770 |
+| Among 199 liars | 53 / 127 | 556 / 942 | 810 |
+
+So the polls' extra packets had cost the acknowledgments more than any change to the waves had gained. Killing a third costs more at p99 than slowing it.
+
+In four calm runs and the first among liars, up to 59 updates of the last second timed out. The script had stopped each machine's nodes when its own load ended, which took the quorum from the last machines.
+Later runs stop all nodes at one time, and none has such a timeout.
+
+With 9,400 light sites and tags in place of their signatures, the start of the load overwhelmed the voters, and 46% of their updates failed. The fleet was recovering when the run ended. At a quarter of the light sites' rate, none failed.
+
 ## Fifth set of machines
 
 **Question.** With the cheaper polls, what do a beat from the cut, relays that do not wait, and aggregators gain, calm and when a third is killed?
 
+Every row has the second draft above, and is one run whose history passed.
+
+| Build and case | Scan p50 / p99 | Acknowledgment p50 / p99 | Entries that missed their round | Steal |
+|---|---|---|---|---|
+| Nothing more | 38 / 61 | 240 / 346 | 0.7% | 0.02 |
+| A beat from the cut. It lacked 4 nodes | 38 / 58 | 249 / 363 | 0.3% | 0.02 |
+| **That, with bundles sent at once** | 38 / 54 | 235 / 331 | 0.1% | 0.01 |
+| Those, among 199 liars | 46 / 116 | 585 / 1,281 | 5.0% | 0.06 |
+| Those, with 199 killed | 71 / 166 | 490 / 1,253 | 1.6% | 0.09 |
+| Three aggregators for each block | 44 / 104 | 328 / 612 | 2.9% | 0.07 |
+| Telemetry, on the build for light sites | 40 / 67 | 290 / 430 | 0.8% | 0.04 |
+| That, with 9,400 light sites and 4 observers | 42 / 73 | 383 / 618 | 1.3% | 0.04 |
+
+The same draft took 73 / 412 on the fourth set and 61 / 346 here, and 0.3.0 was not run here. So compare rows of one table only.
+In the last row the light sites' p99s were 209 / 890, and the observers' scans took 286. What cured the collapse was that late guests no longer resend, redial or poll again.
+
 ## Sixth set of machines
 
 **Question.** Do 2,000 voters work at the full rates, and do aggregators and larger blocks help there?
+
+They do not work yet. The set was 250 machines of four cores, with telemetry and blocks of 125. The slowest machines took 48 and 58 s to be ready, and some were left out.
+
+| | Nodes | Failed scans | Failed updates | Update p50 in the last second |
+|---|---|---|---|---|
+| With aggregators | 1,840 | 6.2% | 12.9% | 1,195 |
+| Without | 1,984 | 3.5% | 10.0% | 1,358 |
+
+Both runs were overwhelmed as the load began, and were still recovering 15 s later. Neither gave a wrong answer.
