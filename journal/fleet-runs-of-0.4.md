@@ -158,3 +158,7 @@ They do not work yet. The set was 250 machines of four cores, with telemetry and
 | Without | 1,984 | 3.5% | 10.0% | 1,358 |
 
 Both runs were overwhelmed as the load began, and were still recovering 15 s later. Neither gave a wrong answer.
+
+## Seventh set of machines
+
+**Question.** What are the figures of all the steps together, in turn with 0.3.0? Do hubs that tick more often gain anything now?
