@@ -74,7 +74,16 @@ The runs also showed that a member that kept the first turn both cut and collect
 
 **Question.** What are the figures of all the steps together, in turn with 0.3.0? Did the fixes cure the second set's two failures?
 
-[docs/performance.md](../docs/performance.md) has the runs of 85f339f. This set was worse than the others: several machines lost half a core or more to other tenants.
+| Scan / acknowledgment p99 | 85f339f | 0.3.0 |
+|---|---|---|
+| Calm, three runs each in turn | 1,028 / 2,440 with 148 timeouts, 81 / 537 and 69 / 588 | 97 / 604, 91 / 502 and 90 / 525 |
+| Scans by a plain CBOR request | 82 / 527 | |
+| Telemetry | 75 / 542 | 87 / 515 |
+| 199 dead from the start | 103 / 476 | |
+| 199 run a tenth of the time | 552 / 2,980, with 33 timeouts | 333 / 2,110 |
+| 199 mixed liars | 644 / 2,510, with 9 timeouts | 246 / 1,428 |
+
+This set was worse than the others: several machines lost half a core or more to other tenants.
 
 **The steps together did not halve anything.** In the two good runs, scan p99 was 0.77 and 0.89 of 0.3.0's, and acknowledgment p99 was 1.07 and 1.12 of it. In the other run, the start of the load set off 12 s of overload.
 Then 46% of entries missed their round, and an operation cost 59 messages in place of 37. Among liars, and among members that run part time, the p99s were worse than 0.3.0's. No single node stayed behind.
@@ -162,3 +171,23 @@ Both runs were overwhelmed as the load began, and were still recovering 15 s lat
 ## Seventh set of machines
 
 **Question.** What are the figures of all the steps together, in turn with 0.3.0? Do hubs that tick more often gain anything now?
+
+This set lost a tenth of its processor time to other tenants, and two machines lost half. Each figure is one run's scan / acknowledgment p99, and no operation failed in the measured time.
+
+| Case | dc6e303 | Others |
+|---|---|---|
+| Calm | 160 / 805. It lacked 8 nodes | 0.3.0: 168 / 778 |
+| Hubs tick every 8 ms in place of 12 | 114 / 714 | |
+| 199 killed | 280 / 1,641 | |
+| 199 run a tenth of the time | 833 / 1,918 | The second draft: 600 / 1,767. a03f9c4: 410 / 2,098 |
+| 199 mixed liars | 178 / 1,546 | The second draft: 168 / 1,544. a03f9c4: 163 / 1,350 |
+
+So on starved machines the gain is gone. **Every history failed the check of order, that of 0.3.0 too.** Scans at one machine showed updates before they had begun, which points to its clock.
+Without that machine's recording, the seven histories that had no liars pass. Those with liars were not checked again.
+
+## Eighth set of machines
+
+**Question.** What are the figures of e0be7b1, in turn with 0.3.0?
+
+[docs/performance.md](../docs/performance.md) has them. By the medians, scan p99 is 0.71 of that of 0.3.0, and acknowledgment p99 is 0.84. The aims were 0.5 and 0.55.
+No calm run of the last five sets fell into overload as its load began. Among liars and slow members, the fleet has settled by the fourth second.
