@@ -190,4 +190,7 @@ Without that machine's recording, the seven histories that had no liars pass. Th
 **Question.** What are the figures of e0be7b1, in turn with 0.3.0?
 
 [docs/performance.md](../docs/performance.md) has them. By the medians, scan p99 is 0.71 of that of 0.3.0, and acknowledgment p99 is 0.84. The aims were 0.5 and 0.55.
-No calm run of the last five sets fell into overload as its load began. Among liars and slow members, the fleet has settled by the fourth second.
+No calm run of 600 voters alone, from the fourth set on, fell into overload as its load began. Among liars and slow members, the fleet has settled by the fourth second.
+Scan p99 among liars is worse than that of 0.3.0, and than that of every earlier draft on its own machines. We have not found why.
+
+**Question.** Do 9,400 light sites still fit, now that the waves come more often? The same machines get the light sites' machines added.
