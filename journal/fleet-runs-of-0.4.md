@@ -194,3 +194,11 @@ No calm run of 600 voters alone, from the fourth set on, fell into overload as i
 Scan p99 among liars is worse than that of 0.3.0, and than that of every earlier draft on its own machines. We have not found why.
 
 **Question.** Do 9,400 light sites still fit, now that the waves come more often? The same machines get the light sites' machines added.
+
+Not everywhere. In one run of e0be7b1, **804 operations timed out,** all at the eight voters of two machines, and all in the load's first 17 s. The history passed.
+At the other voters, scan / acknowledgment p99 was 90 / 701, against 75 / 479 with no light sites. Light sites had 205 / 901, and observers' scans 137.
+
+## Ninth set of machines
+
+**Question.** Does the mixed fleet serve its thin and cellular sites, and what do they cost the rest? One machine cannot carry 600 nodes at the full rates, and the traffic that a thin link must take grows with the fleet.
+This set has 1,500-byte packets.
