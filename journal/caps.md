@@ -67,7 +67,7 @@ Two findings needed no change, and now have tests:
 ## Not fixed
 
 - **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
-- **Forwarding for hidden members** could be repeated, dropped and flooded. That was [fixed later](bug-forwarding.md).
+- **Forwarding for hidden members** could be repeated, dropped and flooded. That was [fixed later](bugs/forwarding.md).
 
 ## The caps
 

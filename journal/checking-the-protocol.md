@@ -19,7 +19,7 @@ fork within about 130,000 states.
 
 The first model let a rolled-back member vote from its old disk, catch up and stop counting as a
 fault. The search broke that: its catching up can rest on its own vote. The limit is now in
-`docs/testing.md`. A wrong guess was that letting a blank member answer scans would break the model.
+`docs/dev/testing.md`. A wrong guess was that letting a blank member answer scans would break the model.
 It does not, because that member is one of the f.
 
 **Seeds.** They found these faults in the code. None was a wrong answer.

@@ -26,5 +26,5 @@ bee6977 has the product code of 0.3.0. The host took processor time away in the 
 | Its processor, cores | 0.201, 0.209, 0.213 | 0.207, 0.210, 0.209 |
 | The load generator, cores | 0.51, 0.44, 0.47 | 0.64, 0.65, 0.64 |
 
-No operation failed, and every history passes. The runs do not split the cost by fix. The writes most likely come from [a block for each write](bug-write-covers-synced-bytes.md) and
-[the synced receipt](bug-lost-sector-passes-for-torn.md), and the generator's work from [tickets](bug-late-update-undoes-newer.md). At that rate a node writes 30 GB a day. [A blackout of 600](bug-lateness-makes-work.md) on one machine takes longer to end than it did.
+No operation failed, and every history passes. The runs do not split the cost by fix. The writes most likely come from [a block for each write](bugs/write-covers-synced-bytes.md) and
+[the synced receipt](bugs/lost-sector-passes-for-torn.md), and the generator's work from [tickets](bugs/late-update-undoes-newer.md). At that rate a node writes 30 GB a day. [A blackout of 600](bugs/lateness-makes-work.md) on one machine takes longer to end than it did.

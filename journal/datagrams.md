@@ -68,6 +68,6 @@ and 73 / 87 by TCP, and with 2% loss 71 / 179 and 75 / 165.
 
 ## What is left
 
-- All members share one socket, so a flood costs the others their datagrams. They then [turn to TCP](bug-lossy-udp.md).
+- All members share one socket, so a flood costs the others their datagrams. They then [turn to TCP](bugs/lossy-udp.md).
 - Nothing slows datagrams down on a full link. The core's own budgets must.
 - A router that keeps the port's number looks like none, so the site behind it sends nothing to keep its paths open.

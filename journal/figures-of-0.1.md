@@ -30,7 +30,7 @@ Each site sends 20 updates of 2,048 random bytes and 5 scans a second, with defa
 ### Method
 
 150 two-core virtual machines run four nodes each, and their load. The regions are 20 ms apart. Each site sends 20 updates of 2,048 random
-bytes and 5 scans a second, with default settings, TLS and fsync. The commands are in [benchmarking.md](../docs/benchmarking.md#a-fleet). Times are in
+bytes and 5 scans a second, with default settings, TLS and fsync. The commands are in [benchmarking.md](../docs/dev/benchmarking.md#a-fleet). Times are in
 milliseconds.
 
 - **The machines matter as much as the build.** They share hosts with other tenants, and their traffic passes through tunnels that use their
@@ -80,7 +80,7 @@ With no fault, a run's longest update is 867 to 1,106 on set C and about 600 on 
 
 ### With a third of the nodes faulty
 
-Figures are for the 401 correct nodes, on set C. The [mixed liars](../docs/faults.md#the-lies) ran for 25 s from their first lie, and a seed picks which nodes lie and how. The first
+Figures are for the 401 correct nodes, on set C. The [mixed liars](../docs/dev/faults.md#the-lies) ran for 25 s from their first lie, and a seed picks which nodes lie and how. The first
 three leads are liars. One run a row.
 
 | | Scan p50 / p99 | Acknowledgment p50 / p99 | Both p99s in the last 10 s | Longest update |
@@ -279,7 +279,7 @@ cargo run --release -p stillframe-sim -- -j6 measure -n 2000 --value-bytes 32 --
 | 5,000 | 6.5 | 26 | 539 / 6,412 | 29 / 143 | 147 | 92 / 113 | 225 / 322 |
 | 10,000 | 4.5 | 24 | 487 / 8,529 | 38 / 285 | 352 | 97 / 121 | 338 / 461 |
 
-Every operation finished. The last row takes 66 GB of memory and 2.2 hours of processor time. [testing.md](../docs/testing.md#measuring) says what the simulator leaves out.
+Every operation finished. The last row takes 66 GB of memory and 2.2 hours of processor time. [testing.md](../docs/dev/testing.md#measuring) says what the simulator leaves out.
 
 ## What a site needs
 

@@ -5,7 +5,7 @@ These were taken on the day that the core was [rewritten](no-lead.md), before it
 
 ## What liars cost
 
-Commit `bc45e3b`. [docs/faults.md](../docs/faults.md#what-liars-can-cost) gives the causes.
+Commit `bc45e3b`. [docs/dev/faults.md](../docs/dev/faults.md#what-liars-can-cost) gives the causes.
 
 These are correct nodes' waits in ms, for the 3 s from the first lie, with 33 of 100 simulated members lying. Each is one run. The aim is a
 scan p99 of 200, an acknowledgment p99 of 600, and no wait over 1,500. Bold misses it.

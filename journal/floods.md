@@ -27,7 +27,7 @@ two runs before, and 83 in one after: the figure depends on whether the lead is 
 
 No connection was muted in clusters of 4 and 16 with values of 64 KiB, in which one node was paused and another wiped three times.
 
-**Not covered.** Offers and bundles are read at [twice the waves' rate](bug-floods-by-a-member.md), and they are what is left of this flood. Nor can a reader stop a host that ignores TCP.
+**Not covered.** Offers and bundles are read at [twice the waves' rate](bugs/floods-by-a-member.md), and they are what is left of this flood. Nor can a reader stop a host that ignores TCP.
 
 ## Asks that were granted
 

@@ -13,7 +13,7 @@ Pings and shares overtake values, so no timing showed the queue. The figures are
 | And the measure fades slowly | 1.8 to 4.4 | 7.2 to 7.6 |
 | And small entries are traced from the first too | 1.0 | 7.2 to 7.6 |
 
-Plain TCP moves a round of these values in 0.5 s and 1.6 s. Larger fleets, whose values travel by relays, [got such a measure later](bug-large-values-fill-links.md).
+Plain TCP moves a round of these values in 0.5 s and 1.6 s. Larger fleets, whose values travel by relays, [got such a measure later](bugs/large-values-fill-links.md).
 
 ## Thin members among many
 

@@ -8,7 +8,7 @@ showed waits of seconds, and for `withhold` operations that had not finished 10 
 are correct nodes' scan / acknowledgment p99 in ms. "Before" is commit `bc3c6fd`, seed 0, 4 s of warm-up and 6 s measured.
 "After" is `dedca0d` with `ec258d2` as they were being written, seed 1, 5 s and 5 s. The seeds differ, and that matters:
 seed 0 made the first lead a liar in some runs. Other work on sealing also landed between the two. So the table shows where
-the trouble was, not what each change gained alone. [docs/faults.md](../docs/faults.md) has today's figures.
+the trouble was, not what each change gained alone. [docs/dev/faults.md](../docs/dev/faults.md) has today's figures.
 The later work is in [gaps](gaps.md), [deputies](deputies.md), [leads](leads.md) and [connection-storms](connection-storms.md).
 
 | Lie | Before | After | Cause | Change |

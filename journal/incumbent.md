@@ -40,7 +40,7 @@ Proofs by datagram (b2e25f1) and witnesses from the cutter's own region (678984a
 I guessed that an incumbent never learns to probe, but making it do so gained nothing: those entries pass the probe. At first it also collected, to make up for rounds whose four collectors all lie.
 On the fleet it then sent 9,900 messages a second, so now it does that only among up to 100.
 
-On the fleet, 199 mixed liars gave 106/1,500, where calm gave 71/405. One correct node also [fell behind and stayed there](bug-node-stays-behind-among-liars.md).
+On the fleet, 199 mixed liars gave 106/1,500, where calm gave 71/405. One correct node also [fell behind and stayed there](bugs/node-stays-behind-among-liars.md).
 
 ## A quorum that needs slow members
 

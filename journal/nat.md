@@ -15,17 +15,17 @@ Only the last was built. The others were judged by their design.
 | Rework each of those steps to use public members only | Every step gets a second form, and the argument that operations end has to be made again |
 | Punch holes | It fails where a NAT draws a new port for each flow, as carriers' do, and values travel by TCP |
 | Relay Noise datagrams | Private from the relay, but a shard of large values does not fit in one message, and nothing would pace it |
-| Relay whole messages, each with a tag under the pair's key | The relay can read a message, but members see all values anyway. It could also [repeat one](bug-forwarding.md), at first |
+| Relay whole messages, each with a tag under the pair's key | The relay can read a message, but members see all values anyway. It could also [repeat one](bugs/forwarding.md), at first |
 
 So the protocol still sees every pair connected, and a `Router` beside it makes that true. The core only learns who is hidden, and spares them work.
 
 ## How it works, and why
 
 - **A node asks five peers to dial it,** and is hidden if fewer than half of those that promise do. Datagrams cannot tell, since they pass a firewall whenever both
-  ends send. Members with the same host in the roster are not asked. A wrong verdict is taken back as soon as the dials arrive. It [cost progress](bug-one-path.md) until ways were probed.
+  ends send. Members with the same host in the roster are not asked. A wrong verdict is taken back as soon as the dials arrive. It [cost progress](bugs/one-path.md) until ways were probed.
 - **One knock does three jobs.** It says who is hidden, its answer says who is public, and it keeps the path open, by TCP where UDP is blocked.
 - **A public member that needs a connection calls for it,** and the hidden one dials. Keeping a connection to every public member would take hundreds.
-- **The relay was drawn for each message,** the nearest two times in three. It is now the nearest that [delivers](bug-forwarding.md).
+- **The relay was drawn for each message,** the nearest two times in three. It is now the nearest that [delivers](bugs/forwarding.md).
 - **Collectors are the usual ones with the hidden struck out.** A hidden member cannot tell a dead public member from a hidden one, so two nodes may differ
   over one member, and must still agree on the rest.
 

@@ -31,7 +31,7 @@ Figures are the acknowledgment p99 under `stall`, in ms. Simulated runs are of 1
 | An owner is impatient while its wave is uncut | 531 | |
 | Only the lead's own cut restores patience. The successor's cut had done so, and it lost its votes | 433 | 375 |
 | The slack is an eighth of the time to reach all, if the lead is awake. A wave is counted by all waiting entries (`6da7c59`) | 247 | 360, 291, 304 |
-| The successor stands even with no update of its own, and cuts at once (`13e6973`) | 164 to 178 | See [faults.md](../docs/faults.md#the-lies) |
+| The successor stands even with no update of its own, and cuts at once (`13e6973`) | 164 to 178 | See [faults.md](../docs/dev/faults.md#the-lies) |
 
 **What failed on the way.**
 

@@ -23,4 +23,4 @@ process's life. Between two ends with jumbo frames, the second option remains as
 unless it begins within seconds of the handshake.
 
 `.ci/checks/networks` drops all packets over 1,400 bytes at one of four sites, 80 ms apart. Before, the first update there failed, with
-and without probing. Now none does. Paths that carry less than 1,280 bytes [came later](bug-narrow-tunnel.md).
+and without probing. Now none does. Paths that carry less than 1,280 bytes [came later](bugs/narrow-tunnel.md).

@@ -3,7 +3,7 @@
 **The problem.** Once a third of the voters have voted, a poll's answers are above the scanner's snapshot. The scan then waited for the certificate, and for the pairing that checks it.
 On the fleet that stage took 1.8 ms on average and 28 at p99, of a scan's 72.
 
-**The rule** is R18 in [the protocol](../docs/protocol.md#scan). The model check takes two correct votes for a certificate, shown or not. So it needed only one new check: in every
+**The rule** is R18 in [the protocol](../docs/dev/spec.md#scan). The model check takes two correct votes for a certificate, shown or not. So it needed only one new check: in every
 state, a real scanner that gets every true answer and the liar's best confirms no ballot that lacks those votes. Seven weakenings in `scripts/weaken` break it.
 
 ## Each part's gain

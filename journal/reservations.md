@@ -65,7 +65,7 @@ A model tester found these on real nodes within minutes. `9753a72` mends them.
 
 The search had missed the first, because its store had no ended roster that still served. It has one now.
 
-A third, a claim that set a late value back, has [its own entry](bug-claim-sets-value-back.md).
+A third, a claim that set a late value back, has [its own entry](bugs/claim-sets-value-back.md).
 
 ## Waits
 
@@ -108,16 +108,16 @@ Tests are in `python/tests/test_oversales.py`, unless they say otherwise.
 | Way | Test |
 |---|---|
 | A scan taken for a lock | `test_of_two_sites_that_see_the_same_room_one_gets_it` |
-| Telemetry, an MQTT pipe, [a takeover](bug-takeover-undoes-sale.md) or [a second agent](bug-writers-shared.md) erases a claim | `test_no_update_and_no_takeover_erases_a_claim`, and `test_two_agents_at_each_node_share_its_rating` in `test_dispatcher_faults.py` |
-| [A late update](bug-late-update-undoes-newer.md), also [after a restart](bug-stamps-forgotten.md) | `test_telemetry_after_a_restart_carries_the_claims`, and `test_a_slot_never_falls_below_its_sales` in `test_order.py` |
-| [A stray agent's late opening](bug-abandoned-opening.md) | `test_no_update_and_no_takeover_erases_a_claim` |
-| [A program that missed a disaster](bug-agent-stops-with-no-successor.md) writes its old claims | The same for an agent, and the search's `a_process_that_served_an_ended_roster_erases_no_later_claim` for a node |
-| [A clock in 1970](bug-slow-clock-lowers-claim.md) | `test_no_wrong_clock_frees_a_sale_or_stops_a_site` |
-| [A liar or a blackout empties the shelf](bug-sale-falls-off-the-shelf.md) | The same, and the search's `refusals_push_no_period_out`. No other site can move a claim now |
-| [A new key clears a thief's mark](bug-new-key-frees-sold-power.md) | `test_a_new_key_frees_nothing_that_a_thief_hid` |
-| [Too few saw the mark](bug-thiefs-claim-outlives-its-mark.md) | The same: there is no mark, and every node restarts |
-| [The new key signs the thief's claim](bug-new-key-signs-thiefs-claim.md) | The same |
-| [A retirement](bug-retired-site-frees-sold-power.md) | `test_a_retirement_frees_nothing_that_was_sold`, and the search's `a_retired_site_counts_for_what_it_may_have_sold` for a void or garbled slot |
-| [A disaster](bug-disaster-frees-sold-power.md) | `test_a_disaster_frees_nothing_that_it_may_have_lost` |
+| Telemetry, an MQTT pipe, [a takeover](bugs/takeover-undoes-sale.md) or [a second agent](bugs/writers-shared.md) erases a claim | `test_no_update_and_no_takeover_erases_a_claim`, and `test_two_agents_at_each_node_share_its_rating` in `test_dispatcher_faults.py` |
+| [A late update](bugs/late-update-undoes-newer.md), also [after a restart](bugs/stamps-forgotten.md) | `test_telemetry_after_a_restart_carries_the_claims`, and `test_a_slot_never_falls_below_its_sales` in `test_order.py` |
+| [A stray agent's late opening](bugs/abandoned-opening.md) | `test_no_update_and_no_takeover_erases_a_claim` |
+| [A program that missed a disaster](bugs/agent-stops-with-no-successor.md) writes its old claims | The same for an agent, and the search's `a_process_that_served_an_ended_roster_erases_no_later_claim` for a node |
+| [A clock in 1970](bugs/slow-clock-lowers-claim.md) | `test_no_wrong_clock_frees_a_sale_or_stops_a_site` |
+| [A liar or a blackout empties the shelf](bugs/sale-falls-off-the-shelf.md) | The same, and the search's `refusals_push_no_period_out`. No other site can move a claim now |
+| [A new key clears a thief's mark](bugs/new-key-frees-sold-power.md) | `test_a_new_key_frees_nothing_that_a_thief_hid` |
+| [Too few saw the mark](bugs/thiefs-claim-outlives-its-mark.md) | The same: there is no mark, and every node restarts |
+| [The new key signs the thief's claim](bugs/new-key-signs-thiefs-claim.md) | The same |
+| [A retirement](bugs/retired-site-frees-sold-power.md) | `test_a_retirement_frees_nothing_that_was_sold`, and the search's `a_retired_site_counts_for_what_it_may_have_sold` for a void or garbled slot |
+| [A disaster](bugs/disaster-frees-sold-power.md) | `test_a_disaster_frees_nothing_that_it_may_have_lost` |
 
 **Limit.** A thief who is not yet caught can give back a sold claim, as its owner could. No rule can tell the two apart.

@@ -56,4 +56,4 @@ With each of the four lies in `lies.rs`, at 13, 25 (three seeds) and 31 members 
 **Left.** A node with one relayed way, or with more than 16 liars ahead of the first correct relay, still needs several turns. Lying readers can speak well of a lying relay that has no strike yet.
 
 **Next.** Races remain, with all their durations. To replace them, keep one score for each relay, from the letters of all the ways that use it, in place of each way's `trip`, `losses`, `outrun` and `spoilers` and the strikes.
-The hard part is that readers lie ([framed-relay](bug-framed-relay.md)). Two paths at all times cost too many packets.
+The hard part is that readers lie ([framed-relay](bugs/framed-relay.md)). Two paths at all times cost too many packets.

@@ -27,7 +27,7 @@ because a site's flash would otherwise wear out, and 600 nodes would write 5 GB/
 **When a shard may be dropped** was the hard part. A vouched batch may have a seal that no one has shown yet, so the starting design kept such
 shards until covered, with a cap for each proposer. A dead owner's entry is never covered, and would use up an honest proposer's cap for good.
 Instead a coding names its round, a vote rests on shards only in that round, and any whole snapshot of a later round releases them. That needs
-one new argument: a restarted voter may drop the part of its lock that a later round has passed over. `docs/protocol.md` gives it.
+one new argument: a restarted voter may drop the part of its lock that a later round has passed over. `docs/dev/spec.md` gives it.
 
 The same argument removes the need for spare shards. A wiped node comes back with a whole snapshot of a later round, which stands in for the shards
 that it lost. Our first version missed that this snapshot must itself be stored whole. Reading the argument again found that, and no seed had.

@@ -50,7 +50,7 @@ neighbours' waves can account for. We take the rest for time that the virtual ma
 
 With 2 s of warm-up, one 32-byte run had a scan p99 of 202, all from its first second. The preset now warms up for 5 s, as the real runs did.
 
-The preset was then fixed, and the other rows in [docs/testing.md](../docs/testing.md#the-fleets) were run against it. Its first use was [the stall among 19 liars](stall-among-19-liars.md).
+The preset was then fixed, and the other rows in [docs/dev/testing.md](../docs/dev/testing.md#the-fleets) were run against it. Its first use was [the stall among 19 liars](stall-among-19-liars.md).
 
 ## 10,000 members in one process
 

@@ -30,7 +30,7 @@ with 12, 12 and 24 seeds. The others have 6 seeds: 16 members on 2 Mbit/s with 1
 | And a longer memory, which returning tracers set aside | 4.5 / 4.7 | 3.5 / 3.9 | 0 / 0.6 | 5.6 / 6.0 | 18 / 19 | 7.3 / 12 |
 | And none from lost tracers | 4.5 / 6.8 | 3.0 / 3.7 | 0 / 0.1 | 5.7 / 5.7 | 20 / 23 | 10 / 22 |
 | And no repeated request, and chunks that allow for the queue | 4.5 / 6.8 | 3.2 / 3.8 | | | 17 / 21 | 9.5 / 12 |
-| And [the advocate's fix](bug-advocates-end-every-round.md) (**kept**) | 4.5 / 4.8 | 3.3 / 3.8 | | 5.6 / 5.7 | 18 / 19 | 9.3 / 12 |
+| And [the advocate's fix](bugs/advocates-end-every-round.md) (**kept**) | 4.5 / 4.8 | 3.3 / 3.8 | | 5.6 / 5.7 | 18 / 19 | 9.3 / 12 |
 
 A wait of 0 means that every operation had ended within those first 5 s. With links that were never full, the first case takes 4.5 s too, so it has little margin, and **is not cured**.
 Once the timetable had changed again, one seed of 24 took 5.9 s: its voters differed over whose turn it was, and a stand-in cost a second. Its test has 96 seeds, so that it meets such a one.

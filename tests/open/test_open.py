@@ -1,4 +1,4 @@
-"""Runs each open bug's script, and expects it to fail. docs/testing.md says how they are written."""
+"""Runs each open bug's script, and expects it to fail. docs/dev/testing.md says how they are written."""
 
 import os
 import subprocess

@@ -1,5 +1,5 @@
 //! Runs a cluster of real processes on loopback, under load, faults and liars, and checks what its
-//! clients were told. `docs/faults.md` describes the scenarios.
+//! clients were told. `docs/dev/faults.md` describes the scenarios.
 
 mod cluster;
 mod fault;

@@ -24,7 +24,7 @@ const ROUND_BITS: u32 = 36;
 #[derive(Clone, Debug)]
 pub enum FloorKeeping {
     /// Nowhere. This is for tests of a node, which must see a stale answer in order to report it
-    /// (journal/bug-client-accepts-earlier-round.md).
+    /// (journal/bugs/client-accepts-earlier-round.md).
     Off,
     InMemory,
     /// Also in this folder, for later programs. It is written once for each new roster.

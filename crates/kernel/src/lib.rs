@@ -1,4 +1,4 @@
-//! The numbered rules of `docs/protocol.md`, and the keys. Every answer that a client gets depends on
+//! The numbered rules of `docs/dev/spec.md`, and the keys. Every answer that a client gets depends on
 //! this crate, and on no other part of the protocol.
 //!
 //! [`Kernel`] is one member under one roster. It sends nothing and reads no clock: its caller decides

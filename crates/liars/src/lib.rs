@@ -4,7 +4,7 @@
 //! run share one [`Plot`], so they know each other, pick the same victim and sign whatever a fellow
 //! cuts. Given the same plot and the same events, a liar tells the same lies.
 //!
-//! Each lie is one file. `docs/faults.md` lists them, with what each costs correct nodes.
+//! Each lie is one file. `docs/dev/faults.md` lists them, with what each costs correct nodes.
 
 mod any;
 mod context;

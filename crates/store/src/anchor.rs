@@ -3,7 +3,7 @@
 //! Each log has an empty file beside it, its anchor, and records what the file system says of that
 //! file and no copying program can keep. The log's own file would not do, since a backup can be
 //! written over it in place. An anchor's name is new at every checkpoint, so a backup's has to be
-//! created again. See `journal/bug-earlier-roster-serves.md`.
+//! created again. See `journal/bugs/earlier-roster-serves.md`.
 
 use std::fs::{self, File, Metadata};
 use std::io;

@@ -4,7 +4,7 @@
 docs/operations.md says that f+1 public sites are enough to tolerate f faults.
 Trigger: of 40 sites in three regions, on round trips of 40 ms, 14 are public and 26 are behind NAT.
 13 public ones are killed. Updates under way get 504, and on a busy machine later ones too.
-What is left has no known cause: journal/bug-public-sites-die-together.md has the latest two that were removed.
+What is left has no known cause: journal/bugs/public-sites-die-together.md has the latest two that were removed.
 CONTROL=1 kills 13 hidden sites instead.
 """
 

@@ -4,7 +4,7 @@
 Steps: five founders. The disks of sites 0 to 2 are imaged, and site 4 is switched off. The fleet grows to 10 (f = 3), and site 3 saves a value.
 After a blackout, sites 0 to 2 are put back on their images. They and site 4, whose folder nobody has touched, start first.
 Expected: site 4 refuses until it meets the fleet. Got: it answers a new client's scans of roster 0, and acknowledges an update that the fleet never sees.
-Neither can tell this from a plain blackout of roster 0: see journal/bug-earlier-roster-serves.md.
+Neither can tell this from a plain blackout of roster 0: see journal/bugs/earlier-roster-serves.md.
 Control: the three get copies of their files, and not images.
 """
 

@@ -2,7 +2,7 @@
 """A node with a tenth of the bandwidth that its scans need does not finish a scan in 30 s, among 16 nodes.
 
 Steps: `stillframe-chaos -n 16 --seed 0 slow-link`, then the same with seed 1.
-Expected: both pass. docs/faults.md excuses only fleets of 12 nodes or fewer.
+Expected: both pass. docs/dev/faults.md excuses only fleets of 12 nodes or fewer.
 Got: "at the slow node: The scan did not finish in 29.75s".
 CONTROL=1: the scenario `none`.
 """

@@ -1,4 +1,4 @@
-//! The bounds of each search. `docs/testing.md` has their sizes.
+//! The bounds of each search. `docs/dev/testing.md` has their sizes.
 
 use crate::cluster::Pick::{Forged, Guess, Liars, LiarsClaims, Owners};
 use crate::cluster::{Bounds, Budget, Pick};

@@ -1,12 +1,0 @@
-# One node of 600 stayed behind among 199 liars, and that is still open
-
-**Found by** a run on the fleet of 9d82277, with mixed liars and seed 7001. One correct node stopped at round 32, within 3 s of the first lie. 230 of its operations timed out. It was ready again 4 s after the load ended.
-
-It used 0.57 core where the rest used 0.12, and 71 MiB against 55. It heard a quorum all the time, and received no more than its neighbours, so no flood was aimed at it. Its log shows nothing more.
-
-**The cause was not found.** Among 148 simulated members with mixed liars and waves of the same size, nodes that were cut off for 1.2 s were served within 2.1 s, in three seeds.
-The simulator charges nothing for the core's own logic, so it would not show turns that grow long in a node that is behind. One cause was suggested by reading: such turns hold the core's lock, and the thread that takes in fetched values then gets it too seldom. 6b3482e mends that.
-Among 40 real nodes with 12 liars, paused ones were served again within 1 s. The next step is a profile of a real node in that state.
-
-**A second sighting.** In a later run among 199 liars, with the first build of [lateness](lateness.md), over 170 operations timed out, and the errors that we read were from three correct nodes on one machine. They used up to 0.20 core, and the worst machine of that run lost 0.58 of a core to other tenants.
-We did not check that it was theirs. The next run among liars had no failure, and its longest waits were again at neighbours on one machine. So a starved machine is now the first suspect.

@@ -1,38 +1,0 @@
-# Public sites that died together were waited for one by one
-
-**Found by** two model testers, with real nodes ([the first reports](bug-dead-public-sites-asked-first.md)). It is fixed in the simulator, and **still open with real nodes**.
-
-**How it showed.** Of 40 sites, 14 were public, and 13 of those were killed under load. Updates under way failed, and service returned after 6 or 7 s.
-The simulator shows it if all round trips take 40 ms and the load begins before the deaths. Counts of messages by kind, for each quarter of a second, then showed two causes.
-
-**Causes.**
-
-- A member took its rank as a cutter once, when the round began. Public members all come before hidden ones, so the 13 dead were one run of the order. A round that began just before polls
-  missed them (2.5 s and a few trips) waited out every one: in one trace it began at 2.5 s, and had its first cut at 5.2.
-- A hidden member that missed its relay turned to the next, which was dead too. It found the live one only as further ways were lost in turn.
-
-**Fix.** In a fleet with hidden members, a cutter counts the turns afresh when some before it are missed, and takes the earlier of its two times (`Cutter::move_up`).
-While a relay in use has been silent for half of its patience, up to 16 public members are probed, and silent ones come later as relays (`Ways::look_ahead`).
-
-| The longest operation, in 12 seeds | Median | Worst | Seeds over 5 s |
-|---|---|---|---|
-| Before | 5.0 s | 6.1 s | 7 |
-| With the cutters' fix alone | 4.6 s | 4.9 s | 0 |
-| With both | 4.0 s | 4.3 s | 0 |
-
-Among 16 sites with 5% loss, the median of 24 seeds fell from 3.4 to 3.2 s. Among 7 with 8% loss it stayed at 2.5 s, and the worst of 120 seeds rose from 4.3 to 4.5. The report about seven sites did not repeat, with or without the fix.
-
-**Tests.** Both in `crates/sim/tests/nat/deaths.rs` fail without the fix. A first form of the second counted turns to further dead relays. There were still 15, so it now times the turn to the live one: 1.9 s, against 2.6.
-
-**Cost.** A few more probes while a relay is silent, and rival cuts in the round that meets the deaths. Cutters in a fleet with no hidden member are unchanged.
-
-**Still open.** Real nodes, on a shared machine, show no clear gain in so few runs. These are the updates that failed in each run, from the kill on:
-
-| Sites | Before | After |
-|---|---|---|
-| 25 | 0, 7, 0 | 0, 0, 1 |
-| 40 | 22, 6, 26 | 10, 6, 12, 21 |
-| 40, with the processors overfull | The set-up failed | 18, 43 |
-
-With the fix and processors to spare, steady service among 40 returned after 5 to 6 s, and no update that began after 5 s failed. The simulator's connections take no time, while real values must wait
-for new ones to the last relay. That may be the rest, and was not traced. `dead_public_sites_stall_updates` judges only what begins after 5 s, and failed only with overfull processors.

@@ -1,16 +1,0 @@
-# A row of totals or a placeholder in a host list became members
-
-A model tester found it.
-
-**How it showed.** Four hosts and a last row `Summe;;4` gave eight members, so the four real ones were short of a quorum. `TBD` gave a fifth.
-
-**Cause.** Only three English words were refused.
-
-**Fix.** A row is judged against the others, and refused by its line and name: a short name where at least half are full, a plain word where at least half are numbered
-or have the region that it lacks, and a last word with no region whose count is the sum of those above. A few more words are refused anywhere. `HOST:PORT` always passes.
-
-**Test.** `a_row_that_stands_out_never_becomes_a_member`, in `crates/config/tests/hosts.rs`.
-
-**Cost.** A real short name among full ones now needs its port. An unknown placeholder among plain words, with a region, still cannot be told from a host.
-
-The refusal of every row that stands out also hit real lists, and is now [a note](bug-real-hosts-refused.md).
