@@ -93,7 +93,7 @@ struct Book {
 }
 
 impl Book {
-    /// P4: drops the oldest period that `may_go`, if there is one.
+    /// C4: drops the oldest period that `may_go`, if there is one.
     fn drop_one(&mut self, may_go: impl Fn(Period) -> bool) -> bool {
         let Some(at) = self.pages.iter().position(|page| may_go(page.period)) else { return false };
         let period = self.pages.remove(at).period;
@@ -121,7 +121,7 @@ impl Claims {
         (rest.is_empty() && claims.0.values().all(is_bounded)).then_some(claims)
     }
 
-    /// P5: what is believed of a key that has been replaced or retired. A doubt covers all that it
+    /// C5: what is believed of a key that has been replaced or retired. A doubt covers all that it
     /// was granted, so what a thief may have written need not stop its site for good. The periods
     /// that it lists still count, in case the operator names too early a one as free of that doubt.
     pub fn decode_of_earlier_key(bytes: &[u8]) -> Self {
@@ -130,7 +130,7 @@ impl Claims {
         claims.restage(|stage| if stage == Stage::GivenBack { stage } else { Stage::Unsure })
     }
 
-    /// P3: what a process takes over from an earlier one, whose calls have ended with it.
+    /// C3: what a process takes over from an earlier one, whose calls have ended with it.
     pub fn inherited(self) -> Self {
         self.restage(|stage| if let Stage::Asked(_) = stage { Stage::Unsure } else { stage })
     }

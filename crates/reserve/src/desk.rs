@@ -38,7 +38,7 @@ pub struct Desk {
     claims: Claims,
     /// Its slot was void or garbled, so it cannot know what it has been granted.
     is_lost: bool,
-    /// The number of the roster under which it last read its slot. No other signs its writes (P1).
+    /// The number of the roster under which it last read its slot. No other signs its writes (C1).
     roster: u32,
     /// A later roster that it has seen, and the first write since then.
     crossing: Option<(u32, Edition)>,
@@ -276,7 +276,7 @@ impl Desk {
         }
     }
 
-    /// Answers all who wait for the claim, and withdraws it if it is undecided (P3).
+    /// Answers all who wait for the claim, and withdraws it if it is undecided (C3).
     fn close(&mut self, name: Name, outcome: Outcome) {
         let Case { calls, .. } = self.cases.remove(&name).unwrap_or_default();
         let claim = self.claims.find(name).copied();

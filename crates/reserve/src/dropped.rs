@@ -1,4 +1,4 @@
-//! The periods that a site no longer lists, in which it counts at its full rating (P4).
+//! The periods that a site no longer lists, in which it counts at its full rating (C4).
 
 use serde::{Deserialize, Serialize};
 

@@ -1,18 +1,18 @@
 //! Reservations: a site saves a claim, and grants it only if a view that shows it has room for all.
 //!
-//! `docs/reservations.md` has the numbered rules and the argument. Nothing here has a clock or does
+//! `docs/dev/spec.md` has the numbered rules and the argument. Nothing here has a clock or does
 //! I/O, and all that it needs of a node is an update and a scan.
 //!
 //! | Module | Job | Rules |
 //! |---|---|---|
-//! | `claims`, `dropped` | What one site lists, within a bounded size | P4 |
+//! | `claims`, `dropped` | What one site lists, within a bounded size | C4 |
 //! | `seen` | Every site's claims in one view | |
-//! | `tally` | What each site counts for in one period, and whether that fits | P2, P4, P5 |
+//! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
-//! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | P2, P3 |
+//! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
 //! | `receipt` | What a site signs for a grant | |
 //!
-//! The kernel carries claims from one entry to the next (P1), and works out the doubts (P5).
+//! The kernel carries claims from one entry to the next (C1), and works out the doubts (C5).
 
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
 

@@ -11,9 +11,9 @@ use crate::{Amount, Name, Period, Seen};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
     Listed,
-    /// It no longer lists the period (P4).
+    /// It no longer lists the period (C4).
     Dropped,
-    /// Its key was replaced or retired, and the period is not known to be free of that doubt (P5).
+    /// Its key was replaced or retired, and the period is not known to be free of that doubt (C5).
     InDoubt,
     /// Its slot is void or garbled, or its key has been caught lying.
     Lying,
@@ -62,7 +62,7 @@ impl Count<'_> {
 pub struct Tally<'a> {
     /// The lowest limit that may hold in the period.
     pub limit: Amount,
-    /// A disaster may have lost claims on the period, so nothing is free (P5).
+    /// A disaster may have lost claims on the period, so nothing is free (C5).
     pub is_lost: bool,
     /// Each site that is in the pool or may have been, in order.
     pub counts: Vec<Count<'a>>,
@@ -124,7 +124,7 @@ impl<'a> Tally<'a> {
         if self.is_lost { 0 } else { self.limit.saturating_sub(self.taken()) }
     }
 
-    /// P2: whether every claim that counts at the site may be granted on this view.
+    /// C2: whether every claim that counts at the site may be granted on this view.
     pub fn has_room_at(&self, slot: NodeId) -> bool {
         let is_within_rating = |own: &Count| own.unbounded(Claim::counts) <= own.rating;
         !self.is_lost

@@ -160,7 +160,7 @@ async fn run(
         if !Arc::ptr_eq(&highest, &sight.snapshot) {
             sight = Sight::of(handle, highest.clone(), Some(&sight.seen)).map_or(sight, Arc::new);
         }
-        // P2: the desk must not take a view from before a write for one from after it.
+        // C2: the desk must not take a view from before a write for one from after it.
         if sight.snapshot.height() == highest.height() {
             desk.handle_saved(saved);
         }

@@ -1,4 +1,4 @@
-//! Moves a site from one roster to the next. The kernel holds the rules, which are in `docs/roster.md`.
+//! Moves a site from one roster to the next. The kernel holds the rules, which are in `docs/dev/spec.md`.
 //!
 //! The members first **choose** one of the changes that the operator has signed, and serve meanwhile.
 //! A voter that sees the decision **closes**: from then on it answers no scan, and votes only to

@@ -2,7 +2,7 @@
 //!
 //! A body with no claims is the bare value, as in every release. Any other is the value and then a
 //! **tail**: the claims, their length, a byte of flags and [`MARK`]. The kernel only carries claims
-//! on (P1). `stillframe-reserve` reads them.
+//! on (C1). `stillframe-reserve` reads them.
 
 use bytes::Bytes;
 
@@ -151,7 +151,7 @@ impl Draft {
             + self.claims.as_ref().map_or(Body::split(shown).1, |it| &it.1).len()
     }
 
-    /// P1: what the owner of `slot` signs. It has no value but one that this process was given.
+    /// C1: what the owner of `slot` signs. It has no value but one that this process was given.
     /// Claims that it was never given are carried on from `shown`, the slot's newest body, at `seq`, in
     /// a view that covers all that was ever acknowledged. So are those that it was given under another
     /// roster, which it may have served past its end (H12).

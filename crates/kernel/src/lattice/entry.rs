@@ -13,7 +13,7 @@ pub const VALUE_BYTES_MAX: usize = 65_536;
 
 const FIRST_ANNEX: NodeId = SLOTS_MAX as NodeId;
 
-/// P1: a slot's **annex** is a second cell of the view, for the entries that have claims and no
+/// C1: a slot's **annex** is a second cell of the view, for the entries that have claims and no
 /// value. So a claim never takes the place of a value that its process does not know of.
 pub fn annex_of(slot: NodeId) -> NodeId {
     slot | FIRST_ANNEX

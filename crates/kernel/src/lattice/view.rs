@@ -135,7 +135,7 @@ impl View {
         }
     }
 
-    /// The cell with the slot's newest entry, and so with its claims (P1).
+    /// The cell with the slot's newest entry, and so with its claims (C1).
     pub fn newest_cell(&self, slot: NodeId) -> NodeId {
         let annex = annex_of(slot);
         let is_newer = !self.1.is_empty() && self.version(annex).seq > self.version(slot).seq;
@@ -262,7 +262,7 @@ impl Snapshot {
         self.view.index(cell).map_or(&EMPTY, |at| &self.values[at])
     }
 
-    /// The seq and the body of the slot's newest entry, which has its claims (P1).
+    /// The seq and the body of the slot's newest entry, which has its claims (C1).
     pub fn newest(&self, slot: NodeId) -> (Seq, &Bytes) {
         (self.view.seq(slot), self.body(self.view.newest_cell(slot)))
     }

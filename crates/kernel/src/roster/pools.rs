@@ -1,6 +1,6 @@
 //! The pools that sites reserve from, and the doubts that the roster's past casts on their periods.
 //!
-//! `docs/reservations.md` has the rules. All of this follows from what the operator has signed, so
+//! `docs/dev/spec.md` has the rules. All of this follows from what the operator has signed, so
 //! every site that reads one view counts by the same figures.
 
 use std::collections::BTreeMap;
@@ -168,7 +168,7 @@ impl Pools {
         self.key_ends.get(&slot).is_some_and(|end| number_at(seq) < *end)
     }
 
-    /// P5: the roster with that number casts this doubt on every pool that it can concern.
+    /// C5: the roster with that number casts this doubt on every pool that it can concern.
     pub(super) fn doubt(&mut self, roster: u32, cause: &Cause) {
         if let Cause::Key(slot) = cause {
             self.key_ends.insert(*slot, roster);

@@ -1,4 +1,4 @@
-//! P1: what owners, hand-overs and paths make of a slot that has an annex.
+//! C1: what owners, hand-overs and paths make of a slot that has an annex.
 
 use stillframe_kernel::crypto::{Digest, encode};
 use stillframe_kernel::lattice::{

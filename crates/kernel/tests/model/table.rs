@@ -315,7 +315,7 @@ impl Table {
                 let [_, shown] = world::parts(Digest::of(kernel.snapshot().newest(OWNER).1));
                 if let Some(held) = kernel.sign_update(world::NOW) {
                     let [_, claims] = world::parts(held.entry().digest);
-                    assert!(claims >= shown, "P1: an entry sets the slot's claims back");
+                    assert!(claims >= shown, "C1: an entry sets the slot's claims back");
                     outputs.push(Output::Signed(*held.entry()));
                 }
             }

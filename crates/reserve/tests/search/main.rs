@@ -1,4 +1,4 @@
-//! Checks the rule of `docs/reservations.md` on an ideal store.
+//! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
 mod orders;
 mod receipts;
