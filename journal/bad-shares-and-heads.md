@@ -1,5 +1,7 @@
 # Bad shares and bad heads
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** A third of 100 processes sending bad shares stopped updates for 0.44 s when they began, and a third falling silent did about the same.
 Over ten seconds that one stall is the p99. It came to light in the timelines of `stillframe-chaos -v`, where only the first second was bad.
 

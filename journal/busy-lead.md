@@ -1,5 +1,7 @@
 # A lead that is busy and not gone
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** With 199 mixed liars on 150 real machines, thousands of operations missed the 5 s deadline. The simulator showed nothing like it, even with work charged.
 
 **How we knew.** Counting messages by kind showed only that every detour was in use. Timing the lead's turns inside its process showed the cause. It shared two cores with

@@ -66,10 +66,12 @@ Two findings needed no change, and now have tests:
 
 ## Not fixed
 
-- **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needs a new roster file.
+- **A visit (H7) carries one note.** A member that has missed over 1 MiB of changes, and has no link left to any member, needed a new roster file. That was [fixed later](bugs/long-history.md).
 - **Forwarding for hidden members** could be repeated, dropped and flooded. That was [fixed later](bugs/forwarding.md).
 
 ## The caps
+
+The sizes are those at the time of writing. Each module states its own.
 
 | Where | Cap | When liars fill it |
 |---|---|---|

@@ -1,5 +1,7 @@
 # Heads make the certificates
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Once most voters have voted for a ballot, a poll's answers name it, and a scan must wait for its certificate. That went from the heads to the lead and
 back. So the slowest scans paid a round trip between regions, and every fault of the lead's reached scans: a lead that hung, dawdled or hid certificates.
 

@@ -1,5 +1,7 @@
 # How to check the protocol: seeds, scripts or a model
 
+> This entry was written for release 0.1.0. Seeds and scripts stand, and the last section has the model check that replaced most abstract models. The lead and the heads are [gone](no-lead.md).
+
 ## The problem
 
 A fault in the rules or in their code may need one schedule in millions. One known example is a wiped

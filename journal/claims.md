@@ -1,5 +1,7 @@
 # One signature for a wave
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Every node checked every owner's signature: 10 ms a wave at 600 nodes, more than all its other work.
 
 **Options.**

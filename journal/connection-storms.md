@@ -1,5 +1,7 @@
 # Why liars sank the real fleet and not the simulated one
 
+> This entry was written for release 0.1.0. It has been replaced by [datagrams](datagrams.md).
+
 **The problem.** The simulator gave 109 / 482 ms for scan / acknowledgment p99 with 199 mixed liars. On 145 machines nearly the same code gave 945 / 3,840, with stalls of over 2 s.
 
 **Finding it.** A throwaway build of the simulator charged each node for its work, at 2.5 times these costs: 1.1 ms a pairing, 25 µs a signature, 8 µs a message, 0.4 ms at each

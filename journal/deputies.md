@@ -1,5 +1,7 @@
 # Polls among lying heads
 
+> This entry was written for release 0.1.0. It has been replaced by [hubs](hubs.md).
+
 **The problem.** Polls travelled only through the heads, which the lead picks and audits. A lying lead appoints liars (`censor-scanner`), and a head can spoil polls
 while it relays calls well (`twins`). With mixed liars at 600 simulated members, scan p99 stayed at 203 to 325 ms after the waves had been mended. Half the late
 polls had met a bad portal, and half were short of a quorum.

@@ -1,5 +1,7 @@
 # Sending a value as a difference
 
+> This entry was written for release 0.1.0. Values still travel as differences. The heads and portals are gone, and [hubs](hubs.md) take turns.
+
 **The problem.** Telemetry changes a tenth of its fields at a time, yet every node received all 2 KB in every wave.
 
 **Options.**

@@ -1,5 +1,7 @@
 # Waves where every hop is slow
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** With every site on a cellular link, acknowledgments should take at most 750 ms. Figures are simulated p50 / p99 in ms, with
 `measure --telemetry --regions 1 --round-trip-near 80ms --loss 0.5 --link-mbit 20 --jitter 1ms`: two or three seeds at 100 members, and one at 600, with few scans.
 

@@ -1,5 +1,7 @@
 # What a flooding peer costs
 
+> This entry was written for release 0.1.0. A node still stops reading from a peer that floods it. The lead and the heads are [gone](no-lead.md), and with them the asks that the lead granted.
+
 **The problem.** Among 199 liars the busiest correct node took in 470 Mbit/s. With 33 `flood-entries` liars of 100 it was 220, against 22
 with none. That node used 0.17 core, no more than in a calm run. So a flood takes the link, not the processor.
 

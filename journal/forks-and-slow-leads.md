@@ -1,5 +1,7 @@
 # Leads that make scans wait
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 ## A lead that forks
 
 **The problem.** `fork` cost real scans 2.9x for as long as it led, and it was never replaced. Half of the correct voters were shown the losing view, and had to fetch the certified one.

@@ -1,5 +1,7 @@
 # Filling a wave's gaps
 
+> This entry was written for release 0.1.0. Its idea stands, but the core has been [rewritten with no lead](no-lead.md).
+
 **The problem.** With 199 mixed liars among 600 simulated members, acknowledgments took 2.7 s. A value takes three hops there, so a wave reaches each node
 through some 60 relays, and nearly every node lacked part of every wave. All of them turned to 24 heads and the lead, which could not supply them.
 

@@ -1,5 +1,7 @@
 # Going around liars
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Every relay, head and lead is an untrusted shortcut, and a node that is left waiting goes around it.
 That kept every promise from the start, but not the goal of a p99 within twice the calm one. The first runs of the liars
 showed waits of seconds, and for `withhold` operations that had not finished 10 s after the run.

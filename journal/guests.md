@@ -1,7 +1,7 @@
 # Members that do not vote
 
 **The problem.** Every site had to vote and to receive every value: 5.8 TB a month at 600 sites, even for a dispatcher that needs 20 slots. A control room had to trust one site.
-Real plants have thousands of home batteries, which must not hold the votes. [docs/guests.md](../docs/guests.md) has the rules that we chose.
+Real plants have thousands of home batteries, which must not hold the votes. [The specification](../docs/dev/spec.md#light-sites-and-observers) has the rules that we chose.
 
 ## Choices
 

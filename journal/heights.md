@@ -1,5 +1,7 @@
 # Ordering certificates by one number
 
+> This entry was written for release 0.1.0. Answers are still heights (R10). The lead and the heads are [gone](no-lead.md), and a muster now fetches the other members' locks (R12).
+
 **The problem.** In the starting design, a scan that the lead left out asked every voter for its lock, joined q of them, and proposed the
 join. A restart after a blackout did the same with n−f locks. Each answer is a view and its seals, and 600 nodes asking 600 others is
 360,000 such answers and 180,000 TLS handshakes. Nothing failed to show this: it was plain on paper, before any code.

@@ -1,5 +1,7 @@
 # Sources that are late
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Among 199 liars the fleet's median acknowledgment stayed near 1,000 ms. We simulated 600 members with every lie but the leads', and with `--work 5`, since
 2.5 does not show it. The median was 427 and 738 in two seeds, against 291 and 303. We logged when each entry was signed, when it reached the lead and through whom.
 

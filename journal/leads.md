@@ -1,5 +1,7 @@
 # Who proposes
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Any node may propose, but 600 rival proposers would spend their time joining each other's seals. One must speak first, and
 be replaced quickly, without an election that safety or termination could come to rest on.
 

@@ -1,5 +1,7 @@
 # A liar that succeeds itself
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** A voter that had been impatient for six steps served a successor of any term, since voters that began to wait at different times count differently. An independent reader of the code built a liar that
 seals nothing and stands for its own next term every 20 ms. If the seven members after it in the succession are faulty too, voters reach the seventh step before a correct one stands. The liar then wins, and is followed by
 the same seven. No seed had found this, because none of our liars picked its term. `usurp` now does. The succession is public, so an attacker can pick whom to corrupt.

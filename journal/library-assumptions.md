@@ -1,5 +1,7 @@
 # What the code assumes about its libraries
 
+> This entry was written for release 0.1.0. Rows were added for 0.2.0. Three of its assumptions have since failed, and the code no longer makes them: [sectors that stay whole](bugs/write-covers-synced-bytes.md), [an alignment of 4 KiB](bugs/large-alignment-stops-node.md), and [the meaning of a TCP timeout](bugs/unread-peer-shrinks-packets.md).
+
 Each assumption was read against the source of the version in `Cargo.lock`, or against Linux's manual pages (6.03). Read
 its rows again when a library is upgraded.
 

@@ -1,5 +1,7 @@
 # The longest update when a machine fails
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** The goal is that no operation waits over 500 ms when any one machine dies or hangs. Scans meet it. Updates took up to 727 ms, and about 700 with no fault at all.
 
 **How we knew why.** We logged each of the lead's calls on 150 machines. A wave left every 158 ms, which is what the link's budget allows. An update waits for the rest of one wave and then for its own: about 310 ms.

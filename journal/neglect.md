@@ -1,5 +1,7 @@
 # Voters see for themselves what a lead leaves out
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Among 600 real nodes, a lead that censored one slot kept its victim waiting for 12 s, which is past the clients' deadline. Among 100, leads that cut no wave
 cost every update 4.7 times its usual p99. The simulator showed the same once we measured from the first lie: a longest wait of 3.6 s at 100 members, and 5 s at 600.
 

@@ -1,5 +1,7 @@
 # Many nodes on one machine
 
+> This entry was written for release 0.1.0. It has been replaced by [threads-and-cost](threads-and-cost.md).
+
 **The problem.** On one 32-core machine, at the full rates, 100 nodes should have a scan p99 of 12 ms and an acknowledgment p99 of 100. With 600 nodes
 every operation should finish, at 250 ms and 1 s. Both goals are missed, and **600 nodes do much worse than on 0.1.0**. None of the attempts below was kept. [A later fix](bugs/lateness-makes-work.md) has runs with long timeouts.
 

@@ -1,5 +1,7 @@
 # Staying up when short of processor
 
+> This entry was written for release 0.1.0. It has been replaced by [lateness](lateness.md).
+
 **The problem.** With every fault test passing in the simulator, 600 real nodes on one 32-core machine certified 8 views in 17 s, and 96% of
 updates timed out. The simulator charges nothing for computing, so it could not show this. Counting messages by kind on the real nodes did.
 

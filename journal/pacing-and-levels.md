@@ -1,5 +1,7 @@
 # How often waves go, and through how many levels
 
+> This entry was written for release 0.1.0. It has been replaced by [beat-and-period](beat-and-period.md).
+
 ## Waves a second
 
 **The problem.** More waves make values fresher, and each costs every node three pairings and a copy of every value.

@@ -1,5 +1,7 @@
 # What a node does about a proven liar
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Among 100 real processes, 33 `slander` liars cost acknowledgments 4.0x and scans 1.9x, and `twins` cost scans 2.4x. There was one penalty,
 shunning, which ignored a peer for ten minutes. A proof of equivocation carried none beyond a side track.
 

@@ -1,5 +1,7 @@
 # Scanning without the lead
 
+> This entry was written for release 0.1.0. Polls and tags stand. [Hubs](hubs.md) have replaced the portals and heads, and [a poll now stands in for a certificate](poll-for-certificate.md).
+
 **The problem.** A scan through the lead takes eight hops, four of them between regions. Every such ballot costs each voter a signature and
 each scanner a pairing. At 100 nodes the lead used 0.6 core and sent 80 Mbit/s, and scans stopped whenever it died.
 

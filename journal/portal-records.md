@@ -1,5 +1,7 @@
 # Scanners keep records, and portals go direct
 
+> This entry was written for release 0.1.0. It has been replaced by [hubs](hubs.md).
+
 **The problem.** Once [portals followed from the roster](portals.md), a lying one kept its place. Simulated in four regions, scan p99 was 102 ms under `skim`, 90 under `garble`
 and 65 under `delay`, against 30. Among real processes `silent` and `garble` cost 2.2x and 2.1x.
 

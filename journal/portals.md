@@ -1,5 +1,7 @@
 # Portals follow from the roster
 
+> This entry was written for release 0.1.0. It has been replaced by [hubs](hubs.md).
+
 **The problem.** On slower machines the fleet's scan p99 was about 200 ms, with a median of 70. A portal was one of the heads, and so the busiest member. The lead took a busy head for
 a bad one and replaced it. The new portal had to connect to its whole block, which made it slow in turn, and meanwhile its scanners opened other portals, each of which asked every row.
 

@@ -1,5 +1,7 @@
 # A lead that only some voters have caught
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Among 100 real processes, `bad-share`, `garble` and `twins` were each within twice the calm p99 in some runs, and at three to six times in others. We took that for the host's noise, and
 then for a regression. A log of every call showed one difference: **in most bad runs the first lead was a liar.** These lies are not a lead's, so it is one by chance, in a run of three.
 

@@ -1,5 +1,7 @@
 # Why service was slow to return
 
+> This entry was written for release 0.1.0. It has been replaced by [blackouts](blackouts.md).
+
 On the real fleet, the last site was served 7 s after a one-way cut had healed, and was ready 7 s after a blackout. The goal is 5.
 
 ## A region that could not be heard

@@ -4,7 +4,7 @@
 It oversold in the ten ways that the last table lists, and each fix added a timer or a list that the next tester got round. A model that tried the product as a new user oversold 7 periods of 60 with its first dispatcher.
 `81fc412` is the last commit with that agent.
 
-[docs/reservations.md](../docs/reservations.md#how-it-works) has the rule. This entry has the choices. Options with no figure were ruled out by argument, and not built.
+[The specification](../docs/dev/spec.md#reservations) has the rule. This entry has the choices. Options with no figure were ruled out by argument, and not built.
 
 ## Where claims live
 

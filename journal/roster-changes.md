@@ -1,7 +1,9 @@
 # Changing the roster
 
+> This entry was written for release 0.1.0. Its rules stand. The lead and its terms are [gone](no-lead.md), the searches now run [the real kernel](checking-the-protocol.md#a-model-check-of-the-real-kernel), and [turns](bugs/rivals-leapfrog.md) end a contest of rivals. A node that votes at once now [takes its floor from a poll](bugs/ended-roster-rejoins-in-silence.md).
+
 **The problem.** A fleet gains sites and must shut out stolen keys, without stopping. There is no log in which to order a change,
-and two quorums that share no member can each go their own way. [docs/roster.md](../docs/roster.md) has the rules that came out.
+and two quorums that share no member can each go their own way. [The specification](../docs/dev/spec.md#changing-the-roster) has the rules that came out.
 
 ## The roster as a slot, or closing
 

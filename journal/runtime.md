@@ -1,5 +1,7 @@
 # What the runtime costs
 
+> This entry was written for release 0.1.0. A node still runs on plain event loops, but [scans](datagrams.md) and [TCP](threads-and-cost.md) now have threads of their own.
+
 ## The problem
 
 Six hundred nodes must fit on 32 cores, at about 500 small messages and 8 MB a second each way for each node. Whatever

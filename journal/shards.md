@@ -1,5 +1,7 @@
 # Storing a shard instead of the wave
 
+> This entry was written for release 0.1.0. Every voter still codes the whole wave. The lead is [gone](no-lead.md), and a shard now lasts for the three rounds of its seal (R15).
+
 **The problem.** Writing every value costs 3.8 MB/s a node at 100 nodes, and about 8 MB/s at 600. The target is 0.3.
 
 **Options.**

@@ -1,5 +1,7 @@
 # Simulating work, the fleet, and 10,000 members
 
+> This entry was written for release 0.1.0. The simulator still charges for work in this way. The portals and heads are [gone](hubs.md), and the sizes of a node's tables are those of the old core.
+
 ## Charging for work
 
 **The problem.** With computing free, the simulator missed what sank the real fleet ([connection-storms](connection-storms.md)).

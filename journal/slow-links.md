@@ -1,5 +1,7 @@
 # Slow and lossy links
 
+> This entry was written for release 0.1.0. It has been replaced by [hubs](hubs.md).
+
 Figures are p99 in ms, scan / acknowledgment, one run each unless a range is given.
 
 ## One node with a tenth of the bandwidth

@@ -1,5 +1,7 @@
 # A quorum that needs the slow members
 
+> This entry was written for release 0.1.0. It has been replaced by [giving-up-a-turn](giving-up-a-turn.md).
+
 **The problem.** [The audit](../audit/README.md) ran 16 nodes at 80 ms round trips, slowed five to 400 ms or more, and paused five others. Updates took 5 to 10 s, and one node had no
 acknowledgment within its clients' deadline for a minute. A round needs two of the slow round trips, and an update about two rounds.
 

@@ -1,5 +1,7 @@
 # A whole region on slow links
 
+> This entry was written for release 0.1.0. It has been replaced by [giving-up-a-turn](giving-up-a-turn.md).
+
 **The problem.** On the real fleet one region added 60 ms and 1% loss to what it sent, and the others' acknowledgments took 3.4 times as long.
 Figures are p99 in ms, scan / acknowledgment, simulated with `measure --telemetry --slow-region`, one run each.
 

@@ -1,5 +1,7 @@
 # Pairings on a spare thread
 
+> This entry was written for release 0.1.0. It has been replaced by [threads-and-cost](threads-and-cost.md).
+
 **The problem.** At 100 nodes on one machine, scan p99 was 30 ms against a goal of 25. We first measured what could be gained. With the
 pairings skipped (an unsafe build, never committed) it was 17 ms, and with no updates at all 14. So a scan mostly waited behind pairings: at one of
 the six nodes on its way, or for a processor that another node's pairing held. Even the load generator was 8 ms late at p99.

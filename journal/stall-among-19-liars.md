@@ -1,5 +1,7 @@
 # Why 19 liars stopped every scan
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** Among 19 mixed liars of 600 (seed 11, telemetry, 100 Mbit/s a site), the real fleet at `5caf85b` finished no scan anywhere for 1.4 s. Scan p99 was
 1,896 ms and acknowledgment p99 3,911. The busiest correct node sent three times its usual bytes, and the load generator ran 400 ms late. So we guessed that correct nodes' own
 detours had sunk the machines, as in [fleet](fleet.md).

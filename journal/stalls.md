@@ -1,5 +1,7 @@
 # How long a node remembers its stalls
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The question.** `9a4e5bf` made a node forget its late timers after 1 s instead of 4.8, so that voters would [turn from a stifling lead](forks-and-slow-leads.md#real-voters-did-not-complain).
 Single runs then suggested that it had slowed large fleets.
 

@@ -1,5 +1,7 @@
 # Two processes with one key
 
+> This entry was written for release 0.1.0. Peers still hand each greeting back. [No wall clock decides](bugs/copy-stops-original.md) alone which process stops, and a new process now waits before it signs. The lead is [gone](no-lead.md).
+
 **The problem.** R2 stops a node that sees a value which its key signed and it did not. But a peer writes to one connection a
 member, so in a test with two live processes one heard nothing, never signed, and neither stopped. A copy that only scans was never
 found either, though it could take the original's replies.

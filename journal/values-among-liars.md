@@ -1,5 +1,7 @@
 # How values travel among liars
 
+> This entry was written for release 0.1.0. It has been replaced by [no-lead](no-lead.md).
+
 **The problem.** With 199 mixed liars, the fleet's median acknowledgment was 782 ms, nearly three times what it is with 199 dead. `measure --work 2.5` showed the same, at 669. To leave the leads' lies
 out, we gave 98 of 600 members the 14 lies that touch values: those of owners and relays, and `silent`, `garble`, `flood-entries` and `flood-fetches`. That is seven of each, as in `mixed`.
 

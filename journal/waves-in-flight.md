@@ -1,5 +1,7 @@
 # One wave in flight, or several
 
+> This entry was written for release 0.1.0. There is still one wave a round, but the lead is [gone](no-lead.md).
+
 **The problem.** An update waits for the wave before it to be certified, and then for its own. Overlapping waves might cut that.
 
 **Both were built.** `6ef5bcc` opens the next round with an empty ballot as soon as a wave is out for sealing. Simulated, one run each:
