@@ -1,4 +1,4 @@
-//! `node.toml`. `docs/configuration.md` describes each setting.
+//! `node.toml`. The file of that name beside this one describes each setting.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
@@ -10,6 +10,9 @@ use serde::Deserialize;
 use stillframe_core::{Roster, Tuning};
 
 use crate::text;
+
+/// A new folder's file, in which every setting but the client address is commented out.
+const TEMPLATE: &str = include_str!("node.toml");
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -111,10 +114,8 @@ impl Settings {
     }
 
     pub(crate) fn create(path: &Path, api_listen: SocketAddr) -> Result<()> {
-        let text = format!(
-            "# This node's settings. docs/configuration.md describes the others.\n\n\
-             [api]\nlisten = \"{api_listen}\"\n"
-        );
+        let text =
+            TEMPLATE.replace(&ApiSettings::default().listen.to_string(), &api_listen.to_string());
         text::create(path, &text, text::PUBLIC)
     }
 
@@ -172,6 +173,15 @@ fn assign(table: &mut toml::Table, assignment: &str) -> Result<Settings> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_template_names_real_settings_with_their_defaults() {
+        let settings = TEMPLATE.lines().filter(|line| !line.starts_with("# "));
+        let text = Vec::from_iter(settings.map(|line| line.trim_start_matches('#'))).join("\n");
+        let defaults =
+            |it: Settings| (format!("{:?}", it.tuning()), it.peers.datagrams, it.peers.bulk_nice);
+        assert_eq!(defaults(toml::from_str(&text).unwrap()), defaults(Settings::default()));
+    }
 
     #[test]
     fn settings_that_an_earlier_release_named_change_nothing() {

@@ -140,6 +140,17 @@ pub enum Command {
         signing: Signing,
     },
     /// Change settings that all members must share
+    ///
+    /// They affect only speed, and take effect with no restart.
+    ///
+    /// poll_gap_ms (1 to 500, default 12): for how long the scans of 600 voters or more are gathered
+    /// into one request to the voters. It is less in a smaller fleet, and up to four times as long
+    /// on slow links. Longer means fewer messages and slower scans.
+    ///
+    /// poll_block (4 to 1000, default 75): about the most voters that one node asks for those scans.
+    ///
+    /// cutter_rounds (1 or more, default 1): for how many rounds one voter stays first in line to
+    /// begin them. More gains nothing, and a failed voter then delays each of them.
     Set {
         /// Such as poll_gap_ms=20
         #[arg(required = true, value_name = "NAME=VALUE", value_parser = shared::edit)]
