@@ -6,7 +6,7 @@ Builds before the release were named by commit, and all called themselves 0.1.0.
 ## Commit `5caf85b`
 
 Stored data opens as it is. The wire version is 5, so let any change of the roster finish, and then restart the whole fleet at once
-([runbook](../docs/runbook.md#a-rolling-upgrade)). Earlier releases cannot read a store that was written in the middle of such a change.
+([runbook](../docs/upgrades.md#a-rolling-upgrade)). Earlier releases cannot read a store that was written in the middle of such a change.
 
 ### Added
 
@@ -25,7 +25,7 @@ Stored data opens as it is. The wire version is 5, so let any change of the rost
 
 ## Commit `d47c3c0`
 
-Stored data opens as it is, and the wire version is still 4, so nodes can be [upgraded one at a time](../docs/runbook.md#a-rolling-upgrade).
+Stored data opens as it is, and the wire version is still 4, so nodes can be [upgraded one at a time](../docs/upgrades.md#a-rolling-upgrade).
 
 ### Added
 
@@ -45,7 +45,7 @@ Stored data opens as it is, and the wire version is still 4, so nodes can be [up
 ## Commit `03670c7`
 
 Stored data opens as it is. The wire version is 4, so restart the whole fleet at once
-([runbook](../docs/runbook.md#a-rolling-upgrade)).
+([runbook](../docs/upgrades.md#a-rolling-upgrade)).
 
 ### Added
 
@@ -71,7 +71,7 @@ Stored data opens as it is. The wire version is 4, so restart the whole fleet at
 ## Commit `ec0a9d6`
 
 Stored data opens as it is. The wire version is 3, so restart the whole fleet at once
-([runbook](../docs/runbook.md#a-rolling-upgrade)).
+([runbook](../docs/upgrades.md#a-rolling-upgrade)).
 
 ### Added
 
@@ -91,7 +91,7 @@ Stored data opens as it is. The wire version is 3, so restart the whole fleet at
 ## Commit `fbbf74b`
 
 Data from 0.1.0 opens as it is. The wire version is 2, so restart the whole fleet at once
-([runbook](../docs/runbook.md#a-rolling-upgrade)).
+([runbook](../docs/upgrades.md#a-rolling-upgrade)).
 
 ### Added
 

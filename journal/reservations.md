@@ -121,3 +121,70 @@ Tests are in `python/tests/test_oversales.py`, unless they say otherwise.
 | [A disaster](bugs/disaster-frees-sold-power.md) | `test_a_disaster_frees_nothing_that_it_may_have_lost` |
 
 **Limit.** A thief who is not yet caught can give back a sold claim, as its owner could. No rule can tell the two apart.
+
+## Waits
+
+`scripts/bench/reserve target/release 100 --periods 15`, at `6b1dd97`, on one 32-core machine. Every site lists 100 earlier periods. Times are in ms, as the range of three runs.
+
+| Case | p50 | p99 | Acknowledgment p50 | Acknowledgment p99 |
+|---|---|---|---|---|
+| **20 updates of 2 KB a second at each site** | | | | |
+| One site asks | 73 to 96 | 114 to 127 | 87 to 93 | 130 to 166 |
+| All ask, and all fit | 99 to 113 | 136 to 149 | 96 to 103 | 134 to 146 |
+| All ask for 2.5 times the limit | 311 to 331 | 403 to 447 | 92 to 101 | 128 to 141 |
+| **No updates** | | | | |
+| One site asks | 28 to 32 | 52 to 57 | | |
+| All ask, and all fit | 58 to 61 | 96 to 100 | | |
+| All ask for 2.5 times the limit | 146 to 161 | 220 to 332 | | |
+| One call after another | 34 | 95 to 104 | 32 to 33 | 37 to 40 |
+
+No refused amount would have fitted. Rows of one site have only 15 calls a run. The last row's tail is probably the write that marks a grant, when it leaves just before the next call.
+A receipt was 200 KB, since it holds all 100 periods of every site. A hash tree over periods would shrink it, but every voter would have to build one for every entry of every wave.
+
+With claims that are only asked for left out of the count, `test_market.py` sold 1,101 of 900 in its third period.
+
+## A fleet with no pool
+
+`scripts/bench/local` at 100 nodes and the full load, on one idle 32-core machine, without LTO. Each pair ran in turn, three times. These two commits are all that reservations added to the path of values.
+
+| | Before `9ac0611d`, tails | After | Before `112e6da6`, annexes | After |
+|---|---|---|---|---|
+| Median CPU of a node, cores | 0.219, 0.219, 0.220 | 0.219, 0.220, 0.219 | 0.179, 0.186, 0.179 | 0.179, 0.185, 0.180 |
+| Rounds in 12 s | 187, 193, 195 | 193, 196, 200 | | |
+| Acknowledgment p99, ms | | | 130, 140, 131 | 130, 143, 131 |
+| Scan p99, ms | | | 12.2, 13.5, 12.5 | 12.2, 17.0, 13.8 |
+
+The host was short of processors in the second runs of the last two columns.
+
+## The old ways of overselling
+
+Tests are in `python/tests/test_oversales.py`, unless they say otherwise.
+
+| Way | Test |
+|---|---|
+| A scan taken for a lock | `test_of_two_sites_that_see_the_same_room_one_gets_it` |
+| Telemetry, an MQTT pipe, [a takeover](bugs/takeover-undoes-sale.md) or [a second agent](bugs/writers-shared.md) erases a claim | `test_no_update_and_no_takeover_erases_a_claim`, and `test_two_agents_at_each_node_share_its_rating` in `test_dispatcher_faults.py` |
+| [A late update](bugs/late-update-undoes-newer.md), also [after a restart](bugs/stamps-forgotten.md) | `test_telemetry_after_a_restart_carries_the_claims`, and `test_a_slot_never_falls_below_its_sales` in `test_order.py` |
+| [A stray agent's late opening](bugs/abandoned-opening.md) | `test_no_update_and_no_takeover_erases_a_claim` |
+| [A program that missed a disaster](bugs/agent-stops-with-no-successor.md) writes its old claims | The same for an agent, and the search's `a_process_that_served_an_ended_roster_erases_no_later_claim` for a node |
+| [A clock in 1970](bugs/slow-clock-lowers-claim.md) | `test_no_wrong_clock_frees_a_sale_or_stops_a_site` |
+| [A liar or a blackout empties the shelf](bugs/sale-falls-off-the-shelf.md) | The same, and the search's `refusals_push_no_period_out`. No other site can move a claim now |
+| [A new key clears a thief's mark](bugs/new-key-frees-sold-power.md) | `test_a_new_key_frees_nothing_that_a_thief_hid` |
+| [Too few saw the mark](bugs/thiefs-claim-outlives-its-mark.md) | The same: there is no mark, and every node restarts |
+| [The new key signs the thief's claim](bugs/new-key-signs-thiefs-claim.md) | The same |
+| [A retirement](bugs/retired-site-frees-sold-power.md) | `test_a_retirement_frees_nothing_that_was_sold`, and the search's `a_retired_site_counts_for_what_it_may_have_sold` for a void or garbled slot |
+| [A disaster](bugs/disaster-frees-sold-power.md) | `test_a_disaster_frees_nothing_that_it_may_have_lost` |
+
+**Limit.** A thief who is not yet caught can give back a sold claim, as its owner could. No rule can tell the two apart.
+
+## Waits
+
+These are from `scripts/bench/reserve target/release 100 --periods 10`: 100 nodes on one 32-core machine, built without LTO, each with 20 updates of 2 KB a second. Times are in milliseconds, as the range of three runs.
+
+| All sites ask at once | p50 | p99 |
+|---|---|---|
+| An update's acknowledgment, meanwhile | 91 to 97 | 136 to 145 |
+| A reservation, if all fit | 84 to 109 | 133 to 150 |
+| A reservation, if they ask for 2.5 times the limit | 226 to 237 | 299 to 352 |
+
+Each site listed 100 periods, which made a receipt 200 KB. A lower `--periods` shrinks receipts and updates alike.

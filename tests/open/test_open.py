@@ -29,8 +29,8 @@ class BrokenPromise(Exception):
 
 
 @each_script
-def test_the_readme_lists_it(script: Path) -> None:
-    assert f"`{script.stem}`" in (REPO / "README.md").read_text()
+def test_the_known_issues_list_it(script: Path) -> None:
+    assert f"`{script.stem}`" in (REPO / "docs/limits.md").read_text()
 
 
 # It is not strict, since many of the bugs are races.

@@ -1,4 +1,4 @@
-//! Open bugs that the simulator shows. Each test is expected to fail, and the README lists it.
+//! Open bugs that the simulator shows. Each test is expected to fail, and `docs/limits.md` lists it.
 
 use clap::Parser;
 use stillframe_sim::measure;
