@@ -1,6 +1,6 @@
 # Bugs
 
-There is one file for each bug that was found after 0.2.0, listed here by its cause. Each describes the code of its time. Those that are still open are among [the known issues](../limits.md#known-issues).
+There is one file for each bug that was found after 0.2.0, listed here by its cause. Each describes the code of its time. Those that are still open are among [the known issues](../../docs/limits.md#known-issues).
 
 [cost-of-the-fixes](../cost-of-the-fixes.md) has what the fixes in 0.3.0 cost together. Suspicions that were followed up are in [leads-disks-and-rosters](../leads-disks-and-rosters.md),
 [leads-clients](../leads-clients.md), [leads-liars](../leads-liars.md) and [leads-networks](../leads-networks.md).
