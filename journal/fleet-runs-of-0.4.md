@@ -202,3 +202,18 @@ At the other voters, scan / acknowledgment p99 was 90 / 701, against 75 / 479 wi
 
 **Question.** Does the mixed fleet serve its thin and cellular sites, and what do they cost the rest? One machine cannot carry 600 nodes at the full rates, and the traffic that a thin link must take grows with the fleet.
 This set has 1,500-byte packets.
+
+Each region's last 40 or so sites are the slow ones, four to a machine, and their delay is all on what they send. These are single runs of 20 s, as scan / acknowledgment p99. With every site on fibre, e0be7b1 had 95 / 704.
+
+| Sites | e0be7b1 | 0.3.0 |
+|---|---|---|
+| Fibre | 2,006 / 3,620, and 863 operations failed | 386 / 1,485 |
+| Cellular | 2,034 / 3,885, and 93 failed | 961 / 2,789 |
+| Thin | 81% of scans and 92% of updates failed | All failed |
+
+So thin sites hurt the others more than they did in 0.3.0, which no smaller run had shown. By the last second, fibre had recovered to 164 / 982.
+
+## Tenth set of machines
+
+**Question.** Do 2,000 voters bear their load if polls and waves come less often? A poll's messages grow with the number of blocks, and neither the hubs' tick nor the least period grows past 600 voters.
+Only 1,000 cores can run so many nodes.
