@@ -217,3 +217,17 @@ So thin sites hurt the others more than they did in 0.3.0, which no smaller run 
 
 **Question.** Do 2,000 voters bear their load if polls and waves come less often? A poll's messages grow with the number of blocks, and neither the hubs' tick nor the least period grows past 600 voters.
 Only 1,000 cores can run so many nodes.
+
+We gave the machines back before we saw that the recordings had been too large to fetch. Only those of seven machines came, which were among the slowest. These are their figures, from single runs of e0be7b1.
+
+| Block, tick and least period | A node's messages a second | A machine's busy share | Entries that miss their round | Disk writes, KB/s |
+|---|---|---|---|---|
+| 250, 30 ms, 90 ms | 802 | 0.65 | 91% | 3,703 |
+| 250, 30 ms, 390 ms | 897 | 0.67 | 92% | 3,578 |
+| 125, 36 ms, 600 ms, at two machines only | 477 | 0.47 | 41% | 351 |
+
+One starved machine failed over half of its updates in every run. Its failures stop in a run's last seconds, probably because the load ends. We had read that as a recovery, here and in the run with light sites.
+
+## Eleventh set of machines
+
+**Question.** Which stall makes the p99 among liars and slow members? Do larger blocks with quicker ticks shorten scans, at the same number of messages? Neither shows among 100 nodes, and one machine cannot carry 600.
