@@ -8,30 +8,17 @@ What is left has no known cause: journal/bugs/public-sites-die-together.md has t
 CONTROL=1 kills 13 hidden sites instead.
 """
 
-import subprocess
 import time
-from pathlib import Path
 
 import lib
 
-SOURCE = Path(__file__).resolve().with_name("lag.c")
 SITES, PUBLIC, FAULTS = range(40), 14, 13
-
-
-def delay_every_line(ms):
-    lib.sh(f"cc -O2 -w {SOURCE} -o lag")
-    subprocess.Popen(["./lag", str(ms)])
-    lib.need(lib.wait(lambda: "lag" in lib.sh("ip link"), 5), "no device for the delay")
-    lib.sh("ip link set lag up txqueuelen 10000; ip route add default dev lag table 7")
-    lib.sh("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.lag.rp_filter=0")
-    for line in SITES:
-        lib.sh(f"ip rule add iif line{line} lookup 7")
 
 
 def case():
     hosts = [lib.public(i) if i < PUBLIC else lib.hidden(i) for i in SITES]
     lib.init(hosts, [f"r{i % 3}" for i in SITES])
-    delay_every_line(20)
+    lib.delay(SITES, 20)
     lib.start(*SITES)
     lib.need(
         lib.wait(lambda: lib.is_ready(*SITES), 40), "the fleet did not become ready"

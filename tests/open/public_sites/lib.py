@@ -19,6 +19,7 @@ import traceback
 
 CONTROL = os.environ.get("CONTROL") == "1"
 PORT = 11400
+LAG_SOURCE = os.path.dirname(os.path.abspath(__file__)) + "/lag.c"
 PROGRAM = os.path.abspath(sys.argv[1]) + "/stillframe" if len(sys.argv) > 1 else None
 nodes, record, spaces, loaded = {}, [], set(), set()
 # Nodes that run at another site than the one with their number.
@@ -181,6 +182,17 @@ def drop(*matches):
         "nft -f -",
         text=f"table inet cuts\ndelete table inet cuts\ntable inet cuts {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}\n",
     )
+
+
+def delay(lines, ms):
+    """The router in the middle holds all that comes in on these lines for so long."""
+    sh(f"cc -O2 -w {LAG_SOURCE} -o lag")
+    subprocess.Popen(["./lag", str(ms)])
+    need(wait(lambda: "lag" in sh("ip link"), 5), "no device for the delay")
+    sh("ip link set lag up txqueuelen 10000; ip route add default dev lag table 7")
+    sh("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.lag.rp_filter=0")
+    for line in lines:
+        sh(f"ip rule add iif line{line} lookup 7")
 
 
 def between(a, b):
