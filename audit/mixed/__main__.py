@@ -1,0 +1,116 @@
+"""Runs mixed fleets under load and faults, and checks their records. It needs root."""
+
+import argparse
+import ast
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+from ..scenario import lies_told
+from . import hour, planted, record, rules
+from .cases import CASES
+from .changes import Changes
+from .plans import HOUR, PLANS, Plan
+from .sites import Fleet
+
+# No process or mount of a run outlives it.
+APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
+    counts = Counter(it["what"] for it in events["fault"] if not it["what"].startswith("calm"))
+    for kind in "update", "scan", "watch", "give-back", "free", "reserve":
+        for call in events[kind]:
+            if call["status"] == 200:
+                counts.update([kind, f"by {call['client']}", f"at {call['role']}"])
+                counts.update(key for key in ("late", "granted") if call.get(key))
+            else:
+                counts["failed"] += 1
+    counts.update(it["kind"] for it in events["verified"] + events["expected"])
+    for log in fleet.folder.glob("node-*.log"):
+        text = log.read_text(errors="replace")
+        counts.update(away=text.count("cannot carry"), lies=lies_told(log), panics=text.count("panicked"))
+    return +counts
+
+
+def run(name: str, options: argparse.Namespace) -> int:
+    scripted = Plan("", voters=4, light=1, needs="expected")
+    plan = replace(HOUR if name == "hour" else PLANS.get(name, scripted), **ast.literal_eval(options.set))
+    folder = Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
+    fleet = Fleet(plan, options.seed, options.program, options.next, folder)
+    faults, lacking = Changes(fleet), []
+    try:
+        assert options.next or not plan.upgrades, "give --next the program that tests/next/build makes"
+        faults.heal()
+        for site in fleet.sites if name not in CASES else ():
+            faults.load(site)
+        if name == "hour":
+            hour.restarts(faults, options.minutes)
+        else:
+            CASES.get(name, Changes.storms)(faults)
+    except Exception:
+        print(traceback.format_exc()[-1500:])
+        lacking.append("its end")
+    faults.end()
+
+    events = record.read(folder / "record")
+    (broken, lines), counts = rules.verdict(events), tally(events, fleet)
+    broken += Counter(crash=counts["panics"])
+    lacking += [it for it in plan.needs.split(", ") if it and not counts[it]]
+    if name == "hour" and not lacking:
+        grown, figures = hour.growth(events, folder.with_suffix(".csv"))
+        broken.update(f"growth of {it}" for it in grown)
+        lines += figures
+    if name == "crashes" and not broken:
+        lacking += [f"the planted {rule}" for rule in planted.missed(events)]
+    result = (
+        f"FAILED {dict(broken)}" if broken else f"NO VERDICT, it missed {lacking}" if lacking else "holds"
+    )
+    print(f"{name}, seed {options.seed}: {result}" + f". See {folder}" * bool(broken or lacking))
+    print("    " + ", ".join(f"{count} {what}" for what, count in counts.items()), *lines, sep="\n    ")
+    if not broken and not lacking:
+        for site in fleet.sites:
+            site.run("umount", site.folder)
+        shutil.rmtree(folder, ignore_errors=True)
+    return bool(broken or lacking)
+
+
+def run_apart(name: str) -> bool:
+    command = [*APART, sys.executable, "-m", "audit.mixed", *sys.argv[1:], "--inside", name]
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
+    print(done.stdout, end="", flush=True)
+    return done.returncode == 0
+
+
+def main() -> int:
+    def program(text: str) -> Path:
+        return Path(text).resolve(strict=True)
+
+    parser = argparse.ArgumentParser(prog="python3 -m audit.mixed", description=__doc__)
+    parser.add_argument("names", nargs="*", default=[*PLANS, *CASES], help="hour, or any of %(default)s")
+    parser.add_argument("--program", type=program, default="target/release/stillframe")
+    parser.add_argument("--next", type=program, help="the next release, for `upgrade`")
+    parser.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
+    parser.add_argument("--set", default="{}", help="changes every plan, as in \"{'voters': 16}\"")
+    parser.add_argument("--minutes", type=float, default=60, help="the length of `hour`, at least 4")
+    parser.add_argument("--at-once", type=int, default=max(1, (os.cpu_count() or 1) // 8))
+    parser.add_argument("--inside", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if unknown := set(options.names) - {"hour", *PLANS, *CASES}:
+        parser.error(f"there is no run named {unknown.pop()}")
+    if options.inside:
+        return run(options.inside, options)
+    with ThreadPoolExecutor(options.at_once) as pool:
+        held = list(pool.map(run_apart, options.names))
+    print(f"{sum(held)} of {len(held)} hold")
+    return not all(held)
+
+
+sys.exit(main())

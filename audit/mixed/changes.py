@@ -1,0 +1,229 @@
+"""What an operator does: changes of the roster, restarts after a disaster, and upgrades."""
+
+import re
+import shutil
+import threading
+import time
+from collections.abc import Sequence
+
+from .faults import Faults
+from .record import OPEN_PERIODS, now, period
+from .sites import Done, Mood, Site, must
+
+QUICK_FAULTS = {"kill", "restart", "pause", "cut", "wipe", "blackout", "power", "image", "rebind"}
+
+
+class Changes(Faults):
+    has_switched = False
+
+    def storms(self) -> None:
+        faults = [*self.plan.faults.split(), "mend", "heal", "heal"]
+        deck: list[str] = []
+        for left in reversed(range(self.plan.storms)):
+            end = now() + self.plan.storm_seconds
+            while now() < end:
+                deck = deck or self.rng.sample(faults, len(faults))
+                getattr(self, deck.pop())()
+                self.wait(self.rng.choice([0.02, 0.1, 0.3, 0.6, 1.2, 2]))
+            self.calm(has_victims=left > 0)
+
+    def roster(self, *words: object, but: Sequence[Site] = ()) -> Done:
+        site = self.rng.choice([site for site in self.correct("voter") if site not in but])
+        return site.run(self.fleet.next or self.fleet.program, "roster", *words)
+
+    def sign(self, *words: object) -> str:
+        self.note(f"roster {words[0]}")
+        done = self.roster(*words)
+        assert done.returncode == 0, f"{words}: {done.stderr}"
+        return done.stdout
+
+    def insist(self, *words: object, but: Sequence[Site] = ()) -> None:
+        end = now() + 60
+        while (done := self.roster(*words, but=but)).returncode:
+            self.heal()
+            self.wait(0.5)
+            if now() > end:
+                self.record.complain("stall", f"roster {words}: {done.stderr}")
+                raise TimeoutError(words)
+
+    def submit(self, but: Sequence[Site] = (), first: str = "submit") -> None:
+        """A fault strikes while the change goes in. Once that is mended, the change must come into force."""
+        attempt = threading.Thread(target=lambda: self.roster(*first.split(), "--timeout-ms=3000", but=but))
+        attempt.start()
+        time.sleep(self.rng.uniform(0, 0.15))
+        getattr(self, self.rng.choice([it for it in self.plan.faults.split() if it in QUICK_FAULTS]))()
+        self.wait(self.rng.random())
+        self.heal()
+        attempt.join()
+        self.insist("submit", but=but)
+
+    def bring(self, role: str, slot: int | None, *words: object, but: Sequence[Site] = ()) -> None:
+        """Makes a site, signs `words` with its key, and starts it."""
+        slots = 1 + max(site.slot for site in self.fleet.sites if site.role != "observer")
+        site = Site(self.fleet, slots if slot is None else slot, role)
+        site.is_gone.value = True
+        # Among hidden voters, joining is an open bug with a test of its own.
+        if joins := not self.plan.hidden and self.rng.random() < 0.5:
+            self.note("join", site)
+            must(site.program, "join", "--dir", site.folder, self.fleet.file)
+            site.start()
+        else:
+            must(site.program, "keygen", "--dir", site.folder)
+        self.sign(*words, site.folder / "public.key", *[f"--address={site.ip}:11400"] * (role == "voter"))
+        self.submit(but)
+        for old in but:
+            self.record.add("shut-out", site=old.name)
+        if not joins:
+            site.give(self.fleet.file)
+        site.is_gone.value, site.is_faulty = False, role == "voter"
+        site.start()
+        self.load(site)
+        for old in but:
+            self.remove(old)
+        if not self.until(lambda: site.answers("/healthz"), 40):
+            self.record.complain("stall", f"{site.name} does not start")
+        shutil.copy(self.fleet.file, site.first_file)
+
+    def remove(self, site: Site) -> None:
+        """Its process runs on under load for a while."""
+        time.sleep(self.rng.random())
+        site.is_gone.value = True
+        site.kill()
+        self.sign("settle", "--free-from", period() + OPEN_PERIODS + 1)
+        self.insist("submit")
+
+    def add(self) -> None:
+        if self.spare() > 0:
+            self.one("voter").is_faulty = True  # It keeps the new site's place among the f.
+            self.bring("voter", None, "add", "--region=r0", "--key")
+
+    def admit(self) -> None:
+        self.bring("light", None, "admit", "--light")
+
+    def rekey(self) -> None:
+        if self.spare() > 0:
+            (old := self.one("voter")).is_faulty = True
+            self.bring("voter", old.slot, "rekey", old.slot, "--key", but=[old])
+
+    def rekey_light(self) -> None:
+        old = self.one("light")
+        self.bring("light", old.slot, "rekey", old.slot, "--key", but=[old])
+
+    def can_do_with_fewer(self) -> bool:
+        return (len(self.live("voter")) - 2) // 3 > self.f() - self.spare()
+
+    def retire(self, role: str = "voter") -> None:
+        if self.can_do_with_fewer() if role == "voter" else len(self.correct(role)) > 1:
+            (site := self.one(role)).is_faulty = True
+            self.sign("retire", site.slot)
+            self.submit([site])
+            self.record.add("shut-out", site=site.name)
+            self.remove(site)
+
+    def retire_light(self) -> None:
+        self.retire("light")
+
+    def demote(self) -> None:
+        if self.can_do_with_fewer():
+            site = self.one("voter")
+            site.is_demoted.value = site.is_faulty = True
+            self.sign("demote", site.slot)
+            self.submit([site])
+            site.kill()
+            site.role, site.is_faulty = "light", False
+            site.give(self.fleet.file)
+            site.start()
+
+    def move(self) -> None:
+        self.sign("move", self.one("voter").slot, f"--region=r{self.rng.randrange(10**6)}")
+        self.submit()
+
+    def readdress(self) -> None:
+        site = self.one("voter")
+        self.sign("move", site.slot, f"--address={site.ip}:{self.rng.randrange(12000, 30000)}")
+        self.submit([site])
+        site.kill()
+        site.give(self.fleet.file)
+        site.start()
+
+    def pool(self) -> None:
+        self.sign(
+            "pool", f"p{self.rng.randrange(10**6)}", "--limit=50", f"--site={self.one('voter').slot}=40"
+        )
+        self.submit()
+
+    def limit(self) -> None:
+        self.sign("limit", self.one("light").slot, "--value-bytes", self.rng.randint(257, 2048))
+        self.submit()
+
+    def tune(self) -> None:
+        rounds = self.rng.choice([1, 10**9]) + self.rng.randrange(100)
+        self.sign("set", f"poll_block={self.rng.choice([4, 5, 1000])}", f"cutter_rounds={rounds}")
+        self.submit()
+
+    def withdraw(self) -> None:
+        self.sign("move", self.one("voter").slot, "--region=withdrawn")
+        self.refile()
+        self.note("roster withdraw")
+        self.insist("withdraw")
+
+    def disaster(self) -> None:
+        """Every voter is salvaged at rest, so the restart may lose nothing."""
+        self.heal()
+        self.fleet.mood.value = Mood.AT_REST
+        self.wait(10)
+        views = []
+        for site in self.correct("voter"):
+            if not (done := site.run(site.program, "roster", "salvage")).returncode:
+                views.append(site.log.with_suffix(".json"))
+                views[-1].write_text(done.stdout)
+        for site in self.live("voter"):
+            site.kill()
+        said = self.sign("restart", *views, "--free-from", period() + OPEN_PERIODS)
+        view = next(view for view in views if str(view) in said)
+        late = self.rng.sample(self.correct("voter"), max(0, self.spare()))
+        for site in self.live("voter"):
+            if self.rng.random() < 0.5:
+                site.wipe()
+            site.is_faulty |= site in late
+            if site not in late:
+                site.give(self.fleet.file)
+                must(site.program, "roster", "begin", "--dir", site.folder, view)
+        self.fleet.mood.value = Mood.USUAL
+        self.heal()
+        self.insist("submit")
+
+    def install(self, sites: list[Site], is_next: bool) -> None:
+        for site in sites:
+            self.note("upgrade" if is_next else "downgrade", site)
+            site.kill()
+            site.program = self.fleet.next if is_next and self.fleet.next else self.fleet.program
+            site.start()
+
+    def running(self, is_next: bool, *roles: str) -> list[Site]:
+        sites = [site for site in self.live(*roles) if (site.program == self.fleet.next) == is_next]
+        return self.rng.sample(sites, len(sites))
+
+    def upgrade(self) -> None:
+        self.install(self.running(False)[:1], True)
+
+    def downgrade(self) -> None:
+        if not self.has_switched:
+            self.install(self.running(True)[:1], False)
+
+    def switch(self) -> None:
+        """Puts the next wire version in force, with up to f voters left behind, and then upgrades those."""
+        if self.has_switched or now() < self.plan.storm_seconds:
+            return
+        self.has_switched = True
+        self.heal()
+        self.install(self.running(False, "voter")[self.spare() :], True)
+        self.wait(3)
+        version = int(re.findall(r"Wire version: (\d+)", self.roster("show").stdout)[0]) + 1
+        behind, command = self.running(False, "voter"), f"version {version} --leave-behind={self.f()}"
+        self.submit(behind, first=command)
+        if f"Wire version: {version}" not in self.roster("show").stdout:
+            self.insist(*command.split(), but=behind)
+        self.note("roster version", *behind)
+        self.wait(3)
+        self.install(behind, True)

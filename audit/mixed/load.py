@@ -1,0 +1,174 @@
+"""One site's clients. They run in a process of their own, and record every call."""
+
+import base64
+import itertools
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+from ..market import RATING
+from .clients import WATCH_MS, Client, Commands, Http, Python, Reply, Rust
+from .record import OPEN_PERIODS, Event, name_of, now, period
+from .sites import Fleet, Mood, Site
+
+PATIENT_MS = 5000
+
+
+def fields_of(view: Any) -> Event:
+    rows = view["slots"]
+    values = [None if row["value"] is None else base64.b64decode(row["value"]) for row in rows]
+    slots = [(row["slot"], row["seq"], name_of(value)) for row, value in zip(rows, values, strict=True)]
+    marked = [row["slot"] for row in rows if row.get("void") or row.get("equivocated")]
+    return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked}
+
+
+class Load:
+    def __init__(self, fleet: Fleet, site: Site) -> None:
+        self.fleet, self.site, self.plan = fleet, site, fleet.plan
+        self.rng, self.http = random.Random(f"{fleet.seed} {site.name}"), Http()
+        self.clients: dict[str, Client] = {
+            "http": self.http,
+            "python": Python(),
+            "rust": Rust(fleet.program),
+            "commands": Commands(fleet.program),
+        }
+        slots = range(self.plan.voters + self.plan.light)
+        self.choices = [None] * 4 + [sorted(self.rng.sample(slots, count)) for count in (1, 2, 4)]
+        self.claims: list[Event] = []
+
+    def run(self) -> None:
+        acts = [self.update, self.late_update, self.scan, self.scan, self.market, self.watch]
+        threads = [threading.Thread(target=self.repeat, args=[act], daemon=True) for act in acts]
+        for thread in threads:
+            thread.start()
+        for thread in threads[:-1]:  # A watch can wait for ever.
+            thread.join()
+
+    def repeat(self, act: Callable[[], None]) -> None:
+        try:
+            while self.fleet.mood.value != Mood.OVER and not self.site.is_gone.value:
+                act()
+                time.sleep(self.rng.expovariate(1 / self.plan.gap))
+        except Exception:
+            self.fleet.record.complain("client", traceback.format_exc()[-500:])
+
+    def begin(self, **fields: Any) -> Event:
+        """Draws how a call is made. Some are given up so soon that their requests are still on their way."""
+        ms = PATIENT_MS if self.rng.random() < 0.85 else self.rng.choice([1, 5, 30, 200])
+        (client,) = self.rng.choices(list(self.clients), [10, 7, 7, 1])
+        site, choice = self.site, self.rng.choice(self.choices)
+        role = "light" if site.is_demoted.value else site.role
+        how = {"client": client, "ms": ms, "patient": ms == PATIENT_MS, "choice": choice}
+        return {"site": site.name, "slot": site.slot, "role": role, **how, "start": now(), **fields}
+
+    def finish(self, kind: str, event: Event, reply: Reply) -> None:
+        event |= {"status": reply[0], "end": now()}
+        if reply[0] != 200:
+            event["error"] = reply[1][:330]
+        elif kind in ("update", "scan", "watch"):
+            event |= fields_of(reply[1]) if "slots" in reply[1] else {}
+            event |= {"ack": reply[1].get("update", reply[1])} if kind == "update" else {}
+        else:
+            event |= {key: reply[1][key] for key in ("granted", "reason", "free") if key in reply[1]}
+        if not self.site.lie:
+            self.fleet.record.add(kind, **event)
+
+    @staticmethod
+    def slots(event: Event) -> str | None:
+        return ",".join(map(str, event["choice"])) if event["choice"] else None
+
+    def value(self) -> bytes | None:
+        if self.fleet.mood.value != Mood.USUAL or self.site.mute_until.value > now():
+            return None
+        is_light = self.site.role != "voter" or self.site.is_demoted.value
+        sizes = [8, 256] if is_light else [8, 2000, 2000, 2000] + [65536, 20000, 20000] * self.plan.large
+        if self.plan.equal and self.rng.random() < 0.6:
+            return self.rng.choice([b"", b"=" * sizes[-1]])
+        return os.urandom(self.rng.choice(sizes))
+
+    def ticket(self) -> str:
+        status, answer = self.http.request("POST", "/v1/ticket")
+        return f"&ticket={answer['ticket']}" if status == 200 else ""
+
+    def update(self) -> None:
+        if (value := self.value()) is None:
+            return
+        call = self.rng.choice(["update", "update", "update-then-scan"])
+        event = self.begin(value=name_of(value), **{"choice": None} if call == "update" else {})
+        event["patient"] &= self.site.role != "observer"
+        reply = self.clients[event["client"]].call(call, event["ms"], self.slots(event), value)
+        # A bare request that was given up has no place in the order.
+        self.finish("update", event | {"placed_by": None if event["client"] == "http" else now()}, reply)
+        time.sleep(2 * (self.site.role == "observer"))
+
+    def late_update(self) -> None:
+        """Its request is held up for seconds, as by a proxy, while later ones pass it."""
+        event = self.begin(client="http", patient=False, choice=None)
+        if (value := self.value()) is not None and (ticket := self.ticket()):
+            event |= {"value": name_of(value), "placed_by": now(), "late": True}
+            time.sleep(self.rng.uniform(0, 4))
+            self.finish("update", event, self.http.call("update", event["ms"], None, value, ticket))
+
+    def scan(self) -> None:
+        event = self.begin()
+        if event["client"] != "http" or self.rng.random() > 0.01:
+            reply = self.clients[event["client"]].call("scan", event["ms"], self.slots(event))
+            return self.finish("scan", event, reply)
+        reply = self.http.call("scan", event["ms"], self.slots(event), more="&proof=true")
+        self.finish("scan", event, reply)
+        if reply[0] == 200 and reply[1]["round"]:
+            self.verify(reply[1])
+
+    def watch(self) -> None:
+        event = self.begin(patient=False)
+        views = self.clients[event["client"]].watch(self.slots(event))
+        for view in itertools.takewhile(lambda _: now() < event["start"] + WATCH_MS / 1000, views):
+            self.finish("watch", dict(event), (200, view))
+        views.close()
+        time.sleep(self.rng.uniform(0, 2))
+
+    def verify(self, answer: Any) -> None:
+        path = self.fleet.folder / f"proof-{os.urandom(6).hex()}.json"
+        path.write_text(json.dumps(answer))
+        command = [self.fleet.next or self.fleet.program, "verify", path, "--roster", self.fleet.file]
+        done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+        if done.returncode and not self.site.lie:
+            return self.fleet.record.complain("proof", f"{path}: {done.stderr}")
+        self.fleet.record.add("verified")
+        path.unlink()
+
+    def market(self) -> None:
+        time.sleep(self.rng.uniform(0, 0.1 if self.site.mute_until.value > now() else 1.2))
+        if self.fleet.mood.value >= Mood.AT_REST:
+            return
+        rng, event = self.rng, self.begin(client="http", choice=None)
+        self.claims = [claim for claim in self.claims if claim["period"] >= period() - 1]
+        draw, query = rng.random(), f"?timeout_ms={event['ms']}"
+        if draw < 0.2 or self.site.role == "observer":
+            event["period"] = max(0, period() + rng.randrange(-2, OPEN_PERIODS))
+            reply = self.http.request("GET", f"/v1/free{query}&pool=line&period={event['period']}")
+            return self.finish("free", event, reply)
+        if draw > 0.55 or not self.claims:
+            when, amount = period() + rng.randrange(OPEN_PERIODS), rng.randint(1, RATING)
+            self.claims.append({"pool": "line", "period": when, "id": os.urandom(6).hex(), "amount": amount})
+        body = dict(self.claims[-1] if draw > 0.55 else rng.choice(self.claims))
+        if draw < 0.3:
+            kind, body["keep"] = "give-back", body.pop("amount") // 2 * rng.randrange(2)
+        else:
+            kind, body["receipt"] = "reserve", rng.random() < 0.3
+        reply = self.http.request("POST", f"/v1/{kind}{query}", json.dumps(body).encode())
+        self.finish(kind, event | body, reply)
+        if reply[0] == 200 and reply[1].get("receipt"):
+            self.verify(reply[1])
+
+
+def serve(fleet: Fleet, site: Site) -> None:
+    os.environ.update(site.environment)
+    with site.host.entered():
+        Load(fleet, site).run()

@@ -1,0 +1,86 @@
+"""What each run consists of."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Plan:
+    faults: str  # Methods of `Changes`. One that is named twice is drawn twice as often.
+    voters: int = 7
+    light: int = 2
+    observers: int = 1
+    hidden: int = 0  # Voters behind NAT.
+    liars: int = 0
+    lie: str = "mixed"  # As for `stillframe-liar`, or "gateway" for liars that lie to guests.
+    hostile: str = ""  # A lie for each of the last light sites.
+    thin_kbit: int = 0  # The rate of the links that `thin` slows.
+    round_trip_ms: int = 0
+    own_disks: bool = False  # Each site has a file system whose power can be cut.
+    large: bool = False  # Views are so large that both libraries take values ahead.
+    equal: bool = False  # Most values are one of two.
+    upgrades: bool = False  # It needs a next release.
+    gap: float = 0.1  # A client's mean pause, in seconds.
+    storms: int = 2
+    storm_seconds: float = 22
+    needs: str = ""  # Counts that must not be zero, or the run has missed its case.
+
+
+PLANS = {
+    "crashes": Plan("kill restart pause cut wipe blackout copy wipe_guest old_guest"),
+    "power": Plan("power power restart cut wipe move wipe_guest", own_disks=True, large=True),
+    "guests": Plan(
+        "rekey_light wipe_guest old_guest admit limit retire_light blackout cut",
+        voters=4,
+        light=4,
+        round_trip_ms=50,
+    ),
+    "joining": Plan("power demote add rekey retire admit cut refile readdress", voters=8, own_disks=True),
+    "hidden": Plan(
+        "kill pause cut blackout wipe readdress image withdraw rebind rebind rekey",
+        hidden=4,
+        equal=True,
+        large=True,
+    ),
+    "relays": Plan(
+        "pause kill cut blackout move wipe tune rebind", voters=16, liars=4, hidden=8, gap=0.3, needs="lies"
+    ),
+    "disasters": Plan("disaster blackout demote rekey pool copy wipe_guest", voters=5, large=True),
+    "equivocators": Plan(
+        "blackout restart move rekey_light cut",
+        liars=2,
+        lie="equivocate+fork+sign-anything+launder",
+        large=True,
+        needs="lies",
+    ),
+    "polls": Plan(
+        "blackout blackout cut pause image move",
+        voters=13,
+        liars=3,
+        lie="false-vote+phantom-vote+withhold-shares+recant",
+        round_trip_ms=40,
+        gap=0.2,
+        needs="lies",
+    ),
+    "gateways": Plan(
+        "kill restart move wipe_guest old_guest cut",
+        light=7,
+        liars=2,
+        lie="gateway",
+        hostile="equivocate usurp hurry bloat",
+        gap=0.15,
+    ),
+    "thin": Plan(
+        "thin thin thin thin restart move image cut blackout",
+        light=1,
+        thin_kbit=400,
+        gap=0.06,
+        storm_seconds=40,
+        needs="away",
+    ),
+    "upgrade": Plan(
+        "upgrade upgrade upgrade downgrade switch switch kill cut blackout",
+        upgrades=True,
+        needs="roster version",
+    ),
+}
+HOUR = Plan("", light=4, observers=2)

@@ -1,0 +1,71 @@
+"""Spoils a clean record in one way for each rule. The checker must name that rule."""
+
+import pickle
+from collections.abc import Callable
+from operator import itemgetter
+
+from .record import Event, Events
+from .rules import verdict
+
+
+def acks(events: Events) -> list[Event]:
+    saved = [it for it in events["update"] if it["slot"] == 0 and "ack" in it and not it.get("late")]
+    return [it for it in saved if not it["ack"]["superseded"]]
+
+
+def views(events: Events, kind: str = "scan") -> list[Event]:
+    whole = [it for it in events[kind] if "slots" in it and not it["choice"]]
+    return sorted((it for it in whole if it["slots"][0][0]), key=itemgetter("start"))
+
+
+def set_back(events: Events, view: Event) -> None:
+    view["slots"][0] = views(events)[0]["slots"][0]
+
+
+def mix_a_part(events: Events) -> None:
+    set_back(events, view := views(events)[-1])
+    view.update(choice=[0, 1], slots={slot: view["slots"][slot] for slot in (0, 1)})
+
+
+def repeat(events: Events, times: int, **changes: object) -> None:
+    given = {it["id"] for it in events["give-back"]}
+    grant = next(it for it in events["reserve"] if it.get("granted") and it["id"] not in given)
+    events["reserve"] += [grant | changes | {"id": grant["id"] + "+" * n} for n in range(times)]
+
+
+def supersede_all(events: Events) -> None:
+    for update in events["update"]:
+        update.get("ack", {})["superseded"] = True
+
+
+PLANTS: dict[str, Callable[[Events], object]] = {
+    "shape": lambda it: views(it)[-1]["slots"].pop(0),
+    "slander": lambda it: views(it)[-1].update(marked=[0]),
+    "other-slot": lambda it: acks(it)[-1].update(role="observer"),
+    "own-update": lambda it: views(it, "update")[-1]["ack"].update(seq=2**60),
+    "floor": lambda it: views(it)[-1].update(round=0),
+    "stale incomparable round id": lambda it: set_back(it, views(it)[-1]),
+    "old-seq causality": lambda it: acks(it)[-1]["ack"].update(seq=2),
+    "mixed-part": mix_a_part,
+    "watch": lambda it: it["watch"].append(views(it, "watch")[-1] | {"slots": views(it)[0]["slots"]}),
+    "two-values": lambda it: it["update"].append(acks(it)[-1] | {"value": "other"}),
+    "forged": lambda it: views(it)[-1]["slots"].update({0: (2**60, "other")}),
+    "refused": lambda it: acks(it)[-1].update(status=503),
+    "future": lambda it: acks(it)[0].update(start=acks(it)[-1]["start"]),
+    "shut-out": lambda it: it["shut-out"].append({"site": "node-0", "end": 0}),
+    "order": lambda it: acks(it)[0]["ack"].update(seq=2**60),
+    "superseded": supersede_all,
+    "oversold": lambda it: repeat(it, 3, amount=300),
+    "repeat": lambda it: repeat(it, 1, granted=False, reason="limit"),
+    "free": lambda it: [call.update(free=1000) for call in it["free"]],
+    "stall": lambda it: it["calm"].append({"start": -2, "end": -1, "sites": ["node-0"]}),
+}
+
+
+def missed(events: Events) -> list[str]:
+    rules = []
+    for names, plant in PLANTS.items():
+        plant(spoilt := pickle.loads(pickle.dumps(events)))
+        broken, _ = verdict(spoilt)
+        rules += [name for name in names.split() if name not in broken]
+    return rules
