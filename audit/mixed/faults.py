@@ -10,7 +10,7 @@ from .record import now
 from .sites import Fleet, Mood, Site, must
 
 SETTLE_SECONDS, JUDGED_SECONDS = 6, 6
-RIGHTFUL_ENDS = "has retired this node", "wire version"
+RIGHTFUL_ENDS = "has retired this node", "puts wire version"
 
 
 class Faults:
