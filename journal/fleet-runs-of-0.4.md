@@ -231,3 +231,19 @@ One starved machine failed over half of its updates in every run. Its failures s
 ## Eleventh set of machines
 
 **Question.** Which stall makes the p99 among liars and slow members? Do larger blocks with quicker ticks shorten scans, at the same number of messages? Neither shows among 100 nodes, and one machine cannot carry 600.
+
+| Block and tick, on e0be7b1 | Scan p50 | Scan p99 | Acknowledgment p99 | Cores a node | Messages a second |
+|---|---|---|---|---|---|
+| 75 and 12 ms, the defaults | 42.5, 42.4 | 84, 77 | 496, 431 | 0.115, 0.116 | 649 |
+| 75 and 8 ms | 40.1, 40.1 | 80, 72 | 439, 457 | 0.119, 0.119 | 730 |
+| 152 and 8 ms | 39.7, 39.8 | 78, 72 | 434, 432 | 0.116, 0.117 | 688 |
+| 152 and 12 ms | 43.6 | 82 | 439 | 0.116 | 599 |
+
+A quicker tick takes 2.5 ms from the median, and from the p99 less than two runs differ by. It costs every voter half as many questions again, and polls are what fills thin links and crowded machines. So the defaults stay.
+
+One draft had a switch for its changes to second votes, fetches and hubs. With them on and off, it had 101 / 1,028 and 106 / 1,021 among liars, and 500 / 1,304 and 180 / 954 among slow members.
+So one stall in the first seconds decides a run's p99, and single runs cannot rank two builds.
+
+## Twelfth and thirteenth sets of machines
+
+**Questions.** Does the mixed fleet recover if members leave thin relays, and thin voters leave the rounds sooner? The simulator does not show its failure. And do 2,000 voters bear their load if late nodes gather their polls, as 600 on one machine now do?
