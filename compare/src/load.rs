@@ -49,9 +49,16 @@ pub struct ScheduleArgs {
     /// Seconds measured.
     #[arg(long, default_value_t = 20)]
     seconds: u64,
-    /// Kill the leader halfway through the measurement.
+    /// Kill one member halfway through the measurement.
     #[arg(long)]
-    kill_leader: bool,
+    kill: Option<Victim>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Victim {
+    Leader,
+    /// The member that comes after the leader.
+    Follower,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +67,7 @@ pub struct Schedule {
     pub measure_from: Instant,
     pub end: Instant,
     pub kill_at: Option<Instant>,
+    victim: Option<Victim>,
 }
 
 impl Schedule {
@@ -69,8 +77,16 @@ impl Schedule {
         let start = Instant::now() + lead;
         let measure_from = start + Duration::from_secs(args.warmup);
         let length = Duration::from_secs(args.seconds);
-        let kill_at = args.kill_leader.then_some(measure_from + length / 2);
-        Ok(Self { start, measure_from, end: measure_from + length, kill_at })
+        let kill_at = args.kill.map(|_| measure_from + length / 2);
+        Ok(Self { start, measure_from, end: measure_from + length, kill_at, victim: args.kill })
+    }
+
+    /// Member `index` of `count` is the one to kill if the member that this returns is the leader.
+    pub fn fatal_leader(&self, index: usize, count: usize) -> usize {
+        match self.victim {
+            Some(Victim::Follower) => (index + count - 1) % count,
+            _ => index,
+        }
     }
 
     /// Calls `submit` at each of one site's intended starts, however late earlier calls were.

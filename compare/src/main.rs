@@ -1,4 +1,4 @@
-//! Runs Stillframe's load against its alternatives. The method is in `docs/alternatives.md`.
+//! Runs Stillframe's load against its alternatives. The method is in `compare/README.md`.
 //!
 //! Each driver process prints one [`record::Record`], and `report` sums up any number of them.
 

@@ -1,7 +1,5 @@
 //! What a driver saw, and the figures drawn from it.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
@@ -35,19 +33,17 @@ impl Record {
     }
 }
 
-/// One line, with times in milliseconds and CPU in cores.
+/// One line. Waits are p50/p99/longest in milliseconds, and the cores are those of all members.
 pub fn summary(records: &[Record]) -> String {
     let waits = |kind| {
         let all = records.iter().flat_map(|record| &record.samples);
         Waits::of(&all.filter(|sample| sample.kind == kind).collect::<Vec<_>>())
     };
     let (scan, update) = (waits(Kind::Scan), waits(Kind::Update));
-    let cores = sorted(records.iter().filter_map(|record| record.node_cores));
     format!(
-        "scan {scan} | update {update} | stall {:.0} | cpu {:.2}/{:.2} | killed {} moves {}",
+        "scan {scan} update {update} stall {:.0} cores {:.1} killed {} moves {}",
         scan.stall.max(update.stall),
-        quantile(&cores, 0.5),
-        quantile(&cores, 1.0),
+        records.iter().filter_map(|record| record.node_cores).sum::<f64>(),
         records.iter().map(|record| record.killed).sum::<usize>(),
         records.iter().map(|record| record.leader_changes).max().unwrap_or(0),
     )
@@ -55,7 +51,6 @@ pub fn summary(records: &[Record]) -> String {
 
 struct Waits {
     sorted: Vec<f64>,
-    worst_site_p99: f64,
     /// The longest time in which no site finished an operation. Unlike the longest wait, it does
     /// not depend on how clients retry.
     stall: f64,
@@ -63,21 +58,15 @@ struct Waits {
 
 impl Waits {
     fn of(samples: &[&Sample]) -> Self {
-        let mut by_site = BTreeMap::<_, Vec<_>>::new();
-        for sample in samples {
-            by_site.entry(sample.site).or_default().push(sample.wait_ms.unwrap_or(f64::INFINITY));
-        }
-        let site_p99 = |waits: &Vec<f64>| quantile(&sorted(waits.iter().copied()), 0.99);
         // The last intended start closes the final gap, so that a stall with no end shows too.
         let last_due = samples.iter().map(|sample| sample.due_ms).reduce(f64::max);
         let ends = samples.iter().filter_map(|sample| Some(sample.due_ms + sample.wait_ms?));
         Self {
-            worst_site_p99: by_site.values().map(site_p99).fold(0.0, f64::max),
             stall: sorted(ends.chain(last_due))
                 .windows(2)
                 .map(|pair| pair[1] - pair[0])
                 .fold(0.0, f64::max),
-            sorted: sorted(by_site.into_values().flatten()),
+            sorted: sorted(samples.iter().map(|sample| sample.wait_ms.unwrap_or(f64::INFINITY))),
         }
     }
 }
@@ -85,7 +74,7 @@ impl Waits {
 impl std::fmt::Display for Waits {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|q| quantile(&self.sorted, q));
-        write!(f, "p50 {p50:.1} p99 {p99:.1} worst {:.0} max {max:.0}", self.worst_site_p99)
+        write!(f, "{p50:.1}/{p99:.1}/{max:.0}")
     }
 }
 

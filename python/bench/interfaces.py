@@ -1,14 +1,16 @@
 """Times each call through each interface. scripts/bench/interfaces builds and runs this.
 
 The server is the node's own, with no protocol behind it, so only the interface's share is left.
-Every slot has a new value in every view. The table has median milliseconds. `raw CBOR` is the least
-that a client can do: it takes no ticket, reads into a buffer that it keeps, and decodes nothing.
-curl and the commands write to a pipe, and the time that their processes take to start and end is
-subtracted. A watch is timed from the start of an empty update until its view has come.
+The table has median milliseconds. `raw CBOR` is the least that a client can do: it takes no ticket,
+reads into a buffer that it keeps, and decodes nothing. curl and the commands write JSON to a pipe,
+and the time that their processes take to start and end is subtracted. A watch asks for changes
+only, and is timed from the start of an empty update until its view has come.
 """
 
 import argparse
 import asyncio
+import itertools
+import json
 import os
 import socket
 import statistics
@@ -29,8 +31,10 @@ ROUTES = {
     "update": ("PUT", "/v1/slot"),
     "scan": ("GET", "/v1/scan"),
     "update-then-scan": ("POST", "/v1/update-then-scan"),
-    "watch": ("GET", "/v1/watch"),
+    "watch": ("GET", "/v1/watch?changes=true"),
+    "reserve": ("POST", "/v1/reserve"),
 }
+POOL = "line"
 WARM_UP_CALLS = 3
 SLOT_HEAD_BYTES_MAX = 40
 SCRATCH = memoryview(bytearray(64 << 20))
@@ -43,6 +47,7 @@ class Case:
     url: str
     call: str
     slots: int
+    last_changed: int
     value: bytes
     count: int
 
@@ -58,14 +63,18 @@ class Case:
         with closing(Bare(self.url)) as writer:
             return self.time(change_and_take)
 
-    def time_process(self, words: list[str], idle: list[str]) -> float:
-        """With the arguments `idle`, the program only starts and ends."""
+    def time_process(self, words: Callable[[], list[str]], idle: list[str]) -> float:
+        """The command `idle` only starts the same program and ends it."""
         if self.call == "watch":
-            with running(words) as output:
+            with running(words()) as output:
                 return self.time_watch(lambda: skip_line(output))
-        value = b"" if self.call == "scan" else self.value
-        call, start = partial(run, words, value), partial(run, [words[0], *idle], b"")
+        call, start = lambda: run(words(), self.body()), partial(run, idle, b"")
         return median([seconds(call) - seconds(start) for _ in range(self.count)])
+
+    def body(self) -> bytes:
+        if self.call == "reserve":
+            return json.dumps({"pool": POOL, "period": period(), "amount": 1}).encode()
+        return b"" if self.call == "scan" else self.value
 
 
 class Bare:
@@ -89,15 +98,20 @@ class Bare:
             if line.startswith(b"content-length:"):
                 self._file.readinto(SCRATCH[: int(line.split()[1])])
 
-    def skip_view(self, slots: int, value_bytes: int) -> None:
+    def skip_view(self, last_slot: int, value_bytes: int) -> None:
         """Reads a watch up to the chunk that ends with the last slot. No chunk splits a slot."""
-        last, read = cbor2.dumps("slot") + cbor2.dumps(slots - 1) + cbor2.dumps("seq"), 0
+        last, read = cbor2.dumps("slot") + cbor2.dumps(last_slot) + cbor2.dumps("seq"), 0
         while True:
             length = int(self._file.readline(), 16)
             read += self._file.readinto(SCRATCH[read : read + length])
             self._file.readline()
             if last in bytes(SCRATCH[: read - value_bytes][-SLOT_HEAD_BYTES_MAX:]):
                 return
+
+
+def period() -> int:
+    """Periods must rise from one program to the next, so they are read from the clock."""
+    return time.time_ns() // 1_000_000
 
 
 def seconds(call: Callable[[], object]) -> float:
@@ -144,22 +158,28 @@ def raw_cbor(case: Case) -> float:
     with closing(Bare(case.url)) as node:
         if case.call == "watch":
             node.call("watch")
-            return case.time_watch(lambda: node.skip_view(case.slots, len(case.value)))
-        return case.time(lambda: node.call(case.call, b"" if case.call == "scan" else case.value))
+            lasts = itertools.chain([case.slots - 1], itertools.repeat(case.last_changed))
+            return case.time_watch(lambda: node.skip_view(next(lasts), len(case.value)))
+        return case.time(lambda: node.call(case.call, case.body()))
 
 
 def curl(case: Case) -> float:
     method, path = ROUTES[case.call]
     more = {"scan": [], "watch": ["--no-buffer"]}.get(case.call, ["--data-binary", "@-"])
     words = ["curl", "-sSf", "--noproxy", "*", "-X", method, *more, case.url + path]
-    return case.time_process(words, idle=["-s", "file:///dev/null"])
+    return case.time_process(lambda: words, idle=["curl", "-s", "file:///dev/null"])
 
 
 def commands(case: Case) -> float:
-    words = ["update", "--scan"] if case.call == "update-then-scan" else [case.call]
-    return case.time_process(
-        [case.program, *words, "--json", "--node", case.url], idle=["--version"]
-    )
+    def words() -> list[str]:
+        special = {
+            "update-then-scan": ["update", "--scan"],
+            "watch": ["watch", "--changes"],
+            "reserve": ["reserve", f"--pool={POOL}", f"--period={period()}", "--amount=1"],
+        }
+        return [case.program, *special.get(case.call, [case.call]), "--json", "--node", case.url]
+
+    return case.time_process(words, idle=[case.program, "--version"])
 
 
 def rust(case: Case) -> float:
@@ -171,6 +191,8 @@ def python(case: Case) -> float:
     with stillframe.Client(case.url) as node:
         if case.call == "watch":
             return case.time_watch(node.watch().__next__)
+        if case.call == "reserve":
+            return case.time(lambda: node.reserve(POOL, period(), 1))
         update = node.update if case.call == "update" else node.update_then_scan
         return case.time(node.scan if case.call == "scan" else partial(update, case.value))
 
@@ -188,6 +210,7 @@ async def python_asyncio(case: Case) -> float:
             "scan": node.scan,
             "update-then-scan": lambda: node.update_then_scan(case.value),
             "watch": watch,
+            "reserve": lambda: node.reserve(POOL, period(), 1),
         }
         with closing(writer):
             for _ in range(case.count):
@@ -215,18 +238,21 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, nargs="+", default=[100, 2048, 65536])
     parser.add_argument("--calls", choices=ROUTES, nargs="+", default=list(ROUTES))
     parser.add_argument("--count", type=int, default=25, help="calls for each figure")
+    parser.add_argument("--one-in", type=int, default=1, help="one slot in so many changes")
+    parser.add_argument("--wait-ms", type=int, default=0, help="a scan's wait for its quorum")
     flags = parser.parse_args()
     print(f"{'':16} slots  bytes", *(f"{name:>8}" for name in INTERFACES))
-    for slots in flags.slots:
-        for size in flags.bytes:
-            with running([flags.server, str(slots), "0", str(size)]) as output:
-                url, count = output.readline().decode().strip(), flags.count + WARM_UP_CALLS
-                for call in flags.calls:
-                    case = Case(
-                        flags.program, flags.server, url, call, slots, os.urandom(size), count
-                    )
-                    waits = [f"{1e3 * measure(case):8.2f}" for measure in INTERFACES.values()]
-                    print(f"{call:16} {slots:5} {size:6}", *waits, flush=True)
+    for slots, size in itertools.product(flags.slots, flags.bytes):
+        shape = map(str, [slots, size, flags.one_in, flags.wait_ms])
+        with running([flags.server, "serve", *shape]) as output:
+            url, count = output.readline().decode().strip(), flags.count + WARM_UP_CALLS
+            last, value = range(0, slots, flags.one_in)[-1], os.urandom(size)
+            for call in flags.calls:
+                case = Case(flags.program, flags.server, url, call, slots, last, value, count)
+                # The quorum's wait is no interface's share.
+                wait_ms = flags.wait_ms if call == "scan" else 0
+                waits = [1e3 * measure(case) - wait_ms for measure in INTERFACES.values()]
+                print(f"{call:16} {slots:5} {size:6}", *(f"{it:8.2f}" for it in waits), flush=True)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use commonware_consensus::Viewable;
-use commonware_cryptography::{Blake3, Hasher, blake3::Digest, ed25519::PublicKey};
+use commonware_cryptography::{Blake3, Hasher, Signer, blake3::Digest, ed25519::PublicKey};
 use commonware_p2p::{CheckedSender, Receiver, Recipients, Sender};
 use commonware_utils::{channel::oneshot, ordered::Set};
 use serde::{Deserialize, Serialize};
@@ -176,7 +176,8 @@ impl<S: Sender<PublicKey = PublicKey>> Chain<S> {
                 _ = repair.tick() => self.repair(),
                 () = at(kill_at) => {
                     kill_at = None;
-                    if self.lead.as_ref().is_some_and(|(_, leader)| *leader == self.me) {
+                    let fatal = super::key(schedule.fatal_leader(self.site, self.slots.len()));
+                    if self.lead.as_ref().is_some_and(|(_, leader)| *leader == fatal.public_key()) {
                         // Its peers see what a kill shows them: sockets closed with no goodbye.
                         Record { killed: 1, ..Record::default() }.print()?;
                         std::process::exit(0);

@@ -1,8 +1,8 @@
 //! Times a scan's way from the driver to a client that has every value, without the protocol.
 //!
-//! `cargo bench -p stillframe-api` prints a table. With `-- SLOTS PORT [BYTES]` it serves such scans
-//! instead, so that other clients can be timed. With `-- URL CALL BYTES COUNT` it prints how many
-//! seconds each of the Rust client's calls took there. `scripts/bench/interfaces` uses both.
+//! `cargo bench -p stillframe-api` prints a table. With `-- serve SLOTS BYTES ONE_IN WAIT_MS` it
+//! serves such scans instead, so that other clients can be timed. With `-- URL CALL BYTES COUNT` it prints
+//! how many seconds each of the Rust client's calls took there. `scripts/bench/interfaces` uses both.
 
 #[path = "../tests/api/snapshots.rs"]
 mod snapshots;
@@ -10,16 +10,20 @@ mod snapshots;
 use std::cell::RefCell;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use snapshots::{after, random, refilled, roster};
+use snapshots::{after, in_second_roster, random, refilled};
 use stillframe_api::{Command, Settings, channel, serve};
+use stillframe_client::pools::Claim;
 use stillframe_client::{Client, Format};
-use stillframe_core::Snapshot;
-use stillframe_core::lattice::Version;
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::lattice::{Draft, Version};
+use stillframe_core::roster::pools::Terms;
+use stillframe_core::roster::{GuestEdit, GuestKeys, Limits};
+use stillframe_core::{NodeId, Roster, Snapshot};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +34,9 @@ const VALUE_BYTES: usize = 2048;
 const VIEWS: usize = 48;
 /// Or through fewer, once they take this much memory.
 const VIEWS_BYTES_MAX: usize = 128 << 20;
+/// Further slots are those of light sites.
+const VOTERS_MAX: usize = 600;
+const POOL: &str = "line";
 
 /// A scan is timed from the end of this wait, which stands for the protocol's.
 const QUORUM_WAIT: Duration = Duration::from_millis(2);
@@ -41,43 +48,56 @@ fn cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
+/// A roster with a pool that never runs out. Only a change can add one, so it is a second roster.
+fn roster(slots: usize) -> Arc<Roster> {
+    let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id as NodeId, 0).public());
+    let light = GuestEdit::Admit((VOTERS_MAX..slots).map(keys).collect(), Some(Limits::default()));
+    let guests = Vec::from_iter((slots > VOTERS_MAX).then_some(light));
+    let first = Arc::new(Roster::stand_in_with(slots.min(VOTERS_MAX), 1, guests).0);
+    let change = first.propose(vec![Terms::new(POOL, 1 << 30, 1 << 30).into()]);
+    Arc::new(first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap())
+}
+
 /// Serves views in which one slot in `one_in` changes from each scan to the next.
 #[tokio::main(flavor = "current_thread")]
 async fn node(listener: TcpListener, slots: usize, bytes: usize, one_in: usize, wait: Duration) {
     let roster = roster(slots);
-    let genesis = Snapshot::genesis(&roster);
+    let genesis = in_second_roster(&Snapshot::genesis(&roster));
     let count = VIEWS.min(VIEWS_BYTES_MAX.div_ceil(slots * bytes.max(1)));
     let sets = Vec::from_iter((0..count).map(|_| refilled(&genesis, bytes)));
     let mut sets = sets.iter().cycle();
     // Rounds must rise, or clients refuse them. The values' digests are reused, since they are slow.
-    let mut following = |last: &Snapshot| {
+    let mut following = |last: &Snapshot, draft: &mut Draft| {
         let (mut next, set) = (last.clone(), sets.next().unwrap());
         for slot in (0..slots).step_by(one_in) {
             next.view.0[slot] = Version { seq: last.round() + 1, ..set.view.0[slot] };
             next.values[slot] = set.values[slot].clone();
         }
-        after(&next, [])
+        draft.take(set.values[0].clone());
+        after(&next, [(0, draft.body(&roster, 0, 0, &[]))])
     };
-    let (handle, mut inbox) = channel(0, roster, String::new);
+    let (handle, mut inbox) = channel(0, roster.clone(), String::new);
+    handle.set_secret_keys(SecretKeys::stand_in(0, 0));
     listener.set_nonblocking(true).unwrap();
     tokio::spawn(serve(listener.try_into().unwrap(), handle, Settings::default()));
-    let mut view = refilled(&genesis, bytes);
+    let (mut view, mut draft) = (refilled(&genesis, bytes), Draft::default());
     inbox.advanced(view.clone());
     while let Some(command) = inbox.recv().await {
         SERVER_CPU_NS.store(cpu().as_nanos() as u64, Ordering::Relaxed);
         match command {
             Command::Scan { request } => {
-                view = following(&view);
+                view = following(&view, &mut draft);
                 inbox.advanced(view.clone());
-                // A sleep of no time lasts until the timer's next millisecond.
+                // Tokio's own timer would add up to a millisecond.
                 if !wait.is_zero() {
-                    tokio::time::sleep(wait).await;
+                    tokio::task::spawn_blocking(move || std::thread::sleep(wait)).await.unwrap();
                 }
                 *ANSWERED.lock().unwrap() = Some(Instant::now());
                 inbox.scanned(request, view.clone());
             }
-            Command::Update { request, .. } => {
-                view = following(&view);
+            Command::Update { request, value } => {
+                draft.take(value);
+                view = following(&view, &mut draft);
                 inbox.updated(request, 1, false, view.clone());
                 inbox.advanced(view.clone());
             }
@@ -143,6 +163,12 @@ async fn compare() {
     }
 }
 
+/// Periods must rise from one program to the next, so they are read from the clock.
+fn claim() -> Claim {
+    let period = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    Claim { pool: POOL.into(), period, amount: 1, id: None, receipt: true }
+}
+
 /// A watch is timed from the start of an update until its view has come.
 #[tokio::main(flavor = "current_thread")]
 async fn print_waits(url: &str, call: &str, bytes: usize, count: usize) {
@@ -157,6 +183,7 @@ async fn print_waits(url: &str, call: &str, bytes: usize, count: usize) {
             ("update", _) => drop(client.update(value).await.unwrap()),
             ("scan", _) => drop(client.scan().await.unwrap()),
             ("update-then-scan", _) => drop(client.update_then_scan(value).await.unwrap()),
+            ("reserve", _) => assert!(client.reserve(&claim()).await.unwrap().granted),
             (_, Some(views)) => drop(tokio::try_join!(client.update(""), views.next()).unwrap()),
             _ => panic!("there is no call {call}"),
         }
@@ -169,11 +196,11 @@ fn main() {
     let number = |word: &String| word.parse::<usize>().unwrap();
     match &words[..] {
         [url, call, bytes, count] => print_waits(url, call, number(bytes), number(count)),
-        [slots, port, bytes @ ..] => {
-            let listener = TcpListener::bind(format!("127.0.0.1:{port}")).unwrap();
+        [_serve, slots, bytes, one_in, wait_ms] => {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             println!("http://{}", listener.local_addr().unwrap());
-            let bytes = bytes.first().map_or(VALUE_BYTES, number);
-            node(listener, number(slots), bytes, 1, Duration::ZERO);
+            let wait = Duration::from_millis(number(wait_ms) as u64);
+            node(listener, number(slots), number(bytes), number(one_in), wait);
         }
         _ => compare(),
     }

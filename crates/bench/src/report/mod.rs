@@ -45,6 +45,8 @@ pub(crate) struct Report {
     pub timeline: Timeline,
     pub scan_stalls: Vec<Stall>,
     pub update_stalls: Vec<Stall>,
+    /// The longest time in which no scan succeeded at any node, or no update did.
+    pub longest_gap_ms: f64,
     /// How late operations were sent. It is part of every wait.
     pub generator_lag: Option<Waits>,
     /// On the machine where the load cost most.
@@ -100,10 +102,12 @@ impl Report {
         groups.retain(|_, nodes| !nodes.is_empty());
         let rest = live().filter(|node| groups.values().all(|group| !group.contains(node)));
 
-        let stalls = |scans: bool| {
-            let samples = measured.samples.iter().copied();
-            timeline::stalls(samples.filter(|s| (s.operation == Operation::Scan) == scans), zero)
+        let samples = |scans: bool| {
+            let all = measured.samples.iter().copied();
+            all.filter(move |sample| (sample.operation == Operation::Scan) == scans)
         };
+        let stalls = |scans| timeline::stalls(samples(scans), zero);
+        let gap = |scans| timeline::longest_gap_ms(samples(scans));
         let verdict = stillframe_history::check(history, &assumptions(timings, args));
         Self {
             nodes: history.slots(),
@@ -117,6 +121,7 @@ impl Report {
             timeline: Timeline::of(&measured.samples, zero),
             scan_stalls: stalls(true),
             update_stalls: stalls(false),
+            longest_gap_ms: gap(true).max(gap(false)),
             generator_lag: Waits::of(measured.samples.iter().map(|sample| Some(sample.lag))),
             generator_cores: timings.generator_cores.iter().copied().fold(0.0, f64::max),
             errors: (timings.errors.iter().filter(|(node, _)| args.is_live(*node)))

@@ -76,6 +76,16 @@ pub(super) fn stalls<'a>(samples: impl Iterator<Item = &'a Sample>, zero: Time) 
     spells.into_iter().map(|(from, to)| Stall { from: seconds(from), to: seconds(to) }).collect()
 }
 
+/// The longest time from one success to the next, at any nodes, in milliseconds. The last intended
+/// start closes a gap that never ended.
+pub(super) fn longest_gap_ms<'a>(samples: impl Iterator<Item = &'a Sample> + Clone) -> f64 {
+    let last_due = samples.clone().map(|sample| sample.due).max();
+    let ends = samples.filter_map(|sample| Some(sample.due + Time::from(sample.wait?)));
+    let mut times = Vec::from_iter(ends.chain(last_due));
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0) as f64 / 1e3
+}
+
 impl fmt::Display for Timeline {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let columns = "failed     p50     p99     max";
@@ -111,6 +121,8 @@ mod tests {
         };
         let samples: Vec<Sample> = (0..40).chain(80..90).map(scan).collect();
         assert_eq!(stalls(samples.iter(), 0), [Stall { from: 1.0, to: 3.05 }]);
+        assert_eq!(longest_gap_ms(samples[..40].iter()), 2100.0);
+        assert_eq!(longest_gap_ms(samples[..20].iter()), 950.0);
         let timeline = Timeline::of(&samples.iter().collect::<Vec<_>>(), 0);
         let failed = timeline.0.iter().map(|second| second.scans.as_ref().map(|w| w.failed));
         assert!(failed.take(5).eq([Some(0), Some(10), Some(10), Some(0), None]));
