@@ -74,7 +74,8 @@ class Views:
             file.write(_ARRAY_HEAD.pack(_LONG_ARRAY, count))
             file.seek(start)
             try:
-                self._view["slots"] += cbor2.load(file)
+                # By default cbor2 reads 4 KiB at a time, and copies a larger value piece by piece.
+                self._view["slots"] += cbor2.load(file, read_size=end - start)
                 break
             except cbor2.CBORDecodeEOF:
                 if not (count := count // 2):

@@ -4,7 +4,7 @@ Such a value may never be saved. It leaves this module only when the end of a sc
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Any
 
 import msgspec
@@ -48,8 +48,10 @@ class Stock(msgspec.Struct, frozen=True):
 
     token: str = "none"
     """The node's name for exactly these values."""
-    values: Mapping[tuple[int, bytes], _Handed] = {}
-    """By slot and digest, since a liar can have two values for one seq."""
+    values: Mapping[bytes, bytes] = {}
+    """By digest, since a liar can have two values for one seq."""
+    later: Sequence[_Handed] = ()
+    """Those of them whose seqs are above the view's."""
     view: View | None = None
     """What the last scan returned. The next end lists only the slots that differ from it."""
 
@@ -61,42 +63,42 @@ class Intake:
     """What one scan has so far."""
 
     def __init__(self, stock: Stock) -> None:
-        self._values, self._base = dict(stock.values), stock.view
+        self._values, self._handed, self._base = dict(stock.values), list(stock.later), stock.view
         self._counts: Counter[int] = Counter()
 
     def add(self, item: dict[str, Any]) -> None:
-        for handed in msgspec.convert(item.get("slots"), list[_Handed]):
-            self._values[handed.slot, handed.digest] = handed
-            self._counts[handed.slot] += 1
-            if self._counts[handed.slot] > _PER_SLOT_MAX:
-                raise msgspec.ValidationError(f"it has too many values of slot {handed.slot}")
+        handed = msgspec.convert(item.get("slots"), list[_Handed])
+        self._handed += handed
+        self._values |= {it.digest: it.value for it in handed}
+        self._counts.update(slots := [it.slot for it in handed])
+        if self._counts[most := max(slots, key=self._counts.__getitem__, default=0)] > _PER_SLOT_MAX:
+            raise msgspec.ValidationError(f"it has too many values of slot {most}")
 
     def finish(self, item: dict[str, Any]) -> tuple[View | None, Stock]:
         """The view that this end names, unless a value is lacking, and the next scan's stock."""
         end = msgspec.convert(item | {"slots": ()}, _End)
-        slots, kept = [], {}
-        for name in msgspec.convert(item.get("slots"), list[_Named]):
-            if name.digest is not None:
-                key = name.slot, name.digest
-                if (handed := self._values.pop(key, None)) is None:
-                    return None, Stock()
-                kept[key], name.value = handed, handed.value
-            slots.append(Slot(name.slot, name.seq, name.value, name.equivocated, name.void))
+        names = msgspec.convert(item.get("slots"), list[_Named])
+        try:
+            kept = {it.digest: self._values[it.digest] for it in names if it.digest is not None}
+        except KeyError:
+            return None, Stock()
+        slots = [
+            Slot(it.slot, it.seq, kept[it.digest] if it.digest else it.value, it.equivocated, it.void)
+            for it in names
+        ]
         view = msgspec.structs.replace(end, slots=tuple(slots)).whole(self._base)
-        seqs = {slot.slot: slot.seq for slot in view.slots} if self._values else {}
-        size = _size(view)
-        for key, handed in self._values.items():
-            if handed.seq > seqs.get(handed.slot, handed.seq):
-                kept[key], size = handed, size + len(handed.value)
-        return view, Stock(
-            end.held, kept, view
-        ) if end.held and size <= _KEPT_BYTES_MAX else Stock()
+        seqs = {slot.slot: slot.seq for slot in view.slots}
+        later = [it for it in self._handed if it.seq > seqs.get(it.slot, it.seq)]
+        if not end.held or _size(view.slots) + _size(later) > _KEPT_BYTES_MAX:
+            return view, Stock()
+        kept |= {it.digest: it.value for it in later}
+        return view, Stock(end.held, kept, later, view)
 
 
 def is_large(view: View) -> bool:
     """Whether a node is likely to hand over the values of such a view."""
-    return _size(view) >= _VIEW_BYTES_MIN
+    return _size(view.slots) >= _VIEW_BYTES_MIN
 
 
-def _size(view: View) -> int:
-    return sum([len(slot.value or b"") for slot in view.slots])
+def _size(slots: Sequence[Slot | _Handed]) -> int:
+    return sum([len(slot.value or b"") for slot in slots])

@@ -105,21 +105,26 @@ class Answer(View, frozen=True):
         if self.since is not None:
             if held is None or held.id != self.since:
                 raise msgspec.ValidationError("it builds on an unknown view")
-            changed = {slot.slot: slot for slot in self.slots}
-            slots = tuple(
-                changed.pop(slot.slot) if slot.slot in changed else _unmarked(slot)
-                for slot in held.slots
-            )
-            if changed:
-                raise msgspec.ValidationError(f"slot {min(changed)} is out of place")
+            slots = _merged(held.slots, self.slots)
         return View(
             self.round, self.id, slots, self.proof, self.retired, self.restarted, self.chosen
         )
 
 
+def _merged(held: tuple[Slot, ...], changes: tuple[Slot, ...]) -> tuple[Slot, ...]:
+    if len(changes) == len(held) and [it.slot for it in changes] == [it.slot for it in held]:
+        return changes
+    slots = {it.slot: _unmarked(it) if it.equivocated else it for it in held}
+    changed = {it.slot: it for it in changes}
+    if strays := [number for number in changed if number not in slots]:
+        raise msgspec.ValidationError(f"slot {min(strays)} is out of place")
+    slots |= changed
+    return tuple(slots.values())
+
+
 def _unmarked(slot: Slot) -> Slot:
     """A node always lists a slot that it marks, and does not know what marks its client holds."""
-    return msgspec.structs.replace(slot, equivocated=False) if slot.equivocated else slot
+    return msgspec.structs.replace(slot, equivocated=False)
 
 
 class UpdatedAnswer(Answer, frozen=True, kw_only=True):
