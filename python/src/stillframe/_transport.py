@@ -5,7 +5,7 @@ import os
 import ssl
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -97,6 +97,7 @@ class Transport:
     ) -> aiohttp.ClientResponse:
         """A 200 answer, not yet read. Call this, and read it, inside `own_errors`."""
         if self._session is None:
+            _keep_freed_memory()
             # The client's lanes limit the calls. One queue here would let one kind starve the rest.
             connector = aiohttp.TCPConnector(ssl=self._tls, use_dns_cache=False, limit=0)
             self._session = aiohttp.ClientSession(
@@ -181,6 +182,15 @@ async def read_as(answer: type[T], response: aiohttp.ClientResponse) -> T:
     if len(whole) != 1 or views.is_within_view():
         raise msgspec.DecodeError("it is not one whole view")
     return msgspec.convert(whole[0], answer)
+
+
+@cache
+def _keep_freed_memory() -> None:
+    """Has glibc keep 16 MiB of freed memory, or each view would fault its pages in again.
+
+    It keeps twice the largest block that was ever freed. This one is never touched.
+    """
+    bytes(8 << 20)
 
 
 def _trusting(ca_file: FilePath) -> ssl.SSLContext:
