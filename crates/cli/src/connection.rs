@@ -35,6 +35,10 @@ impl Connection {
         Ok(slots.into_iter().fold(self.client()?, Client::with_slots))
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+
     pub fn has_token(&self) -> bool {
         self.token_file.is_some()
     }
@@ -54,6 +58,6 @@ impl Connection {
         if let Some(folder) = floor_folder() {
             client = client.with_floors(FloorKeeping::EachRound(folder));
         }
-        Ok(client.with_timeout(Duration::from_millis(self.timeout_ms)))
+        Ok(client.with_timeout(self.timeout()))
     }
 }

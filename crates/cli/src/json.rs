@@ -6,7 +6,8 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use stillframe_client::{Error, Slot};
 const WRITE_BYTES: usize = 128 << 10;
 /// The most that Linux lets a pipe hold by default.
 pub const PIPE_BYTES: usize = 1 << 20;
+/// So many parts of an answer may wait to be printed before the call does.
+const UNPRINTED_MAX: usize = 4;
 
 /// Standard output, without the search for line ends that `io::stdout` makes.
 pub fn output() -> io::Result<File> {
@@ -32,17 +35,38 @@ pub fn widen_pipe() {
 
 /// Prints the node's own JSON while `call` receives it. The inner result is that of printing.
 ///
-/// Another thread prints, so that a slow reader cannot make the call miss its deadline.
+/// Another thread prints. The call waits for it, so that each part reuses an earlier one's memory. But it
+/// waits for a tenth of its `timeout` at most, so that a slow reader cannot use up its time.
 pub async fn relay(
-    call: impl AsyncFnOnce(Sender<Bytes>) -> Result<(), Error>,
+    timeout: Duration,
+    call: impl AsyncFnOnce(Box<dyn FnMut(Bytes) + Send>) -> Result<(), Error>,
 ) -> Result<Result<()>, Error> {
-    let (sender, parts) = mpsc::channel::<Bytes>();
+    widen_pipe();
+    relay_to(output(), timeout / 10, call).await
+}
+
+async fn relay_to(
+    output: io::Result<impl Write + Send + 'static>,
+    mut patience: Duration,
+    call: impl AsyncFnOnce(Box<dyn FnMut(Bytes) + Send>) -> Result<(), Error>,
+) -> Result<Result<()>, Error> {
+    let ((sender, parts), (receipt, printed)) = (mpsc::channel::<Bytes>(), mpsc::channel());
     let printer = std::thread::spawn(move || {
-        let mut output = output()?;
-        widen_pipe();
-        parts.iter().try_for_each(|part| output.write_all(&part))
+        let mut output = output?;
+        parts.iter().try_for_each(|part| output.write_all(&part).map(|()| _ = receipt.send(())))
     });
-    call(sender).await?;
+    let mut count = 0;
+    let print = move |part| {
+        // A printer that has failed does not change the call's outcome.
+        sender.send(part).ok();
+        count += 1;
+        if count > UNPRINTED_MAX {
+            let start = Instant::now();
+            printed.recv_timeout(patience).ok();
+            patience = patience.saturating_sub(start.elapsed());
+        }
+    };
+    call(Box::new(print)).await?;
     Ok(printer.join().expect("the printer does not panic").map_err(Into::into))
 }
 
@@ -77,9 +101,31 @@ fn split_after<'a>(text: &'a str, mark: &str) -> (&'a str, &'a str) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
+    use futures_util::FutureExt;
     use stillframe_client::View;
 
     use super::*;
+
+    #[test]
+    fn a_call_ends_though_nothing_is_read_and_all_of_it_is_printed_later() {
+        let ((mut pipe, output), (ended, end)) = (io::pipe().unwrap(), mpsc::channel());
+        let reader = std::thread::spawn(move || {
+            let mut read = Vec::new();
+            end.recv_timeout(Duration::from_secs(60)).expect("the call waits for its reader");
+            pipe.read_to_end(&mut read).map(|_| read).unwrap()
+        });
+        let parts = Vec::from_iter((0..100).map(|byte| Bytes::from(vec![byte; 30_000])));
+        let call = async |print| {
+            parts.iter().cloned().for_each(print);
+            ended.send(()).ok();
+            Ok(())
+        };
+        let printed = relay_to(Ok(output), Duration::from_secs(1), call).now_or_never();
+        assert!(reader.join().unwrap() == parts.concat());
+        printed.unwrap().unwrap().unwrap();
+    }
 
     #[test]
     fn a_view_is_written_as_serde_writes_it() {

@@ -33,7 +33,8 @@ impl Scan {
         let client = self.connection.reader(slots)?.with_proofs(self.proof);
         if self.proof || self.connection.json {
             let client = client.with_format(Format::Json);
-            return json::relay(async |parts| client.scan_into(parts).await).await?;
+            let timeout = self.connection.timeout();
+            return json::relay(timeout, async |parts| client.scan_into(parts).await).await?;
         }
         let view = client.scan().await?;
         let Some(number) = self.slot else { return print(display::view(&view, display::screen())) };

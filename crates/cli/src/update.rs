@@ -66,7 +66,8 @@ impl Update {
         };
         let printed = if self.scan && self.connection.json {
             let client = client.with_format(Format::Json);
-            json::relay(async |parts| client.update_then_scan_into(value, parts).await).await?
+            let call = async |parts| client.update_then_scan_into(value, parts).await;
+            json::relay(self.connection.timeout(), call).await?
         } else if self.scan {
             self.report_with_view(client.update_then_scan(value).await?)
         } else {

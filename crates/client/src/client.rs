@@ -4,7 +4,6 @@ mod ahead;
 mod reserving;
 
 use std::pin::pin;
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -175,7 +174,7 @@ impl Client {
 
     /// Like [`scan_encoded`](Self::scan_encoded), but passes each part on as it arrives. After an
     /// error, the parts are no whole answer.
-    pub async fn scan_into(&self, parts: Sender<Bytes>) -> Result<(), Error> {
+    pub async fn scan_into(&self, parts: impl FnMut(Bytes) + Send + 'static) -> Result<(), Error> {
         let (target, accept) = (self.scan_target("/v1/scan", None), self.format.media_type());
         self.call_into(Method::GET, &target, accept, Payload::NONE, parts).await.map(drop)
     }
@@ -184,7 +183,7 @@ impl Client {
     pub async fn update_then_scan_into(
         &self,
         value: impl Into<Bytes>,
-        parts: Sender<Bytes>,
+        parts: impl FnMut(Bytes) + Send + 'static,
     ) -> Result<(), Error> {
         let target = |rest: &Self| rest.scan_target("/v1/update-then-scan", None);
         let accept = self.format.media_type();

@@ -1,7 +1,5 @@
 //! Where the bytes of an answer go as they arrive.
 
-use std::sync::mpsc::Sender;
-
 use bytes::Bytes;
 
 /// A stated length is believed only this far before the bytes arrive.
@@ -24,9 +22,8 @@ impl Sink for Vec<u8> {
     }
 }
 
-/// A receiver that has left does not change the call's outcome.
-impl Sink for Sender<Bytes> {
+impl<F: FnMut(Bytes) + Send + 'static> Sink for F {
     fn take(&mut self, part: Bytes) {
-        self.send(part).ok();
+        self(part);
     }
 }
