@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::get;
-use axum::{Router, middleware};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use stillframe_client::Status;
 use stillframe_client::wire::JSON;
@@ -27,7 +27,7 @@ use crate::probe::{Probe, probe};
 use crate::reserve::{self, Reservations};
 use crate::sent::SentViews;
 use crate::waits::Waits;
-use crate::{Handle, fleet, guard, monitor, operations, page, roster, status};
+use crate::{Handle, fleet, monitor, operations, page, roster, status};
 
 /// How long the driver may take to describe itself.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
@@ -72,7 +72,18 @@ impl App {
 #[openapi(info(title = "Stillframe"), security((), ("token" = [])))]
 struct Description;
 
-pub(crate) fn router(handle: Handle, challenges: Challenges) -> Router {
+/// A connection gives each request to one of these. Middleware could choose too, but it allocates
+/// for every request.
+#[derive(Clone)]
+pub(crate) struct Routers {
+    pub usual: Router,
+    /// For `/readyz` without a token.
+    pub probing: Router,
+    /// Answers with the [`Failure`] that has been added to the request.
+    pub refusing: Router,
+}
+
+pub(crate) fn routers(handle: Handle, challenges: Challenges) -> Routers {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(operations::ticket))
         .routes(routes!(operations::update))
@@ -109,14 +120,15 @@ pub(crate) fn router(handle: Handle, challenges: Challenges) -> Router {
         scans: Waits::default(),
         updates: Waits::default(),
     });
-    router
+    let usual = router
         .route("/openapi.json", get(([(CONTENT_TYPE, JSON)], description)))
         .merge(page::router())
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)
-        .layer(middleware::from_fn_with_state(app.clone(), probe))
-        .layer(middleware::from_fn(guard::enforce))
-        .with_state(app)
+        .with_state(app.clone());
+    let refuse = async |Extension(refusal): Extension<Failure>| refusal;
+    let probing = Router::new().fallback(probe).with_state(app);
+    Routers { usual, probing, refusing: Router::new().fallback(refuse).with_state(()) }
 }
 
 async fn not_found(uri: Uri) -> Failure {

@@ -8,7 +8,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use axum::Router;
 use axum::body::Body;
 use axum::http::{Request, Response, Uri};
 use bytes::Bytes;
@@ -26,8 +25,9 @@ use tokio::sync::{mpsc, watch};
 use tower::ServiceExt;
 
 use crate::account::{Account, Charge};
+use crate::app::Routers;
 use crate::frames::PREFACE;
-use crate::guard;
+use crate::guard::{self, Rights};
 use crate::line::Line;
 use crate::meter::Meter;
 use crate::settings::Protection;
@@ -45,7 +45,7 @@ const CHUNK_BYTES: usize = 512;
 /// What all connections share.
 #[derive(Clone)]
 pub(crate) struct Port {
-    pub router: Router,
+    pub routers: Routers,
     pub handle: crate::Handle,
     pub challenges: crate::pass::Challenges,
     pub protection: watch::Receiver<Protection>,
@@ -127,7 +127,7 @@ impl Desk {
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let account = self.account.clone();
-        let Port { handle, challenges, protection, .. } = &self.port;
+        let Port { routers, handle, challenges, protection } = &self.port;
         let is_pass = |token: &str| {
             challenges.admits(
                 &handle.roster(),
@@ -155,11 +155,16 @@ impl Desk {
         let extensions = request.extensions_mut();
         extensions.insert(account.clone());
         extensions.insert(held.clone());
-        extensions.insert(rights);
-        if let Some(refusal) = refusal {
-            extensions.insert(refusal);
-        }
-        let response = self.port.router.clone().oneshot(request);
+        let is_probe = request.method().is_safe() && request.uri().path() == "/readyz";
+        let router = match refusal {
+            Some(refusal) => {
+                request.extensions_mut().insert(refusal);
+                &routers.refusing
+            }
+            None if is_probe && rights == Rights::None => &routers.probing,
+            None => &routers.usual,
+        };
+        let response = router.clone().oneshot(request);
         let wait = account.charge_wait();
         response.map(move |response| {
             drop(wait);

@@ -5,8 +5,6 @@ use std::net::IpAddr;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderName, StatusCode};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
 use stillframe_core::crypto::Digest;
 use subtle::ConstantTimeEq;
 
@@ -70,14 +68,6 @@ pub(crate) fn judge(
         _ => None,
     };
     (rights, refusal)
-}
-
-/// Stands before every route, and gives a refused request the answer that [`judge`] chose.
-pub(crate) async fn enforce(mut request: axum::extract::Request, next: Next) -> Response {
-    match request.extensions_mut().remove::<Failure>() {
-        Some(refusal) => refusal.into_response(),
-        None => next.run(request).await,
-    }
 }
 
 /// Why `request` could have come from another site's web page.

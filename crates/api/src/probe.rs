@@ -6,16 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Mutex;
 
 use crate::app::App;
 use crate::clock::Clock;
 use crate::failure::Failure;
-use crate::guard::Rights;
 
 const SHARED_FOR: Duration = Duration::from_millis(100);
 
@@ -23,12 +21,7 @@ const SHARED_FOR: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct Probe(Mutex<Option<(Clock, bool)>>);
 
-pub(crate) async fn probe(State(app): State<Arc<App>>, request: Request, next: Next) -> Response {
-    let is_stranger = request.extensions().get() == Some(&Rights::None);
-    if !(is_stranger && request.method().is_safe() && request.uri().path() == "/readyz") {
-        return next.run(request).await;
-    }
-    drop(request);
+pub(crate) async fn probe(State(app): State<Arc<App>>) -> Response {
     let mut last = app.probe.0.lock().await;
     if last.is_none_or(|(age, _)| age.now() > SHARED_FOR) {
         let is_ready = app.status().await.is_ok_and(|status| status.ready);

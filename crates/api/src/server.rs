@@ -51,7 +51,7 @@ impl Server {
         let protection = watch::Sender::new(settings.load(listener.local_addr()?)?);
         let challenges = crate::pass::Challenges::new();
         let port = Port {
-            router: app::router(handle.clone(), challenges),
+            routers: app::routers(handle.clone(), challenges),
             handle,
             challenges,
             protection: protection.subscribe(),
