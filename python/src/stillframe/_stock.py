@@ -71,7 +71,10 @@ class Intake:
         self._handed += handed
         self._values |= {it.digest: it.value for it in handed}
         self._counts.update(slots := [it.slot for it in handed])
-        if self._counts[most := max(slots, key=self._counts.__getitem__, default=0)] > _PER_SLOT_MAX:
+        if (
+            self._counts[most := max(slots, key=self._counts.__getitem__, default=0)]
+            > _PER_SLOT_MAX
+        ):
             raise msgspec.ValidationError(f"it has too many values of slot {most}")
 
     def finish(self, item: dict[str, Any]) -> tuple[View | None, Stock]:
@@ -83,7 +86,9 @@ class Intake:
         except KeyError:
             return None, Stock()
         slots = [
-            Slot(it.slot, it.seq, kept[it.digest] if it.digest else it.value, it.equivocated, it.void)
+            Slot(
+                it.slot, it.seq, kept[it.digest] if it.digest else it.value, it.equivocated, it.void
+            )
             for it in names
         ]
         view = msgspec.structs.replace(end, slots=tuple(slots)).whole(self._base)
