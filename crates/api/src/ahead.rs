@@ -13,10 +13,10 @@ use axum::extract::OptionalFromRequestParts;
 use axum::http::request::Parts;
 use futures_util::{FutureExt, Stream, stream};
 use stillframe_client::wire::{HELD_HEADER, HOLDS_NOTHING};
-use stillframe_core::Snapshot;
 use stillframe_core::crypto::Digest;
 use stillframe_core::kernel::Filled;
 use stillframe_core::lattice::Entry;
+use stillframe_core::{NodeId, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinSet;
 
@@ -101,7 +101,8 @@ pub(crate) fn answer(
         newest: app.handle.newest(),
         expected: app.handle.expected(),
     };
-    let taker = Taker { app, account, wish, chosen, has_proof, holding: None, base: None };
+    let taker =
+        Taker { app, account, wish, chosen, has_proof, holding: None, base: None, next_slot: 0 };
     stream::unfold(Some((taker, Stage::Waiting(wait))), |state| async {
         let (mut taker, stage) = state?;
         let (item, next) = taker.next_item(stage).await?;
@@ -135,6 +136,9 @@ struct Taker {
     holding: Option<(Holding, Charge)>,
     /// It is looked up with the holding.
     base: Option<Base>,
+    /// The search for values that the client lacks goes on from here, and then once more from slot 0. If
+    /// each item's began there, a scan's time would grow with the square of its size.
+    next_slot: NodeId,
 }
 
 impl Taker {
@@ -164,18 +168,26 @@ impl Taker {
                 }
             }
         };
-        let size = self.account.slice_bytes();
-        let (mut preamble, shown) = describe(&self.app, &view.0, &self.chosen, self.has_proof);
-        let base = self.base_for(&shown);
-        let rows = || Held::changes(base.as_ref().map(|base| &base.held), &shown);
-        let lacking = self.holding().take(values_of(rows()), size);
-        if !lacking.is_empty() {
-            return Some((items::values(&lacking), Some(Stage::Ending(view, turn))));
-        }
+        let (mut preamble, shown, base) = loop {
+            // Only a search of all the slots can end the scan.
+            let (first, size) = (self.next_slot, self.account.slice_bytes());
+            let has_proof = self.has_proof && first == 0;
+            let (preamble, shown) = describe(&self.app, &view.0, &self.chosen, has_proof);
+            let base = self.base_for(&shown);
+            let rows = Held::changes_from(first, base.as_ref().map(|base| &base.held), &shown);
+            let lacking = self.holding().take(values_of(rows), size);
+            if let Some(item) = self.item_of(&lacking) {
+                return Some((item, Some(Stage::Ending(view, turn))));
+            }
+            if first == 0 {
+                break (preamble, shown, base);
+            }
+        };
+        let rows = Held::changes(base.as_ref().map(|base| &base.held), &shown);
 
         // The client may pass this view as `since` without a token too.
         self.app.sent.exchange(&shown, None);
-        let (holding, rows) = (std::mem::take(self.holding()), Vec::from_iter(rows()));
+        let (holding, rows) = (std::mem::take(self.holding()), Vec::from_iter(rows));
         let listed = rows.iter().map(|row| row.slot).collect();
         preamble.held =
             Some(hex::encode(self.app.holdings.keep(self.wish.token, holding, &shown, &listed)));
@@ -193,16 +205,27 @@ impl Taker {
             return None;
         }
         let batches = wait.expected.borrow_and_update().clone();
-        let expected = batches.iter().flat_map(|batch| batch.items());
-        let expected = (expected.map(|held| {
-            (*held.entry(), value_in(held.value(), held.entry().digest).unwrap_or_default())
-        }))
-        .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
-        .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
-        let changes = Held::changes(base.as_ref().map(|base| &base.held), &newest);
-        let size = self.account.slice_bytes();
-        let lacking = self.holding().take_guesses(values_of(changes).chain(expected), size);
-        (!lacking.is_empty()).then(|| items::values(&lacking))
+        loop {
+            let (first, size) = (self.next_slot, self.account.slice_bytes());
+            let expected = batches.iter().flat_map(|batch| batch.items());
+            let expected = (expected.filter(|held| held.entry().slot >= first).map(|held| {
+                (*held.entry(), value_in(held.value(), held.entry().digest).unwrap_or_default())
+            }))
+            .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
+            .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
+            let changes = Held::changes_from(first, base.as_ref().map(|base| &base.held), &newest);
+            let lacking = self.holding().take_guesses(values_of(changes).chain(expected), size);
+            let item = self.item_of(&lacking);
+            if item.is_some() || first == 0 {
+                return item;
+            }
+        }
+    }
+
+    /// The item that hands over `lacking`, if there is any. The next search begins after them.
+    fn item_of(&mut self, lacking: &[(Entry, &[u8])]) -> Option<Vec<u8>> {
+        self.next_slot = lacking.last().map_or(0, |(entry, _)| entry.slot.wrapping_add(1));
+        (!lacking.is_empty()).then(|| items::values(lacking))
     }
 
     fn holding(&mut self) -> &mut Holding {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Seq;
 use stillframe_core::members::Members;
@@ -43,8 +44,18 @@ impl Held {
 
     /// The rows of `shown` that a client lacks, if it holds the view `held`, which must fit.
     pub fn changes<'a>(held: Option<&Self>, shown: &'a Shown) -> impl Iterator<Item = Row<'a>> {
+        Self::changes_from(0, held, shown)
+    }
+
+    /// The same, without the slots below `first`.
+    pub fn changes_from<'a>(
+        first: NodeId,
+        held: Option<&Self>,
+        shown: &'a Shown,
+    ) -> impl Iterator<Item = Row<'a>> {
+        let numbers = shown.numbers().enumerate().skip_while(move |(_, slot)| *slot < first);
         let is_new = move |(at, row): &(usize, Row)| !held.is_some_and(|it| it.has(*at, row));
-        shown.slots().enumerate().filter(is_new).map(|(_, row)| row)
+        numbers.map(|(at, slot)| (at, shown.slot(slot))).filter(is_new).map(|(_, row)| row)
     }
 
     /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
+use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Entry, Height};
 use stillframe_core::members::Members;
@@ -140,15 +141,23 @@ impl Holding {
             }
             taken.push((entry, value));
         }
-        self.0.extend(taken.iter().map(|(entry, _)| entry));
-        self.0.sort_by_key(|entry| entry.slot);
+        if let (Some((first, _)), Some((last, _))) = (taken.first(), taken.last()) {
+            let (start, end) = (self.place_of(first.slot), self.place_of(last.slot));
+            self.0.splice(end..end, taken.iter().map(|(entry, _)| *entry));
+            self.0[start..end + taken.len()].sort_by_key(|entry| entry.slot);
+        }
         taken
+    }
+
+    /// Where the values of `slot` begin.
+    fn place_of(&self, slot: NodeId) -> usize {
+        self.0.partition_point(|held| held.slot < slot)
     }
 
     /// `from` is where the last search ended. Slots mostly come in rising order.
     fn wants(&self, entry: &Entry, per_slot_max: usize, from: &mut usize) -> bool {
-        if self.0[..*from].last().is_some_and(|held| held.slot >= entry.slot) {
-            *from = 0;
+        if self.0[..*from].last().is_none_or(|held| held.slot >= entry.slot) {
+            *from = self.place_of(entry.slot);
         }
         *from += self.0[*from..].iter().take_while(|held| held.slot < entry.slot).count();
         let mut own = self.0[*from..].iter().take_while(|held| held.slot == entry.slot);
