@@ -66,6 +66,7 @@ def run(name: str, options: argparse.Namespace) -> int:
     lacking += [it for it in plan.needs.split(", ") if it and not counts[it]]
     if name == "hour" and not lacking:
         grown, figures = hour.growth(events, folder.with_suffix(".csv"))
+        lines += [f"The history {'breaks a rule' if broken else 'holds'}. Not level: {grown or 'nothing'}."]
         broken.update(f"growth of {it}" for it in grown)
         lines += figures
     if name == "crashes" and not broken:
@@ -99,7 +100,9 @@ def main() -> int:
     parser.add_argument("--next", type=program, help="the next release, for `upgrade`")
     parser.add_argument("--seed", type=int, default=0, help="picks the faults and the liars")
     parser.add_argument("--set", default="{}", help="changes every plan, as in \"{'voters': 16}\"")
-    parser.add_argument("--minutes", type=float, default=60, help="the length of `hour`, at least 4")
+    parser.add_argument(
+        "--minutes", type=float, default=60, help="the length of `hour`, of which logs take 3 to fill"
+    )
     parser.add_argument("--at-once", type=int, default=max(1, (os.cpu_count() or 1) // 8))
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()

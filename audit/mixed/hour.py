@@ -1,13 +1,15 @@
 """A long run with restarts, in which memory, disk use and waits must stay level."""
 
 import os
+import threading
+import time
 from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
 from .faults import Faults
 from .record import Events, now
-from .sites import Site
+from .sites import Fleet, Mood, Site
 
 # The last third's median minute may be so many times that of the first third.
 GROWTH_MAX = {"MiB": 1.15, "disk": 1.15, "files": 1.15, "p99": 1.5}
@@ -19,11 +21,23 @@ def measure(site: Site) -> None:
         memory = int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
         disk = int(site.run("du", "-sk", site.folder).stdout.split()[0]) / 2**10
         use = {"MiB": memory, "disk": disk, "files": len(os.listdir(process / "fd"))}
-        site.fleet.record.add("use", site=site.name, role=site.role, use=use, load=os.getloadavg()[0])
+        site.fleet.record.add("use", site=site.name, role=site.role, use=use)
+
+
+def probe_machine(fleet: Fleet) -> None:
+    """Other work on the machine moves the waits too, so its load and its syncs are reported beside them."""
+    file = os.open(fleet.folder / "probe", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    while fleet.mood.value != Mood.OVER:
+        start = now()
+        os.pwrite(file, bytes(4096), 0)
+        use = {"sync ms": 1000 * (now() - start), "load": os.getloadavg()[0]}
+        fleet.record.add("use", role="machine", use=use)
+        time.sleep(0.2)
 
 
 def restarts(faults: Faults, minutes: float) -> None:
     """Sites with even numbers are never restarted, so that a leak has the whole run in which to show."""
+    threading.Thread(target=probe_machine, args=[faults.fleet], daemon=True).start()
     while now() < minutes * 60:
         faults.wait(10)
         for site in faults.live():
@@ -43,7 +57,6 @@ def by_the_minute(events: Events) -> dict[str, list[float]]:
     for it in events["use"]:
         for name, amount in it["use"].items():
             samples[f"{it['role']} {name}"][it["end"] // 60].append(amount)
-        samples["machine load"][it["end"] // 60].append(it["load"])
     for it in events["scan"] + events["update"] + events["reserve"]:
         if it["patient"] and it["slot"] % 2 == 0 and it["client"] != "commands":
             wait = 1000 * (it["end"] - it["start"])
