@@ -113,13 +113,13 @@ class SlowNetwork(Network):
         self.switches = [
             subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=taps, text=True) for command in commands
         ]
-        self.usual = 0.0
+        self.usual = self.repeated = 0.0
 
     def slow_down(self, round_trips: dict[int, float]) -> None:
         """Gives these hosts' links their own round trips, in seconds, and all others the usual one."""
         line = [round_trips.get(host, self.usual) for host in range(len(self.hosts))]
         for process in self.switches:
-            print(line, file=process.stdin, flush=True)
+            print([*line, self.repeated], file=process.stdin, flush=True)
 
 
 def reserve_ports() -> tuple[int, socket.socket]:

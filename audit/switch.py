@@ -2,6 +2,7 @@
 
 The arguments of each are its number, and one open TAP device for each host. Each line of its input lists,
 in JSON, the seconds that each host's link adds to a round trip. A frame takes half of the slower end's.
+The list ends with the share of frames that arrive a second time, up to 10 s later.
 """
 
 import heapq
@@ -18,7 +19,7 @@ LOSS = 0.005  # Of the frames that are delayed.
 
 
 def main(number: int, *taps: int) -> None:
-    round_trips = [0.0] * len(taps)
+    round_trips = [0.0] * (len(taps) + 1)
     queue: list[tuple[float, int, int, bytes]] = []
     order, pending = itertools.count(), b""
     while True:
@@ -34,6 +35,9 @@ def main(number: int, *taps: int) -> None:
                 delay = max(round_trips[taps.index(ready)], round_trips[to]) / 2
                 if not delay or random.random() >= LOSS:
                     heapq.heappush(queue, (time.monotonic() + delay, next(order), taps[to], data))
+                if random.random() < round_trips[-1]:
+                    again_at = time.monotonic() + random.uniform(delay, 10)
+                    heapq.heappush(queue, (again_at, next(order), taps[to], data))
         while queue and queue[0][0] <= time.monotonic():
             os.write(*heapq.heappop(queue)[2:])
 

@@ -15,6 +15,7 @@ class Plan:
     hostile: str = ""  # A lie for each of the last light sites.
     thin_kbit: int = 0  # The rate of the links that `thin` slows.
     round_trip_ms: int = 0
+    repeated: float = 0  # With a round trip, the share of packets that come again seconds later.
     own_disks: bool = False  # Each site has a file system whose power can be cut.
     large: bool = False  # Views are so large that both libraries take values ahead.
     equal: bool = False  # Most values are one of two.
@@ -43,6 +44,12 @@ PLANS = {
     ),
     "relays": Plan(
         "pause kill cut blackout move wipe tune rebind", voters=16, liars=4, hidden=8, gap=0.3, needs="lies"
+    ),
+    "echoes": Plan(
+        "restart restart blackout rebind readdress rekey wipe wipe_guest",
+        hidden=3,
+        round_trip_ms=10,
+        repeated=0.5,
     ),
     "disasters": Plan("disaster blackout demote rekey pool copy wipe_guest", voters=5, large=True),
     "equivocators": Plan(

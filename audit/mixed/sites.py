@@ -155,7 +155,7 @@ class Fleet:
         roles = ["voter"] * plan.voters + ["light"] * plan.light + ["observer"] * plan.observers
         self.network = (SlowNetwork if plan.round_trip_ms else Network)(len(roles) + SPARE_HOSTS)
         if isinstance(self.network, SlowNetwork):
-            self.network.usual = plan.round_trip_ms / 1000
+            self.network.usual, self.network.repeated = plan.round_trip_ms / 1000, plan.repeated
             self.network.slow_down({})
         self.sites: list[Site] = []
         for slot, role in enumerate(roles):
