@@ -36,7 +36,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts.update(it["kind"] for it in events["verified"] + events["expected"])
     for log in fleet.folder.glob("node-*.log"):
         text = log.read_text(errors="replace")
-        counts.update(away=text.count("cannot carry"), lies=lies_told(log), panics=text.count("panicked"))
+        counts.update(away=text.count("stops voting"), lies=lies_told(log), panics=text.count("panicked"))
     return +counts
 
 

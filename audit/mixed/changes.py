@@ -93,7 +93,7 @@ class Changes(Faults):
         self.insist("submit")
 
     def add(self) -> None:
-        if self.spare() > 0:
+        if self.spare() > len(self.thinned):
             self.one("voter").is_faulty = True  # It keeps the new site's place among the f.
             self.bring("voter", None, "add", "--region=r0", "--key")
 
@@ -101,7 +101,7 @@ class Changes(Faults):
         self.bring("light", None, "admit", "--light")
 
     def rekey(self) -> None:
-        if self.spare() > 0:
+        if self.spare() > len(self.thinned):
             (old := self.one("voter")).is_faulty = True
             self.bring("voter", old.slot, "rekey", old.slot, "--key", but=[old])
 
@@ -110,7 +110,7 @@ class Changes(Faults):
         self.bring("light", old.slot, "rekey", old.slot, "--key", but=[old])
 
     def can_do_with_fewer(self) -> bool:
-        return (len(self.live("voter")) - 2) // 3 > self.f() - self.spare()
+        return (len(self.live("voter")) - 2) // 3 > self.f() - self.spare() + len(self.thinned)
 
     def retire(self, role: str = "voter") -> None:
         if self.can_do_with_fewer() if role == "voter" else len(self.correct(role)) > 1:
