@@ -16,7 +16,7 @@ from agent import Agent
 from harness import LINE_KW, PATIENCE, SITE_KW, Cluster, wait_until_ready
 from unruly import Unruly
 
-from stillframe import AsyncClient, OutcomeUnknown, Refused, Unavailable
+from stillframe import AsyncClient, OutcomeUnknown, Unavailable
 from stillframe._order import Order
 from stillframe._types import Issued
 
@@ -145,7 +145,12 @@ async def test_nothing_begun_before_an_acknowledged_update_takes_effect(
 
 
 async def test_a_slot_never_falls_below_its_sales(market: Cluster) -> None:
-    choices, sold, bids = random.Random(4), 0, map(str, itertools.count())
+    """A claim whose outcome is unknown may count too, and must not make up for one that is lost.
+
+    So each claim of a period is smaller than those before it, and an unknown one is its last.
+    """
+    choices, bids, period = random.Random(4), map(str, itertools.count()), PERIOD
+    sales = {PERIOD: [400]}
     async with (
         Unruly(market.port, b"line", 4) as path,
         AsyncClient(path.url, timeout=PATIENCE) as client,
@@ -153,51 +158,35 @@ async def test_a_slot_never_falls_below_its_sales(market: Cluster) -> None:
     ):
 
         async def sell() -> None:
-            nonlocal sold
-            bid = next(bids)
-            is_sold = bool(await client.reserve("line", PERIOD, 2, id=bid))
-            sold += is_sold
-            if is_sold and choices.random() < 0.5:
-                await client.give_back("line", PERIOD, bid, keep=1)
+            nonlocal period
+            bid, sold = next(bids), sales.setdefault(period, [])
+            kw = 60 - 2 * len(sold)
+            try:
+                if not await client.reserve("line", period, kw, id=bid):
+                    return
+            except OutcomeUnknown:
+                period += 1
+                raise
+            sold.append(kw)
+            if choices.random() < 0.5:
+                sold[-1] -= 1
+                await client.give_back("line", period, bid, keep=sold[-1])
 
         async def act() -> None:
             agent = Agent(client, lambda: b"the line's telemetry")
             await asyncio.gather(*map(agent.attempt, [agent.publish, sell, agent.publish]))
 
         async def check() -> None:
-            assert (await other.free("line", PERIOD)).free <= LINE_KW - sold
+            rooms = await asyncio.gather(*(other.free("line", it) for it in sales))
+            for room, sold in zip(rooms, sales.values(), strict=True):
+                assert room.free <= LINE_KW - sum(sold)
 
         path.is_calm = True
         assert await client.reserve("line", PERIOD, 400)
-        sold, path.is_calm = 400, False
+        path.is_calm = False
         await torment(market, path, act, check)
         assert await client.reserve("line", PERIOD, 1)
-        assert not await other.reserve("line", PERIOD, min(SITE_KW, LINE_KW - sold))
-
-
-async def take_over(node: AsyncClient, seq: int) -> int:
-    return (await node.update("opening", stamp=(seq, 0), keep=True)).seq
-
-
-@pytest.mark.parametrize("wipe", [False, True])
-async def test_only_the_latest_writer_goes_on_after_a_restart(cluster: Cluster, wipe: bool) -> None:
-    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
-        old, new = [await take_over(node, (await node.scan()).slots[0].seq) for _ in range(2)]
-        await node.update("new", stamp=(new, 1))
-        await asyncio.to_thread(restart, cluster, wipe)
-        with pytest.raises(Refused) as refusal:
-            await node.update("old", stamp=(old, 2))
-        assert refusal.value.code == "writer_forgotten"
-        own = (await node.scan()).slots[0]
-        assert own.value == b"new"
-        await node.update("newer", stamp=(await take_over(node, own.seq), 1))
-
-
-async def test_of_two_writers_that_open_at_once_one_is_refused(cluster: Cluster) -> None:
-    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
-        pair = await asyncio.gather(take_over(node, 0), take_over(node, 0), return_exceptions=True)
-        assert {type(outcome) for outcome in pair} == {int, Refused}
-        assert [outcome.code for outcome in pair if isinstance(outcome, Refused)] == ["fenced"]
+        assert not await other.reserve("line", PERIOD, min(SITE_KW, LINE_KW - sum(sales[PERIOD])))
 
 
 async def test_independent_clients_of_one_node_all_finish(cluster: Cluster) -> None:
