@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import stillframe
+from fleet import Fleet
 
 POOL = "line"
 UPDATES_A_SECOND = 20
@@ -24,19 +25,20 @@ class Agent:
 
     def __init__(self, node: stillframe.AsyncClient, telemetry: Callable[[], bytes]) -> None:
         self.node, self.telemetry = node, telemetry
-        self.view: stillframe.View | None = None
+        self.fleet = Fleet()
         self.tally: Counter[str] = Counter()
         """Calls that have ended, by kind and outcome."""
 
     async def run(self) -> None:
         """Ends only if the node refuses a request."""
 
-        async def follow() -> None:
-            async for _ in ticks(SCANS_A_SECOND):
-                await self.attempt(self.scan)
+        async def repeat(call: Callable[[], Awaitable[object]], rate: float) -> None:
+            async for _ in ticks(rate):
+                await self.attempt(call)
 
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(follow())
+            tasks.create_task(repeat(self.scan, SCANS_A_SECOND))
+            tasks.create_task(repeat(self.note_liars, 1))
             # An acknowledgment can take many ticks, so updates overlap.
             async for _ in ticks(UPDATES_A_SECOND):
                 tasks.create_task(self.attempt(self.publish))
@@ -45,7 +47,11 @@ class Agent:
         await self.node.update(self.telemetry())
 
     async def scan(self) -> None:
-        self.view = await self.node.scan(since=self.view)
+        began = time.monotonic()
+        self.fleet.observe(await self.node.scan(since=self.fleet.view), began)
+
+    async def note_liars(self) -> None:
+        self.fleet.equivocators = (await self.node.status()).equivocators
 
     async def reserve(self, period: int, kw: int) -> bool:
         """Whether the site may sell `kw` more for `period`. It asks until it has an answer."""

@@ -19,7 +19,8 @@ from contextlib import suppress
 import msgspec
 
 import stillframe
-from agent import POOL, Agent, log, ticks
+from agent import POOL, SCANS_A_SECOND, Agent, log, ticks
+from fleet import State
 
 TALLY_SECONDS = 5
 
@@ -66,6 +67,16 @@ async def take_bids(
         await agent.attempt(bid)
 
 
+async def log_states(agent: Agent, site: int) -> None:
+    states: dict[int, State] = {}
+    async for _ in ticks(SCANS_A_SECOND):
+        for slot in agent.fleet.view.slots:
+            state = agent.fleet.state(slot)
+            if states.get(slot.slot, "silent") != state:
+                log.info("site %d: site %d is %s", site, slot.slot, state)
+                states[slot.slot] = state
+
+
 async def log_tallies(agent: Agent, site: int) -> None:
     while True:
         agent.tally.clear()
@@ -87,6 +98,7 @@ async def trade(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(agent.run())
             tasks.create_task(take_bids(agent, status, options.period, sold))
+            tasks.create_task(log_states(agent, status.slot))
             tasks.create_task(log_tallies(agent, status.slot))
 
 

@@ -48,6 +48,10 @@ class Market(Processes):
     def kw_by_period(self) -> Counter[int]:
         return sum((Counter({sale["period"]: sale["kw"]}) for sale in self.sales()), Counter())
 
+    def wait_for_state(self, observer: int, site: int, state: str) -> None:
+        line = rf"site {observer}: site {site} is (\w+)\n"
+        wait_for(state, lambda: re.findall(line, self.log.read_text())[-1:] == [state])
+
     def wait_for_sales(self, *sites: int) -> None:
         """Until five more sales are made, with one by each of `sites`."""
         old = len(self.sales())
@@ -151,8 +155,9 @@ def test_every_site_sells_through_kills_a_blackout_and_a_new_key(tmp_path: Path)
             (cluster.paused, last),
             (market.killed, last),
         ]:
+            market.wait_for_state(AGENTS // 2, victims[0], "live")
             with fault(*victims):
-                time.sleep(2 * TIMEOUT)
+                market.wait_for_state(AGENTS // 2, victims[0], "silent")
                 market.wait_for_sales()
             market.wait_for_sales(*victims)
 
@@ -194,10 +199,12 @@ def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path)
                 wait_until_ready(thief)
                 thief.update('{"period": 0, "kw": 0}', timeout=TIMEOUT)
             for site in honest:
+                market.wait_for_state(site, liar, "lying")
                 wait_for("the proof", partial(is_doubted, cluster, site, liar))
             market.wait_for_sales(*honest)
             rekey(cluster, liar)
         assert not is_doubted(cluster, honest[0], liar)
+        market.wait_for_state(honest[0], liar, "live")
         market.wait_for_sales(*cluster.nodes)
     assert max(market.kw_by_period().values()) <= LINE_KW
 

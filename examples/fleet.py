@@ -1,0 +1,41 @@
+"""What one site can believe of the others' telemetry."""
+
+import math
+import time
+from typing import Literal
+
+import stillframe
+
+SILENT_SECONDS = 2.0
+"""A value that has not changed for this long no longer describes its site."""
+
+State = Literal["live", "silent", "lying", "retired"]
+
+
+class Fleet:
+    """The newest view, and how long ago each of its values last changed."""
+
+    def __init__(self) -> None:
+        self.view = stillframe.View(round=0, id="0" * 64, slots=())
+        self.equivocators: tuple[int, ...] = ()
+        """From the node's status."""
+        self._began = -math.inf
+        self._changed: dict[int, float] = {}
+
+    def observe(self, view: stillframe.View, began: float) -> None:
+        """Takes the scan that followed the last one, and began at that `time.monotonic()`."""
+        # Seqs would not do: a dead agent's value may be signed again. A change is dated as early
+        # as it can have been, so that no value passes for new after a gap between scans.
+        for old, new in zip(self.view.slots, view.slots, strict=False):
+            if old.value != new.value:
+                self._changed[new.slot] = self._began
+        self.view, self._began = view, began
+
+    def state(self, slot: stillframe.Slot) -> State:
+        """Only a live site's telemetry should be acted on."""
+        if slot.slot in self.view.retired:
+            return "retired"
+        if slot.void or slot.equivocated or slot.slot in self.equivocators:
+            return "lying"
+        age = time.monotonic() - self._changed.get(slot.slot, -math.inf)
+        return "live" if age < SILENT_SECONDS else "silent"
