@@ -279,28 +279,48 @@ async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
 
 #[tokio::test]
 async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited() {
-    let mut node = in_round_nine().await;
-    let client = node.client.clone();
-    // Its fence is ahead of the node's view, so it waits for a scan.
-    let older = tokio::spawn(ask(node.address, "PUT /v1/slot?fence=10", b"older"));
-    let scan = node.next_scan().await;
+    // Each number is ahead of the node's view, so the update waits for a scan.
+    for (query, saves) in [("fence=10", 1), ("stamp=10.0", 2)] {
+        let mut node = in_round_nine().await;
+        let (client, address) = (node.client.clone(), node.address);
+        let head = format!("PUT /v1/slot?{query}");
+        let older = tokio::spawn(async move { ask(address, &head, b"older").await });
+        let scan = node.next_scan().await;
+        save(&mut node, client, "newer", "newer").await;
+        node.inbox.scanned(scan, nth(&node, 10));
+        let (answer, queued) = drive(&mut node, &mut 10, older).await;
+        assert_eq!(answer.unwrap().1["superseded"], true, "{query}");
+        assert_eq!(queued, vec!["newer"; saves]);
+    }
+}
+
+#[tokio::test]
+async fn so_is_a_step_that_has_waited_in_the_gap_for_an_opening() {
+    let mut node = with_writer_eight().await;
+    let (client, address) = (node.client.clone(), node.address);
+    let late = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
+    save(&mut node, client.stamped(8, 1), "sale", "sale").await;
+    assert_eq!(drive(&mut node, &mut 10, ask(address, &late, b"late")).await.0.0, 409);
+    let _connection = deliver(address, &[head(1, "?stamp=8.2"), body(1, b"older")]).await;
     save(&mut node, client, "newer", "newer").await;
-    node.inbox.scanned(scan, nth(&node, 10));
-    let (answer, queued) = drive(&mut node, &mut 10, older).await;
-    assert_eq!((&answer.unwrap().1["superseded"], queued), (&true.into(), vec!["newer".into()]));
+    assert_eq!(node.next_update().await.1, "newer");
 }
 
 #[tokio::test]
 async fn an_update_that_waits_behind_another_on_its_connection_is_as_old_as_its_arrival() {
-    let mut node = in_round_nine().await;
-    let client = node.client.clone();
-    let frames = [head(1, "?fence=10"), body(1, b"first"), head(3, ""), body(3, b"second")];
-    let _connection = deliver(node.address, &frames).await;
-    let scan = node.next_scan().await;
-    save(&mut node, client, "newer", "newer").await;
-    node.inbox.scanned(scan, nth(&node, 10));
-    for _ in 0..2 {
-        assert_eq!(node.next_update().await.1, "newer");
+    for (query, saves) in [("?fence=10", 2), ("?stamp=10.0", 3)] {
+        let mut node = in_round_nine().await;
+        let client = node.client.clone();
+        let frames = [head(1, query), body(1, b"first"), head(3, ""), body(3, b"second")];
+        let _connection = deliver(node.address, &frames).await;
+        let scan = node.next_scan().await;
+        save(&mut node, client, "newer", "newer").await;
+        node.inbox.scanned(scan, nth(&node, 10));
+        for seq in (11..).take(saves) {
+            let (request, value) = node.next_update().await;
+            assert_eq!(value, "newer", "{query}");
+            node.inbox.updated(request, seq, false, nth(&node, seq));
+        }
     }
 }
 
@@ -376,11 +396,27 @@ async fn a_stamp_that_waits_for_its_refusal_holds_up_no_other() {
 
 #[tokio::test]
 async fn an_opening_with_a_number_in_use_is_refused_and_the_next_scan_shows_another() {
-    let mut node = with_writer_eight().await;
+    // The slot's seq rises only with what the node saves, and the writer's one step is never saved.
+    let (mut node, mut seq) = (in_round_nine().await, 9);
     let client = node.client.clone();
+    let opening = client.stamped(9, 0);
+    let writer = drive(&mut node, &mut seq, opening.update("old")).await.0.unwrap().seq;
+    abandon(&mut node, &format!("stamp={writer}.5")).await;
+    refuse(&mut node, seq, client.stamped(writer, 0), "fenced").await;
+    let scanned = drive(&mut node, &mut seq, client.scan()).await.0.unwrap().slots[0].seq;
+    let (ack, queued) = drive(&mut node, &mut seq, client.stamped(scanned, 0).update("new")).await;
+    assert_eq!((ack.unwrap().superseded, queued), (false, vec!["new".into(); 2]));
+}
+
+#[tokio::test]
+async fn an_abandoned_step_is_saved_again_before_any_answer_rests_on_it() {
+    let mut node = with_writer_eight().await;
+    let (client, mut seq) = (node.client.clone(), 9);
     abandon(&mut node, "stamp=8.5").await;
-    refuse(&mut node, 9, client.stamped(8, 0), "fenced").await;
-    assert!(!open(&mut node, client.stamped(9, 0), "new").await.superseded);
+    for (gives_way, saves) in [(client.stamped(8, 4), 1), (client.keeping(9), 2)] {
+        let (ack, queued) = drive(&mut node, &mut seq, gives_way.update("gives way")).await;
+        assert_eq!((ack.unwrap().superseded, queued), (true, vec!["abandoned".into(); saves]));
+    }
 }
 
 #[tokio::test]

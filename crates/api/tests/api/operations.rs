@@ -62,11 +62,17 @@ async fn since_lists_only_changes_and_falls_back_to_the_whole_view() {
 
 #[tokio::test]
 async fn a_scanner_returns_every_value_even_when_views_share_a_round() {
+    assert_every_value_is_returned(false, 40).await;
+    assert_every_value_is_returned(true, 40).await;
+    assert_every_value_is_returned(true, 20_000).await;
+}
+
+async fn assert_every_value_is_returned(values_ahead: bool, bytes: usize) {
     let mut node = Served::start(8).await;
-    let scanner = node.client.clone().with_values_ahead(false).scanner();
+    let scanner = node.client.clone().with_values_ahead(values_ahead).scanner();
     let mut base = after(&node.genesis, []);
     for step in 0..100 {
-        let (a, b) = ((step % 8, random(40)), ((step * 3 + 1) % 8, random(40)));
+        let (a, b) = ((step % 8, random(bytes)), ((step * 3 + 1) % 8, random(bytes)));
         let (lesser, greater) = (after(&base, [a.clone()]), after(&base, [b, a]));
         for snapshot in [&lesser, &greater, &greater] {
             assert_shows(&node.showing(snapshot, scanner.scan()).await.unwrap(), snapshot);
