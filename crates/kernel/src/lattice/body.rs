@@ -219,6 +219,31 @@ mod tests {
         }
     }
 
+    /// Whatever its tail says, no byte of a body lies outside the parts that have limits.
+    #[test]
+    fn no_body_over_the_total_limit_fits() {
+        assert!(!Body::fits(&[0; VALUE_BYTES_MAX + 1], VALUE_BYTES_MAX));
+        let at = BODY_BYTES_MAX + 1 - MARK.len() - 3;
+        let mut bytes = [&vec![0; at + 3][..], MARK].concat();
+        for (length, flags) in (0..=u16::MAX).flat_map(|it| (0..4).map(move |flags| (it, flags))) {
+            let [low, high] = length.to_le_bytes();
+            bytes[at..at + 3].copy_from_slice(&[low, high, flags]);
+            assert!(!Body::fits(&bytes, VALUE_BYTES_MAX), "{length} {flags}");
+        }
+    }
+
+    #[test]
+    fn the_largest_updates_that_an_owner_takes_make_a_body_within_the_total_limit() {
+        let value = Body::setting_value([&[0; VALUE_BYTES_MAX - 16][..], MARK].concat().into());
+        let claims = Body::setting_claims(0, &[0; CLAIMS_BYTES_MAX - 4]);
+        assert!(Body::fits(&value, VALUE_BYTES_MAX) && Body::fits(&claims, VALUE_BYTES_MAX));
+        // The claims are its own, or are carried on at their full size.
+        for body in [signed(b"", &[value.clone(), claims.clone()]), signed(&claims, &[value])] {
+            assert!(Body::fits(&body, VALUE_BYTES_MAX));
+            assert!((BODY_BYTES_MAX - 4..=BODY_BYTES_MAX).contains(&body.len()));
+        }
+    }
+
     #[test]
     fn each_part_has_its_own_limit_and_is_in_the_digest() {
         let body = |value: usize, claims: usize| {
