@@ -90,6 +90,10 @@ class Checker:
         for node, status, code in set(self.history.errors):
             if node not in self.liars and code not in DOCUMENTED_ERRORS.get(status, ()):
                 yield "shape", f"node {node} gave the undocumented error {status} {code}"
+        for node, roster, at in self.history.forgotten:
+            changes = (r for r in self.history.rosters.values() if r.signed < at + self.skew)
+            if node not in self.liars and not any(r.number > roster for r in changes):
+                yield "shape", f"node {node} forgot a writer, with no restart and no change of the roster"
         for node, accused, what in self.history.accusations:
             if node not in self.liars and accused not in self.liars:
                 yield "slander", f"node {node} lists correct node {accused} under {what}"
@@ -145,8 +149,8 @@ class Checker:
     def ids(self) -> Iterator[Violation]:
         """An id names one view, and a view has one id.
 
-        Claims can change a view and none of its slots. So where sites reserve, equal slots may have several
-        ids, but only one after another: an id never comes back in a later round than the next one's.
+        A claim by a process that has had no update changes a view and none of its slots. Only then may equal
+        slots have several ids, one after another: an id never comes back in a later round than the next's.
         """
         by_id: dict[str, list[View]] = defaultdict(list)
         for view in sorted(self.views, key=attrgetter("round")):
@@ -156,9 +160,17 @@ class Checker:
         latest: dict[tuple[int, ...], View] = {}  # For each number of slots.
         for views in sorted(by_id.values(), key=lambda views: (views[0].round, views[-1].round)):
             view, seqs = views[0], views[0].seqs[: views[0].slots]
-            if (other := latest.get(seqs)) and (not self.grants or view.round < other.round):
+            if (other := latest.get(seqs)) and (view.round < other.round or not self.may_be_claims(view)):
                 yield "id", f"{show(view)} and {show(other)} have equal slots and different ids"
             latest[seqs] = views[-1]
+
+    def may_be_claims(self, view: View) -> bool:
+        """Whether such a claim had begun, and the view is not past the first update after it."""
+        return any(
+            start <= view.end + self.skew
+            and not any(u.node == node and u.start > start and u.seq < view.seqs[node] for u in self.acks)
+            for node, start in self.history.bare_claims
+        )
 
     def real_time(self) -> Iterator[Violation]:
         """Whatever began after an answer was received must come after it in the chain.

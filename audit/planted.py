@@ -171,13 +171,25 @@ def one_id_for_two_views(c: Checker) -> None:
 
 @plant("id")
 def two_ids_for_one_view(c: Checker) -> None:
-    c.history.grants = []
     c.history.views.append(replace(last := c.chain[-1], id="another", round=last.round + 1))
 
 
 @plant("id")
+def two_ids_long_after_a_claim(c: Checker) -> None:
+    first = min(c.acks, key=lambda u: u.start)
+    c.history.grants, c.history.bare_claims = [Grant(first.node, 0, 1)], [(first.node, first.start - 1)]
+    c.history.views.append(replace(last := c.chain[-1], id="another", round=last.round + 1))
+
+
+@plant("shape")
+def writer_forgotten_for_no_reason(c: Checker) -> None:
+    c.history.forgotten = [(0, 0, c.views[-1].end)]
+
+
+@plant("id")
 def id_comes_back_among_claims(c: Checker) -> None:
-    c.history.grants, last = [Grant(0, 0, 1)], c.chain[-1]
+    last = c.chain[-1]
+    c.history.bare_claims = [(0, last.end)]
     for later, name in enumerate(["another", last.id], 1):
         c.history.views.append(replace(last, id=name, round=last.round + later))
 

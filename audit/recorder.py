@@ -14,7 +14,7 @@ from typing import Any
 
 from .ahead import Stock
 from .market import reserve
-from .record import NO_ANSWER, VOID, Entry, Writer, digest, now
+from .record import NO_ANSWER, ROSTER_SPAN, VOID, Entry, Writer, digest, now
 from .values import LIMIT, Values
 from .wire import LOST, Address, Http1, Http2, Pool, cbor
 
@@ -180,6 +180,8 @@ class Client:
                 status, body = await connection.request("GET", f"/v1/scan?{query}")
             end = now()
             with self.parsing(body):
+                if 400 <= status < 500:
+                    raise ValueError(f"status {status} for a sound choice of slots")
                 if status != 200:
                     return self.error(status, body)
                 if list(listed := self.entries("chosen", json.loads(body))) != chosen:
@@ -210,8 +212,15 @@ class Client:
 
     async def reserve(self) -> None:
         # A claim signs the slot's value again, and the rules know only values that this key was sent.
-        if self.updated:
-            await reserve(self.slot, self.pool, self.out, self.rng)
+        if not self.updated:
+            return
+        with contextlib.suppress(*LOST):
+            async with self.pool.connection(10) as connection:
+                # A process has a value if an update that began after its first ticket was acknowledged.
+                issued = await self.ticket(connection)
+                if not issued or self.updated < self.runs[issued[0]][1]:
+                    self.out.event("bare-claim", self.slot, now())
+                await reserve(self.slot, connection, self.out, self.rng)
 
     async def write(self, kind: str) -> None:
         try:
@@ -305,9 +314,11 @@ class Client:
         """Whether this is an opening whose scan is from before a start, or of an earlier roster."""
         if kind != "opening":
             return kind == "opening-across-a-start"
+        # This scan may fail, so the checker also looks for a later roster.
+        self.out.event("forgotten", self.slot, roster := scanned_in // ROSTER_SPAN, now())
         async with self.pool.connection(MAX_WAIT) as connection:
             status, body = await connection.request("GET", "/v1/scan")
-        return status != 200 or bool(json.loads(body)["round"] >> 36 > scanned_in >> 36)
+        return status != 200 or bool(json.loads(body)["round"] // ROSTER_SPAN > roster)
 
     async def pipelined(self) -> None:
         if not self.pipe or self.pipe.reading.done():
