@@ -19,12 +19,17 @@ fn fill_and_clear(setup: Setup, down: usize, bits_per_second: u64, full_for_ms: 
     world
 }
 
-fn assert_in_time(world: &mut World, down: usize) {
+/// The first operation that is late, if any is.
+fn stall(world: &mut World, down: usize) -> Option<String> {
     let (pids, seed) = (Vec::from_iter(down..world.setup.members), world.setup.seed);
     let since = world.now() + TIMEOUT;
     world.run_for(TIMEOUT * 2).unwrap();
     world.serve(&pids).unwrap();
-    world.check_timeouts(&pids, since).unwrap_or_else(|stall| panic!("seed {seed}: {stall}"));
+    world.check_timeouts(&pids, since).err().map(|stall| format!("seed {seed}: {stall}"))
+}
+
+fn assert_in_time(world: &mut World, down: usize) {
+    assert_eq!(stall(world, down), None);
 }
 
 fn assert_no_stall(members: usize, bits_per_second: u64, full_for_ms: u64) {
@@ -49,26 +54,30 @@ fn no_update_stalls_in_a_bare_quorum_whose_links_had_kept_changing() {
     Plan::new(540_485, Some(14)).run(None).unwrap_or_else(|stall| panic!("{stall}"));
 }
 
-fn assert_no_stall_once_values_are_small(round_trip_ms: u64, seeds: u64) {
-    (0..seeds).into_par_iter().for_each(|seed| {
+fn stalls_once_values_are_small(round_trip_ms: u64, seeds: u64) -> Vec<String> {
+    let stalls = (0..seeds).into_par_iter().filter_map(|seed| {
         let mut setup = Setup { seed, ..Setup::new(13) };
         setup.geography.round_trip_near = ms(round_trip_ms);
         let mut world = fill_and_clear(setup, 0, 1_000_000, 15_000);
         world.clients.loads.iter_mut().for_each(|load| load.values = ValueKind::Random(100));
-        assert_in_time(&mut world, 0);
+        stall(&mut world, 0)
     });
+    stalls.collect()
 }
 
 #[test]
 fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
-    assert_no_stall_once_values_are_small(300, 12);
+    assert_eq!(stalls_once_values_are_small(300, 12), [""; 0]);
 }
 
-/// An update takes 4.5 s here in any case, so one stand-in makes it late. That befalls few seeds.
+/// An update takes 4.5 s here in any case, so one stand-in makes it late. That befalls about one seed in
+/// twelve, and must not grow back towards the three in four that it once was.
 #[test]
 #[should_panic(expected = "stall at")]
 fn known_issue_very_far_links_stay_slow_after_they_clear() {
-    assert_no_stall_once_values_are_small(600, 96);
+    let stalls = stalls_once_values_are_small(600, 96);
+    assert!(stalls.len() < 96 / 4, "{} seeds are late", stalls.len());
+    assert_eq!(stalls, [""; 0]);
 }
 
 #[test]

@@ -159,12 +159,25 @@ fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
 /// They might as well be liars. Every wait of a node follows the round trip that it has found.
 #[test]
 fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
+    recipients_of_an_impatient_owner(true);
+}
+
+/// Each member that lacks its entries tries it as a source in the end. So for this count, none may.
+#[test]
+fn nor_does_it_send_its_entries_to_all() {
+    assert!(recipients_of_an_impatient_owner(false).len() < 15);
+}
+
+fn recipients_of_an_impatient_owner(may_subscribe: bool) -> Members {
     // Whether each member wants each other's bundles, by its last word.
     let wishes = Rc::<RefCell<BTreeMap<(NodeId, NodeId), bool>>>::default();
     let (caller, supplied) = (Rc::new(Cell::new(None)), Rc::<RefCell<Members>>::default());
     let (mut world, pids) = with_a_slow_third_after(0, |world| {
         let (wishes, caller, seen) = (wishes.clone(), caller.clone(), supplied.clone());
         world.filter(move |parcel, to| match &parcel.message {
+            Message::Subscribe { on: true } if !may_subscribe && Some(to) == caller.get() => {
+                Verdict::Drop
+            }
             Message::Subscribe { on } => {
                 wishes.borrow_mut().insert((parcel.from, to), *on);
                 Verdict::Pass
@@ -183,6 +196,7 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
     let grid = Grid::new(&world.roster, &world.setup.tuning);
     let in_row = |id: &NodeId| grid.row_of(*id) == grid.row_of(caller);
     let (mut wanted_until, mut mates, mut spared) = ([None; 16], Members::default(), 0);
+    let mut all = Members::default();
     for _ in 0..100 {
         let wants = |id: &NodeId| wishes.borrow().get(&(*id, caller)) == Some(&true);
         let before = Members::from_iter((0..16).filter(wants));
@@ -196,11 +210,13 @@ fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members
             |id: &NodeId| in_row(id) || wanted_until[usize::from(*id)] >= Some(world.now());
         let supplied = supplied.take();
         assert!(supplied.iter().all(|id| is_due(&id)), "it sends its entries to all");
+        all.extend(supplied.iter());
         mates.extend(supplied.iter().filter(in_row));
         spared += usize::from(!supplied.is_empty() && !(0..16).all(|id| is_due(&id)));
     }
     assert_eq!(mates.len(), 3, "the rest of its row");
     assert!(spared > 0, "every member had always subscribed");
+    all
 }
 
 /// Clients give up after 5 s, as they do by default, so a scanner that serves only old polls serves no one.
