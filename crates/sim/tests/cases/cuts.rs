@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillframe_core::Message;
-use stillframe_core::lattice::{may_cut, round_of};
+use stillframe_core::lattice::{Cut, may_cut, round_of};
 use stillframe_sim::network::Noise;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, ms};
 
-use crate::script::{Script, carries_entry_of, entries_of, sent_by, votes_of, vouches_of};
+use crate::script::{
+    Mode, Script, carries_entry_of, entries_of, is_of_a_round, sent_by, votes_of, vouches_of,
+};
 use crate::{busy, spread_out, with_seeds};
 
 #[track_caller]
@@ -33,6 +35,80 @@ fn rival_cuts_with_the_least_caps_meet_the_timeout() {
         script.forget();
         script.assert_serves_in_time(&correct, ms(10_000));
         assert_vouches_were_split(&script, &correct);
+    });
+}
+
+/// The cause of that stall. A cut that was left over from the last round put its cutter's next one
+/// behind all rivals, and that one also had to wait for a rival's place.
+#[test]
+fn the_first_cutter_is_served_at_once_after_its_old_cut_and_among_rivals() {
+    let mut setup = spread_out(10, 1, 1);
+    setup.tuning.least_caps = true;
+    with_seeds(0..4, &setup, |setup| {
+        let mut script = Script::settled(setup);
+        let [first, second, third, .., voter] = script.order()[..] else { unreachable!() };
+        script.cast(&[first, second, third], Mode::Silent);
+        script.freeze();
+        let entries = [script.entry(first, script.seq(), "good")];
+        let good = script.cut_of(&entries);
+        // Nobody supplies these, so each holds its place until it is pushed out.
+        let hollow = |script: &Script, pid: Pid| {
+            let entry = script.entry(pid, script.seq() - 2, "hollow");
+            let cut = script.cut_of(&[entry]);
+            script.plot().batches.get_mut(&cut.batch).unwrap().1.clear();
+            cut
+        };
+        let old = Cut { round: good.round - 1, ..hollow(&script, first) };
+        script.propose(first, &[voter], old);
+        script.wait(ms(1000));
+        assert!(script.was_asked_by(voter), "the old cut had no turn");
+        for rival in [second, third] {
+            let cut = hollow(&script, rival);
+            script.propose(rival, &[voter], cut);
+        }
+        script.plot().requests.clear();
+        let is_admitted = |_| {
+            script.wait(ms(1));
+            script.plot().requests.iter().any(|(_, job)| *job != old.batch)
+        };
+        assert!((0..20_000).any(is_admitted), "no rival got the place");
+        script.forget();
+        script.push(first, &[voter], &entries);
+        script.propose(first, &[voter], good);
+        script.wait(ms(10));
+        assert!(vouches_of(&script, voter).any(|cut| *cut == good), "it waits behind its rivals");
+    });
+}
+
+/// The cause of the next. New entries keep coming while one voter, whom all need, hears nothing of the round.
+#[test]
+fn a_cutter_repeats_a_flawless_cut_for_a_voter_that_has_yet_to_come_to_it() {
+    with_seeds(0..4, &spread_out(10, 1, 1), |setup| {
+        let mut script = Script::settled(setup);
+        let correct = script.leave_a_bare_quorum();
+        let (slow, rest) = (correct[0], &correct[1..]);
+        script.forget();
+        script.block(Verdict::Drop, move |from, to, message| {
+            [from, to].contains(&slow) && is_of_a_round(message)
+        });
+        for (&writer, doublings) in rest.iter().zip(0..) {
+            script.update(writer);
+            script.wait(ms(50 << doublings));
+        }
+        script.wait(ms(20_000));
+        let mut longest = 0;
+        for &cutter in rest {
+            let offers = sent_by(&script, cutter).flat_map(|message| match message {
+                Message::Cut(proposal) => Some(proposal.cut),
+                _ => None,
+            });
+            let offers = Vec::from_iter(offers.take(32));
+            // An objection from the voters may cost one more.
+            assert!(BTreeSet::from_iter(&offers).len() <= 2, "{offers:?}");
+            longest = longest.max(offers.len());
+        }
+        assert!(longest >= 8, "no cut was offered often");
+        script.assert_serves_in_time(&correct, ms(500));
     });
 }
 

@@ -1,12 +1,16 @@
 //! A quorum that has no member to spare gets going, at a start or after an outage.
 
+use std::cell::OnceCell;
+
+use stillframe_core::Message;
 use stillframe_core::io::Standing;
 use stillframe_core::members::Members;
+use stillframe_sim::chaos::TIMEOUT;
 use stillframe_sim::network::Cut;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Setup, Verdict, ms, wire};
 
-use crate::script::{Script, cluster, ids, is, vote_in, vouch_in, vouches_of};
+use crate::script::{Script, cluster, ids, is, sent_by, vote_in, vouch_in, vouches_of};
 use crate::{busy, spread_out, with_seeds};
 
 /// Half of the correct members are down for a while. The other f stay hung, mute, paused or deaf.
@@ -67,6 +71,32 @@ fn a_fault_in_the_first_round_does_not_set_the_pace_of_the_next() {
         assert!(script.round() == 0 && waiting.count() > 16, "the first round was not held up");
         let correct = script.leave_a_bare_quorum();
         script.assert_serves_in_time(&correct, ms(500));
+    });
+}
+
+/// The pace shows only where someone must stand in. So the second round's first cut reaches half of the voters.
+#[test]
+fn nor_how_long_a_stand_in_waits_in_the_next() {
+    with_seeds(0..8, &spread_out(34, 3, 9), |setup| {
+        let mut script = Script::unstarted(setup);
+        script.clients.loads.fill(busy(4.0));
+        script.block(Verdict::Hold, |_, _, message| vouch_in(message).is_some());
+        script.start_all();
+        script.wait(ms(4000));
+        assert_eq!(script.round(), 0);
+        script.unblock();
+        script.forget();
+        let first = OnceCell::new();
+        script.block(Verdict::Drop, move |from, to, message| {
+            matches!(message, Message::Cut(it) if it.cut.round == 2)
+                && from == *first.get_or_init(|| from)
+                && to % 2 == 0
+        });
+        script.wait(TIMEOUT / 2);
+        let is_cut = |it: &Message| matches!(it, Message::Cut(it) if it.cut.round == 2);
+        assert!(script.round() >= 2, "the second round is as slow as the first");
+        let cutters = (0..34).filter(|pid| sent_by(&script, *pid).any(is_cut));
+        assert!(cutters.count() > 1, "no one stood in");
     });
 }
 
