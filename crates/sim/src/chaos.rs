@@ -56,6 +56,13 @@ pub struct Ending {
 impl Plan {
     /// `members` overrides the size that the seed picks.
     pub fn new(seed: u64, members: Option<usize>) -> Self {
+        // Fleets have relays and hubs, which exist only above twelve members, so every third seed does.
+        let least = if seed % 3 == 2 { 13 + (seed / 12 % 4) as usize } else { 1 };
+        Self::sized(seed, |picked| members.unwrap_or(picked.max(least)))
+    }
+
+    /// The same, with the size that `size` makes of the seed's own pick.
+    pub fn sized(seed: u64, size: impl FnOnce(usize) -> usize) -> Self {
         let rng = &mut Rng::with_seed(seed);
         let picked = match rng.u32(..10_000) {
             0 => 600,
@@ -66,9 +73,7 @@ impl Plan {
             2000..4500 => rng.usize(5..=7),
             _ => 4,
         };
-        // Fleets have relays and hubs, which exist only above twelve members, so every third seed does.
-        let least = if seed % 3 == 2 { 13 + (seed / 12 % 4) as usize } else { 1 };
-        let members = members.unwrap_or(picked.max(least));
+        let members = size(picked);
         // The work grows with the square of the size, so large runs are short and lightly loaded.
         let is_large = members > 40;
         let geography = Geography {
@@ -326,12 +331,15 @@ impl World {
 
     /// Checks all that clients have been told against P1 to P4.
     pub fn check_history(&self) -> Result<(), Violation> {
-        if self.clients.values.have_repeated {
-            let stale = self.clients.first_stale(&self.watch.dishonest);
-            let detail = stale.map(|request| format!("request {request} had a stale answer"));
-            return detail.map_or(Ok(()), |detail| {
-                Err(Violation { kind: "history", at: self.now(), detail })
-            });
+        let have_repeated = self.clients.values.have_repeated;
+        if (have_repeated || self.clients.have_claimed())
+            && let Some(request) = self.clients.first_stale(&self.watch.dishonest)
+        {
+            let detail = format!("request {request} had a stale answer");
+            return Err(Violation { kind: "history", at: self.now(), detail });
+        }
+        if have_repeated {
+            return Ok(());
         }
         let history = self.clients.history(&self.watch.dishonest);
         let faulty = self.watch.dishonest.iter().map(u32::from).collect();

@@ -11,7 +11,7 @@ use stillframe_core::members::Members;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 use stillframe_history as history;
 
-use crate::load::{Load, Values};
+use crate::load::{Load, ValueKind, Values};
 use crate::process::{Input, Pid};
 use crate::world::{Event, World};
 
@@ -50,6 +50,8 @@ pub struct Clients {
     /// Each member's steady load. A change applies at its next request or start.
     pub loads: Vec<Load>,
     pub(crate) values: Values,
+    /// The processes that save only claims from now on, whatever their load becomes.
+    claimers: BTreeSet<Pid>,
     views: BTreeMap<Digest, Arc<View>>,
     ticks: u64,
     rng: Rng,
@@ -62,6 +64,7 @@ impl Clients {
             pending: BTreeSet::new(),
             loads: vec![Load::default(); members],
             values: Values::new(rng.fork()),
+            claimers: BTreeSet::new(),
             views: BTreeMap::new(),
             ticks: 0,
             rng,
@@ -73,11 +76,18 @@ impl Clients {
         self.pending.iter().map(|request| (*request, &self.operations[*request as usize]))
     }
 
+    pub fn have_claimed(&self) -> bool {
+        self.operations.iter().any(|op| op.value.is_some_and(Body::has_only_claims))
+    }
+
     pub fn answer(&self, request: RequestId) -> Option<&Answer> {
         self.operations[request as usize].answer.as_ref()
     }
 
     pub(crate) fn abandon(&mut self, pid: Pid) {
+        if self.loads.get(pid).is_some_and(|load| load.values == ValueKind::ClaimsAfterCrash) {
+            self.claimers.insert(pid);
+        }
         self.pending.retain(|request| self.operations[*request as usize].pid != pid);
     }
 
@@ -87,20 +97,25 @@ impl Clients {
     }
 
     /// The checker of histories tells updates by their values, so this stands in where those repeat.
-    /// It gives the first request whose answer lacks its own value, or what an earlier answer showed.
+    /// It also sees annexes. It gives the first request whose answer lacks its own value or claims, or what
+    /// an earlier answer showed.
     pub fn first_stale(&self, dishonest: &Members) -> Option<usize> {
         let honest = self.operations.iter().enumerate().filter(|it| !dishonest.contains(it.1.node));
         let answered =
             Vec::from_iter(honest.flat_map(|(at, op)| Some((at, op, op.answer.as_ref()?))));
         let mut ends = BTreeMap::from_iter(answered.iter().map(|(.., it)| (it.tick, &it.view)));
         let mut shown = View::empty(self.loads.len());
-        let is_stale = |(_, op, answer): &&(usize, &Operation, &Answer)| {
+        let is_stale = |(at, op, answer): &&(usize, &Operation, &Answer)| {
             for (_, view) in ends.extract_if(..op.tick, |_, _| true) {
                 view.entries().for_each(|entry| _ = shown.join(&entry));
             }
             let lacks_own =
                 answer.saved.zip(op.value).is_some_and(|((seq, superseded), digest)| {
-                    let is_held = answer.view.holds(&Entry { slot: op.node, seq, digest });
+                    let holds = |digest| answer.view.holds(&Entry { slot: op.node, seq, digest });
+                    // Later claims take the place of earlier ones, and do not count as superseding them.
+                    let mut later = self.operations[*at..].iter().flat_map(|op| op.value);
+                    let is_held =
+                        holds(digest) || (Body::has_only_claims(digest) && later.any(holds));
                     seq <= shown.seq(op.node) || !(superseded || is_held)
                 });
             lacks_own || shown.entries().any(|entry| answer.view.is_raised_by(&entry))
@@ -160,6 +175,9 @@ impl World {
         let Clients { operations, values, loads, .. } = &mut self.clients;
         let kind = loads[usize::from(self.processes[pid].id)].values;
         let value = values.next(pid, operations.len() as RequestId, kind);
+        if self.clients.claimers.contains(&pid) {
+            return self.claim(pid, &value);
+        }
         self.request(pid, Some((Digest::of(&value), value)))
     }
 

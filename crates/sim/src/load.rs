@@ -37,6 +37,8 @@ pub enum ValueKind {
     Telemetry,
     /// One of two values of this many bytes, which are the same for every member.
     Repeated(usize),
+    /// Tiny values until the process first crashes. From then on it saves only claims, which go to its annex.
+    ClaimsAfterCrash,
 }
 
 pub(crate) struct Values {
@@ -54,7 +56,7 @@ impl Values {
     pub(crate) fn next(&mut self, pid: Pid, request: RequestId, kind: ValueKind) -> Bytes {
         let mut value = format!("{{\"n\":{request:10}").into_bytes();
         match kind {
-            ValueKind::Tiny => {}
+            ValueKind::Tiny | ValueKind::ClaimsAfterCrash => {}
             ValueKind::Repeated(bytes) => {
                 self.have_repeated = true;
                 value = vec![u8::from(self.rng.u8(..8) == 0); bytes];

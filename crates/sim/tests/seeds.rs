@@ -10,10 +10,17 @@ use stillframe_sim::chaos::{Ending, Plan};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Fault, ms};
 
+/// Each seed's plan, and where that was enlarged, also its plan at the size that it picked.
+fn plans(seeds: Range<u64>) -> impl ParallelIterator<Item = Plan> {
+    seeds.into_par_iter().flat_map_iter(|seed| {
+        let (plan, picked) = (Plan::new(seed, None), Plan::sized(seed, |picked| picked));
+        (picked.setup.members != plan.setup.members).then_some(picked).into_iter().chain([plan])
+    })
+}
+
 /// Runs the seeds that pick at most 16 members, each with its plan changed by `change`.
 fn run(seeds: Range<u64>, change: impl Fn(&mut Plan) + Sync) {
-    let plans = seeds.into_par_iter().map(|seed| Plan::new(seed, None));
-    plans.filter(|plan| plan.setup.members <= 16).for_each(|mut plan| {
+    plans(seeds).filter(|plan| plan.setup.members <= 16).for_each(|mut plan| {
         change(&mut plan);
         passes(&plan);
     });
@@ -95,6 +102,19 @@ fn equal_values_that_are_written_seldom_outlast_blackouts() {
 }
 
 #[test]
+fn annexes_keep_every_promise_among_faults_and_liars() {
+    let small = plans(1500..1600).filter(|plan| plan.setup.members <= 16);
+    let with_annexes = small.filter_map(|mut plan| {
+        plan.load.values = ValueKind::ClaimsAfterCrash;
+        plan.faults.push(Fault::Blackout);
+        let operations = passes(&plan).world.clients.operations;
+        let mut answers = operations.into_iter().flat_map(|op| op.answer);
+        answers.find(|it| !it.view.annexes().is_empty()).map(drop)
+    });
+    assert!(with_annexes.count() > 50);
+}
+
+#[test]
 fn every_operation_finishes_when_all_nodes_propose_at_once() {
     run(1000..1100, |plan| plan.setup.tuning.leaderless = true);
 }
@@ -110,8 +130,7 @@ fn every_operation_finishes_when_timers_fire_at_arbitrary_moments() {
 
 #[test]
 fn every_operation_finishes_when_timers_are_wild_and_every_timed_cutter_is_hostile() {
-    let plans = (1200..1300).into_par_iter().map(|seed| Plan::new(seed, None));
-    plans.filter(|plan| (4..=16).contains(&plan.setup.members)).for_each(|mut plan| {
+    plans(1200..1300).filter(|plan| (4..=16).contains(&plan.setup.members)).for_each(|mut plan| {
         plan.faults = vec![Fault::ClockJump, Fault::ClockRate, Fault::Noise, Fault::Pause];
         (plan.asynchronous, plan.hostile_cutters) = (true, true);
         assert!(passes(&plan).cuts_withheld > 0, "seed {}", plan.setup.seed);

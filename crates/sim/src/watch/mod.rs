@@ -10,7 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
-use stillframe_core::lattice::{Ballot, Certificate, Entry, Height, Published, View, slot_of};
+use stillframe_core::lattice::{
+    Ballot, Body, Certificate, Entry, Height, Published, View, slot_of,
+};
 use stillframe_core::members::Members;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
@@ -239,6 +241,9 @@ impl Watch {
         self.certificate(certificate);
         for entry in view.entries() {
             let value = snapshot.body(entry.slot);
+            if (entry.slot == slot_of(entry.slot)) != Body::of(value).value.is_some() {
+                return self.fail("annex", format!("{entry:?} is certified in the wrong cell"));
+            }
             let entry = Entry { slot: slot_of(entry.slot), ..entry };
             let is_honest = self.is_honest(entry.slot);
             if entry.is_void() && value.is_empty() && !is_honest {
