@@ -7,4 +7,4 @@ the round lasted until they happened on one cut, at one vouch a step. The first 
 
 **Fix.** Turns for old cuts are counted apart, and the first cutter's cut takes a place at once, one time in a round. The seed's longest wait is now 2 s.
 
-**Test.** `rival_cuts_with_the_least_caps_meet_the_timeout`, in `crates/sim/tests/left_out.rs`. **Cost.** None was measured.
+**Test.** `the_first_cutter_is_served_at_once_after_its_old_cut_and_among_rivals`. **Cost.** None was measured.

@@ -9,7 +9,7 @@ writer below the lowest seq that a fresh view of this run has shown, and a fence
 
 That refuses the running writer too, with `writer_forgotten`. The agent then scans and opens again, unless the slot holds a later agent's report, which it tells by `opened_at`.
 
-**Tests.** `a_restarted_node_refuses_what_its_last_process_may_have_overruled`, `test_a_slot_never_falls_below_its_sales` and `test_only_the_latest_agent_goes_on_after_a_restart`.
+**Tests.** `a_restarted_node_refuses_what_its_last_process_may_have_overruled`, `test_a_total_never_falls_below_its_sales` and `test_only_the_latest_writer_goes_on_after_a_restart`.
 
 **Cost.** A writer no longer outlasts a restart of its node, so a program with stamps must open again. The first fence or stamp of a run may wait for a scan, and so does every
 refused stamp. A report grows by about 18 bytes.
