@@ -247,3 +247,11 @@ So one stall in the first seconds decides a run's p99, and single runs cannot ra
 ## Twelfth and thirteenth sets of machines
 
 **Questions.** Does the mixed fleet recover if members leave thin relays, and thin voters leave the rounds sooner? The simulator does not show its failure. And do 2,000 voters bear their load if late nodes gather their polls, as 600 on one machine now do?
+
+In two runs, fibre had 242 / 1,273 and 326 / 1,576, with 1 and 39 failed updates. Cellular had 486 / 1,727 and 1,703 / 2,209. Thin sites still finished almost nothing, because they fetched their first view in small pieces, one after another.
+
+2,000 voters had 216 / 1,351 in one run, and 0.14% of the scans and 0.23% of the updates failed. The machines were busy for 0.48 of the time, and 2% of the entries missed their round.
+
+## Fourteenth and fifteenth sets of machines
+
+**Questions.** Do thin sites finish now that they fetch more at a time? Are the two stalls that the traces showed among slow members gone? And does the draft for 2,000 voters cost the calm fleet anything?
