@@ -108,6 +108,9 @@ pub enum Message {
     Survey(Survey) = 28,
     Health(Survey, Box<Health>) = 29,
 
+    /// From a collector: this round's votes are split between ballots, so vote again with every seal.
+    Split(Round) = 30,
+
     /// To all: the sender's link cannot carry the rounds, so send it nothing unasked. Or it is back.
     Away(bool) = 40,
     Lifeline(Box<Lifeline>) = 41,
@@ -220,7 +223,7 @@ impl Message {
             Self::Share(_) => "share",
             Self::Seal(_) => "seal",
             Self::Certificate(_) => "certificate",
-            Self::Recap(_) => "recap",
+            Self::Recap(_) | Self::Split(_) => "recap",
             Self::Proofs(_) => "evidence",
             Self::Want { .. } => "want",
             Self::Supply { .. } => "fetched",
