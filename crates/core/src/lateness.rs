@@ -6,32 +6,54 @@ use std::time::Duration;
 
 use crate::samples::Samples;
 
-/// A machine that is only busy can be this late every time.
+/// A machine that is only busy can be this late every time, and a quarter as late on average.
 const GRACE: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Default)]
 pub(crate) struct Lateness {
     timers: Samples<2>,
     level: Duration,
-    fades_slowly: bool,
+    mean: Duration,
 }
 
 impl Lateness {
-    /// A prompt timer takes half off the level, or an eighth if it `fades_slowly`.
-    pub fn new(fades_slowly: bool) -> Self {
-        Self { fades_slowly, ..Self::default() }
-    }
-
     pub fn note_timer(&mut self, late_by: Duration) {
         self.timers.add(late_by);
         // A full processor has its lulls, and the waits must outlast them.
-        let kept = if self.fades_slowly { self.level * 7 / 8 } else { self.level / 2 };
-        let fading = kept.saturating_sub(Duration::from_millis(1));
+        let fading = (self.level / 2).saturating_sub(Duration::from_millis(1));
         self.level = self.timers.usual().saturating_sub(GRACE).max(fading);
+        // A timer counts for only a few times the mean, so that one pause adds little.
+        let sample = late_by.min(self.mean * 4 + GRACE).min(GRACE * 16);
+        let weight = if sample > self.mean { 4 } else { 8 };
+        self.mean = (self.mean * (weight - 1) + sample) / weight;
     }
 
     /// Zero unless the processor is full.
     pub fn level(&self) -> Duration {
         self.level
+    }
+
+    /// How much later the timers are on average than a busy machine's. A processor that is full only while each
+    /// wave passes shows here, and hardly in the level.
+    pub fn mean(&self) -> Duration {
+        self.mean.saturating_sub(GRACE / 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(millis: &[u64]) -> Lateness {
+        let mut lateness = Lateness::default();
+        millis.iter().for_each(|it| lateness.note_timer(Duration::from_millis(*it)));
+        lateness
+    }
+
+    #[test]
+    fn the_mean_shows_a_processor_that_is_full_half_the_time_and_no_single_pause() {
+        let waves = after(&[0, 100].repeat(8));
+        assert!(waves.level().is_zero() && waves.mean() > Duration::from_millis(40));
+        assert!(after(&[0, 0, 60_000]).mean().is_zero());
     }
 }

@@ -67,6 +67,16 @@ fn liars_that_ask_for_a_cut_again_fill_no_link() {
     assert!(longest < 1.5, "an operation took {longest} s");
 }
 
+/// Polls at every tick take half of these processors, and updates then take twice as long.
+#[test]
+fn polls_leave_a_large_crowded_fleet_time_for_its_rounds() {
+    let fleet = "-n 200 --regions 1 --round-trip-near 200us --work 2 --nodes-a-machine 34 --cores 1 \
+                 --poll-block 25 --poll-gap 36ms --start-speedup 8 --settle 2s";
+    let load = "--updates 2 --scans 1 --warm-up 0s --span 3s --drain 10s";
+    let longest = longest_wait(&format!("{fleet} {load}"));
+    assert!(longest < 3.5, "an operation took {longest} s");
+}
+
 /// These machines serve the load in under 2 s. If waits go on following the empty rounds before it, cuts come
 /// too early, and updates take twice the default timeout.
 #[test]

@@ -4,6 +4,7 @@ mod order;
 mod pace;
 mod peers;
 mod rations;
+mod surge;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

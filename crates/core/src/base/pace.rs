@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::surge::Surge;
 use crate::Time;
 use crate::context::Context;
 use crate::lateness::Lateness;
@@ -27,6 +28,7 @@ const SMALL_VOTERS_MAX: usize = 100;
 pub(crate) struct Pace {
     pub trips: RoundTrips,
     pub lateness: Lateness,
+    pub surge: Surge,
     pub sync: Samples<9>,
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
@@ -54,7 +56,8 @@ impl Pace {
         let is_large = cx.roster.voters().len() > SMALL_VOTERS_MAX;
         Self {
             trips: RoundTrips::default(),
-            lateness: Lateness::new(is_large),
+            lateness: Lateness::default(),
+            surge: Surge::default(),
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -81,6 +84,25 @@ impl Pace {
         for samples in [&mut self.sync, &mut self.to_seal, &mut self.to_certify] {
             samples.age(now, harmless);
         }
+        self.surge.age(now);
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.is_large
+    }
+
+    /// Whether a large fleet's processors are full, or a load has begun that may fill them.
+    pub fn is_pressed(&self) -> bool {
+        !(self.poll_spacing() + self.for_surge()).is_zero()
+    }
+
+    /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
+    pub fn poll_spacing(&self) -> Duration {
+        self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large)
+    }
+
+    fn for_surge(&self) -> Duration {
+        self.surge.allowance() * u32::from(self.is_large)
     }
 
     /// When this node last woke from a pause.
@@ -110,7 +132,11 @@ impl Pace {
         } else {
             self.usual(&self.to_certify)
         };
-        measured.max(self.trips.far).max(self.needed_trip).max(self.crowding())
+        measured
+            .max(self.trips.far)
+            .max(self.needed_trip)
+            .max(self.crowding())
+            .max(self.for_surge())
     }
 
     /// How long a round takes from its cut to its certificate.
@@ -126,13 +152,13 @@ impl Pace {
 
     /// What a quorum takes if its processors are as full as this node's.
     pub fn crowding(&self) -> Duration {
-        (self.lateness.level() * TURNS_A_QUORUM).min(SAMPLE_MAX)
+        (self.lateness.level() * TURNS_A_QUORUM).max(self.poll_spacing() * 2).min(SAMPLE_MAX)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.
     fn usual(&self, samples: &Samples<9>) -> Duration {
         // When a load fills the processors, most samples are still of the empty rounds before it.
-        if self.is_large && !self.lateness.level().is_zero() {
+        if self.is_pressed() {
             return samples.usual().max(samples.newest());
         }
         let plausible = self.patience_min * 2 + self.trips.far * 4;

@@ -40,6 +40,8 @@ pub(crate) struct Notices {
     pub excused: Option<Members>,
     /// From the node, until the read path takes it: [`Context::away`].
     pub away: Option<Members>,
+    /// From the node: how far apart to leave polls, so that rounds get the processor.
+    pub poll_spacing: Duration,
     pub carried: Carried,
     pub trips: RoundTrips,
     /// Those whose answers are usually late or missing, with the worst first.

@@ -148,7 +148,8 @@ impl Reader {
         let excused = self.board.notices().excused.take();
         if let Some(excused) = excused {
             self.rota.excused = excused;
-            self.scanner().strain.note_look(now);
+            let spacing = self.board.notices().poll_spacing;
+            self.scanner().strain.note_look(now, spacing);
         }
         loop {
             self.cx.deadline = Time::MAX;

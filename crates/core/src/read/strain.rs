@@ -1,11 +1,12 @@
 //! How far apart a scanner leaves its asks while the processor is full.
 //!
 //! Polls go before the rest of a node's work. Unchecked, late ones take all of the processor, and then no
-//! round ends. So the scanner holds back for as long as it finds the rest of its node overdue.
+//! round ends. So the scanner holds back for as long as it finds the rest of its node overdue. In a large fleet
+//! it does so much sooner, at the node's word, since each question wakes a whole block however few scans it serves.
 
 use std::time::Duration;
 
-use super::LOOK_EVERY;
+use super::{LOOK_EVERY, STRAINED_GAP_MAX, tick_length};
 use crate::Time;
 use crate::context::Context;
 
@@ -22,6 +23,7 @@ const HALF_LIFE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Strain {
     level: Duration,
+    spacing: Duration,
     seen_at: Time,
     due_at: Option<Time>,
     /// When the read path has asked to be woken.
@@ -29,8 +31,9 @@ pub(super) struct Strain {
 }
 
 impl Strain {
-    /// The rest of the node has looked at the board since the read path's last turn.
-    pub fn note_look(&mut self, now: Time) {
+    /// The rest of the node has looked at the board since the read path's last turn, and asks for this `spacing`.
+    pub fn note_look(&mut self, now: Time, spacing: Duration) {
+        self.spacing = spacing;
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
     }
 
@@ -46,6 +49,8 @@ impl Strain {
         self.wake_at = Some(cx.after(due_at.saturating_sub(now).max(GRACE)));
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
-        self.level.saturating_sub(FREE)
+        // Under two ticks would spare no question, and would still cost the scanner its further hubs.
+        let spacing = self.spacing * u32::from(self.spacing >= tick_length(cx) * 2);
+        self.level.saturating_sub(FREE).max(spacing.min(STRAINED_GAP_MAX * 2))
     }
 }

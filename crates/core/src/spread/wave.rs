@@ -47,6 +47,8 @@ pub(crate) struct Wave {
     full_until: Time,
     /// Owners that have lately been in time for their round's cut.
     awaited: Members,
+    /// Whether most of the last view's new entries were signed for an earlier round.
+    was_cut_late: bool,
     /// Owners that have said that they have nothing for this round's wave, and for the next round's.
     passed: [Members; 2],
     /// How long relays took to send the last wave.
@@ -148,6 +150,20 @@ impl Wave {
         paid_at.saturating_sub(base.cx.now).max(base.pace.to_agree() + rest(base))
     }
 
+    /// Whether a wave that missed its cut is to wait for the next wave. Cut at once, it makes that one miss in its
+    /// turn. In a large fleet that can go on for good, and every update then takes a round longer.
+    pub fn must_regain_beat(&self, base: &Base) -> bool {
+        base.pace.is_pressed() || (base.pace.is_large() && self.was_cut_late)
+    }
+
+    /// The new snapshot lacks entries of these `owners`. If they are most of the wave, it was the cut that was early.
+    pub fn note_left_out(&mut self, base: &Base, owners: &Members) {
+        let voters = || owners.iter().filter(|id| base.cx.roster.voters().contains(*id));
+        if self.must_regain_beat(base) && voters().count() > self.awaited.len() {
+            self.awaited.extend(voters());
+        }
+    }
+
     /// The snapshot has risen from `old`, by a certificate that came at `certified_at`.
     pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot, certified_at: Time) {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
@@ -182,6 +198,7 @@ impl Wave {
             .map(|(slot, ..)| slot)
             .filter(|id| base.cx.roster.voters().contains(*id))
             .collect();
+        self.was_cut_late = was_cut_late;
         if new.round() == old.round() {
             return;
         }
