@@ -37,12 +37,11 @@ impl Grid {
         let by_region = order.chunk_by(|a, b| region(a) == region(b)).enumerate();
         let regions: Vec<_> = by_region.flat_map(|(at, ids)| ids.iter().map(move |_| at)).collect();
         let voters = order.len();
+        // A scan costs two messages for each block, so blocks grow in the largest fleets.
+        let block_max = tuning.poll_block * voters.clamp(1200, 2000) / 1200;
         let (row, block) = match voters <= tuning.flat_voters_max {
             true => (voters, voters),
-            false => (
-                voters.div_ceil(voters.isqrt()),
-                voters.div_ceil(BLOCKS_MIN).min(tuning.poll_block),
-            ),
+            false => (voters.div_ceil(voters.isqrt()), voters.div_ceil(BLOCKS_MIN).min(block_max)),
         };
         let (rows, blocks) = (split(&regions, row), split(&regions, block.max(1)));
         let whole = || vec![Group { start: 0, end: voters }];
@@ -182,7 +181,7 @@ mod tests {
     #[test]
     fn no_hub_of_a_large_fleet_serves_too_many() {
         let largest = grid(10_000, 4).blocks.iter().map(Group::len).max().unwrap();
-        assert_eq!(largest, 76, "a region of 2,500 has 33 blocks");
+        assert_eq!(largest, 125, "a region of 2,500 has 20 blocks");
     }
 
     #[test]

@@ -186,7 +186,7 @@ impl Status {
 pub struct Tuning {
     /// Paces waves of values, so that a node receives, and sends, about this much a second.
     pub wave_bytes_per_second: u64,
-    /// Waves begin at least this far apart, and up to three times as far if they have many entries.
+    /// Waves begin at least this far apart, three times as far with 600 entries, and 19 times with 2,000.
     /// Updates that come one at a time need only a quarter of it.
     pub wave_gap_min: Duration,
     /// A relay spreads its bundles over this much of the time that their bytes take at
@@ -197,10 +197,11 @@ pub struct Tuning {
     /// A wave begins this much of the time that a round costs the processors after the last round should have
     /// ended, so that slower nodes can sign with the rest. That wait is at most half of a wave's period.
     pub rest_percent: u8,
-    /// In a large cluster, a hub's turn lasts this long. Longer means fewer messages and slower scans.
-    /// All members must agree on it.
+    /// Among 600 voters, a hub's turn lasts this long. It is in proportion to the voters, up to 1,500.
+    /// Longer means fewer messages and slower scans. All members must agree on it.
     pub poll_gap: Duration,
-    /// A hub asks about this many voters at most. All members must agree on it.
+    /// A hub asks about this many voters at most. That grows by two thirds from 1,200 voters to 2,000.
+    /// All members must agree on it.
     pub poll_block: usize,
     /// Up to this many voters, everyone talks to everyone. All members must agree on it.
     pub flat_voters_max: usize,

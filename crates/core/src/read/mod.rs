@@ -54,15 +54,16 @@ impl RoundTrips {
 }
 
 /// How long a hub's turn lasts. A small cluster has few scans, and can afford a question for nearly each.
+/// A very large one needs its processors for the rounds.
 fn tick_length(cx: &Context) -> Duration {
-    let voters = cx.roster.voters().len().min(600);
+    let voters = cx.roster.voters().len().min(1500);
     (cx.tuning.poll_gap * voters as u32 / 600).max(Duration::from_micros(100))
 }
 
 /// A scanner may always poll this often, which is ten times a second in a fleet of 600 or more. It may
 /// poll at every tick while the fleet as a whole stays below that.
 fn fair_gap(cx: &Context) -> Duration {
-    tick_length(cx) * 8
+    tick_length(cx).min(cx.tuning.poll_gap) * 8
 }
 
 /// How long this node's polls may be gathered. Less than its round trips would gain it little.

@@ -61,6 +61,9 @@ pub(crate) struct Wave {
 /// would keep every processor too busy to answer scans.
 pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Duration {
     let gap = cx.tuning.wave_gap_min + cx.tuning.wave_gap_min * 2 * entries.min(600) as u32 / 600;
+    // Among thousands, some machine is always starved, and needs the lulls to keep up.
+    let beyond = entries.min(cx.roster.voters().len()).saturating_sub(600);
+    let gap = gap + cx.tuning.wave_gap_min * beyond as u32 / 90;
     gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
 }
 
