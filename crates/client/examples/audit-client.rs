@@ -1,6 +1,7 @@
 //! Lets the audit call one node through the Rust client. Each line of input is a call, and calls overlap.
 
 use std::collections::HashMap;
+use std::io::Write;
 use std::time::Duration;
 
 use base64_simd::STANDARD as BASE64;
@@ -31,10 +32,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 Err(Error::Refused { status, message, .. }) => (i32::from(status), json!(message)),
                 Err(other) => (-1, json!(other.to_string())),
             };
-            println!("{}", json!([call["number"], status, body]));
+            reply(&call, status, body);
         });
     }
     Ok(())
+}
+
+fn reply(call: &Value, status: i32, body: Value) {
+    // The audit may have ended in the middle of a watch.
+    writeln!(std::io::stdout(), "{}", json!([call["number"], status, body])).ok();
 }
 
 async fn carry_out(
@@ -57,7 +63,7 @@ async fn carry_out(
             let mut watch = client.watch(Duration::from_millis(200)).await?;
             let end = tokio::time::Instant::now() + limit;
             while let Ok(view) = tokio::time::timeout_at(end, watch.next()).await {
-                println!("{}", json!([call["number"], 200, view?]));
+                reply(call, 200, json!(view?));
             }
             Err(Error::TimedOut("the watch is over".into()))
         }
