@@ -36,3 +36,28 @@ Among 16 sites with 5% loss, the median of 24 seeds fell from 3.4 to 3.2 s. Amon
 
 With the fix and processors to spare, steady service among 40 returned after 5 to 6 s, and no update that began after 5 s failed. The simulator's connections take no time, while real values must wait
 for new ones to the last relay. That may be the rest, and was not traced. `dead_public_sites_stall_updates` judges only what begins after 5 s, and failed only with overfull processors.
+
+## Has it regressed since 0.3.0?
+
+The test's set-up had failed on a loaded machine, and later builds had seemed to do worse than 0.3.0. Run in turn at a load average of 80 to 1,400, both e0be7b11 and 0.3.0 failed the set-up four times of four.
+Twice the new build's fleet was not even ready in 40 s, which 0.3.0's always was. One process delays every packet of the test, and it starves with the rest, so those runs compare nothing.
+
+`scripts/bench/behind-nat` times the same fleet. These are three runs each, in turn, on a quiet 32-core machine, built without LTO. Times are in milliseconds, at the sites that survive.
+
+| | af3074b8 | 0.3.0 |
+|---|---|---|
+| The load's first 3 s: longest update | 1,647, 1,175, 941 | 866, 922, 1,163 |
+| Steady: update p50 | 350, 324, 322 | 381, 442, 416 |
+| Steady: update p99 | 618, 580, 629 | 805, 490, 850 |
+| Steady: scan p99 | 236, 198, 204 | 220, 253, 253 |
+| 13 public sites die: longest scan | 3,782, 3,419, 3,642 | 3,693, 4,300, 3,509 |
+| 13 public sites die: updates that time out at 5 s, of at most 27 under way | 7, 3, 2 | 0, 0, 1 |
+| From 5 s later: calls that fail | 0, 0, 0 | 0, 0, 0 |
+| From 5 s later: update p99 | 916, 740, 646 | 707, 834, 983 |
+| Processor seconds of the whole run | 133, 136, 134 | 119, 122, 117 |
+
+So steady service has not regressed while the public sites run. Two things have, a little: the updates that meet the deaths now just miss the timeout that they used to just make, and the run takes 13% more processor time. Neither was traced.
+
+When the shared machine fell quiet, the test itself passed three times of three with each of e60e089e's code and 0.3.0, in turn. In the 16 s that it judges, they finished 463, 469 and 272 updates against 583, 551 and 508,
+and the longest took 1.4, 1.5 and 4.7 s against 0.9, 1.2 and 1.1. So a fleet with one public site left is slower than it was.
+I suspected e60e089e's longer waits, wrongly: run side by side with e0be7b11, it finished 537 updates against 509. In a second pair, under load, both failed, with 3 timeouts against 29.
