@@ -237,6 +237,9 @@ impl Options {
         let honest_for = if self.lie_late { self.warm_up } else { Duration::ZERO };
         let cast = self.corrupt(world, honest_for);
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));
+        if self.lie_late {
+            world.run_for(honest_for)?;
+        }
         if self.part_time > 0 {
             (!self.side_by_side).then(|| world.rng.shuffle(live));
             for pid in live.split_off(live.len().saturating_sub(self.part_time)) {
@@ -244,7 +247,7 @@ impl Options {
             }
             live.sort_unstable();
         }
-        world.run_for(self.warm_up)?;
+        world.run_for(self.warm_up - honest_for)?;
         world.clients.loads = self.loads(1.0);
         if self.blackout {
             live.iter().for_each(|pid| world.crash(*pid));

@@ -206,8 +206,8 @@ pub struct Options {
     /// How many lie [default: f]
     #[arg(long, requires = "lie")]
     pub(super) liars: Option<usize>,
-    /// The lies begin with the measured span instead
-    #[arg(long, requires = "lie")]
+    /// The lies, or the part time, begin with the measured span instead
+    #[arg(long)]
     pub(super) lie_late: bool,
     /// Kill members this long into the measured span
     #[arg(long, value_parser = parse_duration)]
