@@ -7,7 +7,6 @@ use super::choice::{Choice, Outcome, Turn};
 use super::rota::{Awaited, Rota};
 use super::{RoundTrips, gap, hub_wait};
 use crate::context::{Context, doubled};
-use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{self, Read, Report, Request};
 use crate::samples::median;
@@ -61,8 +60,6 @@ pub(super) struct Poll {
     pub hedges: u32,
     pub asked_at: Time,
     pub quorum_at: Option<Time>,
-    /// This node's snapshot, and the voters that have stated a higher vote since it has had that.
-    ahead: (Height, Members),
     pub is_served: bool,
     /// When its first hubs have all had their time, until they have been judged.
     judge_at: Option<Time>,
@@ -79,7 +76,6 @@ impl Poll {
             hedges: 0,
             asked_at: cx.now,
             quorum_at: None,
-            ahead: Default::default(),
             is_served: false,
             judge_at: None,
         }
@@ -95,23 +91,8 @@ impl Poll {
     pub fn hedge_at(&self, cx: &Context, trips: RoundTrips, usual: Duration) -> Time {
         let wait = self.wait(cx, trips, usual);
         // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
-        let voting_at = self.quorum_at.filter(|_| self.has_met_votes(cx));
-        let since = self.asked_at.max(voting_at.map_or(Time::ZERO, |at| at + wait * 2));
+        let since = self.asked_at.max(self.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
         since + doubled(wait, self.hedges / 3, HEDGE_AFTER_MAX)
-    }
-
-    /// `voters` have stated votes above `held`, which is the height of this node's snapshot.
-    pub fn note_ahead(&mut self, held: Height, voters: &[NodeId]) {
-        if self.ahead.0 != held {
-            self.ahead = (held, Members::default());
-        }
-        self.ahead.1.extend(voters.iter().copied());
-    }
-
-    /// Whether a quorum has answered, and a higher view is surely on its way. Fewer voters may all be lying,
-    /// and then only further answers can serve the poll.
-    pub fn has_met_votes(&self, cx: &Context) -> bool {
-        self.quorum_at.is_some() && self.ahead.1.len() > cx.roster.faults()
     }
 
     /// How long it would be late after on idle machines.

@@ -135,15 +135,12 @@ impl Scanner {
             Vec::from_iter(places.iter().flat_map(|place| members.get(usize::from(place)).copied()))
         };
         let (mut heard, mut usable) = (Vec::new(), Members::default());
-        let held = board.witness.height();
+        let round = board.witness.height().round;
         for part in parts {
             let right =
                 self.freshness.take_tags(*nonce, part.voted, &ids(&part.voters), &part.tags);
-            if part.voted.height > held {
-                poll.note_ahead(held, &right);
-            }
             // Votes of rounds that are far off will not be certified in time.
-            let near = right.iter().filter(|_| part.voted.height.round <= held.round + 2);
+            let near = right.iter().filter(|_| part.voted.height.round <= round + 2);
             usable.extend(near.map(|id| cx.grid.place_in_block(*id) as NodeId));
             heard.extend(right.into_iter().map(|id| (id, part.voted.height.round)));
         }
@@ -189,9 +186,7 @@ impl Scanner {
         if cx.is_away() {
             return self.carry(cx, board, rota);
         }
-        let held = board.witness.height();
         for poll in &mut self.polls {
-            poll.note_ahead(held, &[]);
             if poll.judge(cx, rota, &mut self.choice) {
                 board.notices().late = rota.attendance.rounds.ranked();
                 self.is_unsettled = rota.attendance.rounds.is_unsettled(cx.roster.voters().len());
@@ -427,7 +422,7 @@ impl Scanner {
         let poll = &mut self.polls[at];
         let step = poll.hedges;
         poll.hedges += 1;
-        let is_deep = is_awaited && (step > 0 || poll.has_met_votes(cx));
+        let is_deep = is_awaited && (step > 0 || poll.quorum_at.is_some());
         poll.request.thorough |= is_deep;
         let size = |block: usize| cx.grid.block_members(block).len();
         let is_needy = |block: &usize| {
@@ -437,7 +432,7 @@ impl Scanner {
         };
         let mut needy = Vec::from_iter((0..cx.grid.blocks()).filter(is_needy));
         // A quorum may lack only a few.
-        if needy.is_empty() && !poll.has_met_votes(cx) {
+        if needy.is_empty() && poll.quorum_at.is_none() {
             needy.extend(
                 (0..cx.grid.blocks()).filter(|it| poll.blocks[*it].right.len() < size(*it)),
             );
