@@ -7,13 +7,13 @@ use stillframe_kernel::{Certified, Quorate};
 
 use super::tally::Tally;
 use super::voter::SHARES_SENT_MAX;
-use crate::NodeId;
 use crate::base::Base;
 use crate::crypto::{Digest, MultiSignature, hash_of};
-use crate::lattice::{Certificate, Cut, Seal, Warrant};
+use crate::lattice::{Certificate, Cut, Round, Seal, Warrant};
 use crate::members::Members;
 use crate::message::{Share, Subject};
 use crate::spread::Evidence;
+use crate::{Message, NodeId};
 
 /// Every voter must check the signature of an owner that is not in a seal (R4), which takes about this
 /// long. So a collector waits as long for each.
@@ -30,6 +30,8 @@ pub(crate) struct Collector {
     tallies: BTreeMap<Digest, Tally>,
     /// The tallies that each voter has shares in, oldest first. It can push out only its own.
     places: BTreeMap<NodeId, VecDeque<Digest>>,
+    /// The last round whose votes it has found split.
+    split_in: Round,
 }
 
 impl Collector {
@@ -121,7 +123,32 @@ impl Collector {
             tally.search(base);
             base.cx.go_on_soon();
         }
+        if self.split_in < base.round() && !base.cx.grid.is_flat() && self.is_split(base) {
+            self.split_in = base.round();
+            base.cx
+                .send_all(base.cx.roster.voters().iter().collect(), Message::Split(base.round()));
+        }
         None
+    }
+
+    /// Whether a quorum has voted in this round, and yet no one ballot is likely to get a quorum.
+    fn is_split(&self, base: &mut Base) -> bool {
+        let (round, quorum) = (base.round(), base.cx.roster.quorum());
+        let is_ballot =
+            |it: &&Tally| matches!(it.subject, Subject::Ballot(it) if it.round == round);
+        let ballots = self.tallies.values().filter(is_ballot);
+        let fullest = ballots.clone().max_by_key(|it| it.voters.len());
+        let Some(fullest) = fullest.filter(|_| ballots.clone().count() > 1) else { return false };
+        // Late members often begin with a higher ballot, and the rest can do without them.
+        let is_fit = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);
+        let fit = ballots.flat_map(|it| it.voters.iter()).filter(is_fit);
+        let voted = Members::from_iter(fit.chain(fullest.voters.iter()));
+        if voted.len() < quorum || fullest.voters.len() >= quorum {
+            return false;
+        }
+        let may_come = |id: &NodeId| !voted.contains(*id) && is_fit(id);
+        fullest.voters.len() + base.cx.roster.voters().iter().filter(may_come).count() < quorum
+            || base.cx.is_due(fullest.grew_at + base.pace.linger() * 2)
     }
 }
 
