@@ -96,6 +96,14 @@ impl Hub {
         self.open.retain_mut(|question| question.advance(cx, self.block, held, beat));
     }
 
+    /// A quorum has answered a poll that this node sent `at`. So the scanners of earlier questions could do without
+    /// the voters that are still missing, and one that could not has asked again, thoroughly.
+    pub fn note_quorum(&mut self, at: Time) {
+        for question in self.open.iter_mut().take_while(|it| it.asked_at < at) {
+            question.is_served |= question.reports > 0;
+        }
+    }
+
     pub fn ask(
         &mut self,
         cx: &mut Context,
@@ -199,7 +207,7 @@ impl Question {
         if has_more || has_moved {
             self.reported = (count, agreed.max(self.reported.1));
             let usable = near.flat_map(|(_, voters)| voters.keys().copied());
-            self.is_served = self.awaited.is_met_by(&usable.collect());
+            self.is_served |= self.awaited.is_met_by(&usable.collect());
         }
     }
 

@@ -134,7 +134,12 @@ impl Reader {
             Read::Report(it) if it.is_for_guest => Proxy::handle_report(cx, &self.board, from, *it),
             Read::Report(report) => {
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
+                let before = self.board.notices().quorum_heard_at;
                 scanner.handle_report(cx, &self.board, (&mut self.rota, trips), from, *report);
+                let heard_at = self.board.notices().quorum_heard_at;
+                if let Some(at) = heard_at.filter(|_| heard_at > before) {
+                    self.hubs.values_mut().for_each(|hub| hub.note_quorum(at));
+                }
             }
         }
     }
