@@ -153,21 +153,25 @@ impl Base {
         self.peers.demerits(id, self.cx.now) + HIDDEN_DEMERITS * u32::from(is_far)
     }
 
+    /// What speaks against asking `id` now. Row mates speak in every round in which they write, so one that
+    /// has not may have just died.
+    pub fn doubts(&self, id: NodeId) -> u32 {
+        let is_silent = self.cx.grid.row_of(id) == self.cx.row()
+            && self.peers.heard_at(id).is_none_or(|at| at < self.pace.round_at);
+        self.demerits(id) + 2 * u32::from(is_silent)
+    }
+
     /// One of `among` other than this node, at random among those that have served it best.
     pub fn pick_peer(&mut self, among: impl Iterator<Item = NodeId>) -> Option<NodeId> {
-        let me = self.cx.me;
-        // Row mates speak in every round in which they write, so one that has not may have just died.
-        let is_silent = |id| {
-            self.cx.grid.row_of(id) == self.cx.row()
-                && self.peers.heard_at(id).is_none_or(|at| at < self.pace.round_at)
-        };
-        let mut best: Vec<_> = among
-            .filter(|id| *id != me)
-            .map(|id| ((self.demerits(id), is_silent(id)), id))
-            .collect();
-        let least = best.iter().map(|(demerits, _)| *demerits).min()?;
-        best.retain(|(demerits, _)| *demerits == least);
-        Some(best[self.cx.below(best.len())].1)
+        let others = among.filter(|id| *id != self.cx.me);
+        self.pick_cheapest(others.map(|id| (self.doubts(id), id)).collect())
+    }
+
+    /// One of the peers with the lowest cost, at random.
+    pub fn pick_cheapest(&mut self, mut costs: Vec<(u32, NodeId)>) -> Option<NodeId> {
+        let least = costs.iter().map(|(cost, _)| *cost).min()?;
+        costs.retain(|(cost, _)| *cost == least);
+        Some(costs[self.cx.below(costs.len())].1)
     }
 
     /// Whether this node will do that for `peer` now.

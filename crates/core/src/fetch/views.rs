@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Certified, Contents, Held};
 
-use super::{Fetcher, Key, Route};
+use super::{Batches, Fetcher, Key, Route};
 use crate::base::{Base, Chore};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Entry, Height, Round, View};
@@ -147,7 +147,7 @@ impl Views {
     pub fn advance(
         &mut self,
         base: &mut Base,
-        pool: &Pool,
+        (pool, batches): (&Pool, &Batches),
         fetcher: &mut Fetcher,
         awaits_seals: bool,
         is_slow: bool,
@@ -169,18 +169,23 @@ impl Views {
                 partial.headway = (partial.lacking.len(), tries);
             }
             if tries < partial.headway.1 + TRIES_MAX {
-                return self.fetch_values(base, pool, fetcher, partial);
+                return self.fetch_values(base, (pool, batches), fetcher, partial);
             }
             self.has_failed = true;
         }
         let since = *self.stuck_since.get_or_insert(base.cx.now);
-        let grace =
-            if awaits_seals && self.lag(base) <= 3 { base.pace.step() } else { base.pace.linger() };
-        if is_slow || base.cx.is_due(since + grace) {
+        // Liars can always keep some seal open, so only values that keep coming earn seals more time.
+        let stalls_at = since.max(batches.fetched_at) + base.pace.linger() * 2;
+        let due_at = match awaits_seals && self.lag(base) <= 3 {
+            true => stalls_at.min(since + base.pace.step()),
+            false => since + base.pace.linger(),
+        };
+        if is_slow || base.cx.is_due(due_at) {
             let want = Want::View { above: held, keep: is_slow || self.has_failed };
             self.is_striped = is_slow && base.peers.slow.contains(base.cx.me);
             self.goal = self.goal.or(Some(self.best(base).height()));
             let suppliers = self.suppliers(base);
+            fetcher.note_signers(base, NEWEST, &self.best(base).votes.signers);
             fetcher.want(base, NEWEST, Route::Near(&suppliers), want);
         }
     }
@@ -198,7 +203,7 @@ impl Views {
     fn fetch_values(
         &mut self,
         base: &mut Base,
-        pool: &Pool,
+        (pool, batches): (&Pool, &Batches),
         fetcher: &mut Fetcher,
         mut partial: Partial,
     ) {
@@ -207,6 +212,7 @@ impl Views {
             let fetched = self.values.get(&slot).filter(|held| held.entry() == entry);
             let held = fetched.or(pool.find(slot, seq, Some(digest))).cloned();
             let held = held.or_else(|| base.kernel.find(slot, seq, Some(digest)));
+            let held = held.or_else(|| batches.fetched(&entry.into()));
             held.map(|held| self.values.insert(slot, held)).is_none()
         });
         if !partial.lacking.is_empty() {
