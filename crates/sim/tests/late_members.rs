@@ -57,3 +57,10 @@ fn a_fleet_that_is_busy_throughout_asks_no_further_hubs() {
     );
     assert!(sent(&report, "Poll") < 55.0 && sent(&report, "Report") < 65.0, "{report}");
 }
+
+/// Its row mates and sources still vouch and vote, so it must look beyond them for the values.
+#[test]
+fn a_member_whose_neighbours_all_fall_silent_to_it_goes_on_scanning() {
+    let report = report("-n 120 --settle 2s --span 2s --drain 1s --lie besiege --lie-late");
+    assert!(figure(&report, "scan", 5) < 100.0, "{report}");
+}

@@ -334,3 +334,22 @@ fn a_scanner_that_every_hub_ignores_asks_the_voters() {
     assert!(direct.get() > 0);
     fleet.finish();
 }
+
+#[test]
+fn voters_that_wake_to_old_questions_cause_few_reports() {
+    let (mut fleet, _) = scanning(2);
+    let sleepers = Vec::from_iter(fleet.hubs().iter());
+    fleet.hang(&sleepers);
+    let nonces = Vec::from_iter(fleet.watch(100).iter().filter_map(|it| match &it.message {
+        Message::Read(Read::Poll(poll)) if !poll.request.thorough => Some(poll.request.nonce),
+        _ => None,
+    }));
+    fleet.watch(800);
+    sleepers.iter().for_each(|id| fleet.world.set_paused((*id).into(), false));
+    let is_old = |it: &Arc<Parcel>| {
+        matches!(&it.message, Message::Read(Read::Report(it)) if nonces.contains(&it.nonce))
+            && !sleepers.contains(&it.from)
+    };
+    let reports = fleet.watch(1000).into_iter().filter(is_old).count();
+    assert!(reports * 2 < nonces.len(), "{reports} reports for {} polls", nonces.len());
+}
