@@ -8,7 +8,7 @@ use stillframe_kernel::{Certified, Contents, Held};
 use super::{Batches, Fetcher, Key, Route};
 use crate::base::{Base, Chore};
 use crate::crypto::Digest;
-use crate::lattice::{Certificate, Entry, Height, Round, View};
+use crate::lattice::{Certificate, Entry, Height, LIVE_ROUNDS, Round, View};
 use crate::members::Members;
 use crate::message::{Goods, Want, Wanted};
 use crate::spread::Pool;
@@ -61,6 +61,8 @@ pub(crate) struct Views {
     /// Since when the snapshot has been below a certificate without rising.
     stuck_since: Option<Time>,
     pub best_at: Time,
+    /// It has just heard of many rounds at once, so its last request was probably lost.
+    was_cut_off: bool,
     partial: Option<Partial>,
     /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, Arc<Held>>,
@@ -114,6 +116,7 @@ impl Views {
 
     pub fn learn(&mut self, base: &mut Base, from: NodeId, certified: Certified) {
         if certified.height() > self.best(base).height() {
+            self.was_cut_off |= certified.ballot.round > self.best(base).ballot.round + LIVE_ROUNDS;
             (self.holders, self.best_at) = ([from].into_iter().collect(), base.cx.now);
         }
         self.ahead.insert(certified.height(), certified);
@@ -158,6 +161,9 @@ impl Views {
             fetcher.end(NEWEST);
         }
         fetcher.keep(NEWEST);
+        if std::mem::take(&mut self.was_cut_off) {
+            fetcher.hurry(NEWEST);
+        }
         if self.best(base).height() <= held {
             (self.stuck_since, self.has_failed) = (None, false);
             return self.values.clear();
@@ -176,7 +182,8 @@ impl Views {
         let since = *self.stuck_since.get_or_insert(base.cx.now);
         // Liars can always keep some seal open, so only values that keep coming earn seals more time.
         let stalls_at = since.max(batches.fetched_at) + base.pace.linger() * 2;
-        let due_at = match awaits_seals && self.lag(base) <= 3 {
+        let is_close = self.lag(base) <= 3;
+        let due_at = match awaits_seals && is_close {
             true => stalls_at.min(since + base.pace.step()),
             false => since + base.pace.linger(),
         };
@@ -185,7 +192,10 @@ impl Views {
             self.is_striped = is_slow && base.peers.slow.contains(base.cx.me);
             self.goal = self.goal.or(Some(self.best(base).height()));
             let suppliers = self.suppliers(base);
-            fetcher.note_signers(base, NEWEST, &self.best(base).votes.signers);
+            // A region that is far behind had better pass the view along its rows than fetch it many times over.
+            if is_close {
+                fetcher.note_signers(base, NEWEST, &self.best(base).votes.signers);
+            }
             fetcher.want(base, NEWEST, Route::Near(&suppliers), want);
         }
     }
