@@ -68,8 +68,9 @@ impl Sources {
     pub fn note_missed(&mut self, base: &mut Base, slots: &Members) {
         // A hand-over also holds the slots of retired members. Those and light sites are in no row.
         let owners = slots.iter().filter(|slot| base.cx.roster.voters().contains(*slot));
-        // A slow owner's entries are late at every source.
-        let owners = owners.filter(|slot| !base.peers.slow.contains(*slot));
+        // A slow owner's entries are late at every source, but one that is gone never brings them.
+        let is_gone = |slot| base.peers.is_unheard(self.rows[base.cx.grid.row_of(slot)].id);
+        let owners = owners.filter(|slot| !base.peers.slow.contains(*slot) || is_gone(*slot));
         let rows: Members = owners.map(|slot| base.cx.grid.row_of(slot) as NodeId).collect();
         // If nearly all were late, it is this node that is.
         if self.is_skipping || rows.len() * 4 > self.rows.len().max(4) * 3 {
