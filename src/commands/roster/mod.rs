@@ -37,7 +37,7 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(change::Command),
-    /// Put the signed changes in force, by way of any node
+    /// Put the signed changes in force, by way of any node that is voting
     Submit(submit::Args),
     /// Take back the signed changes that are neither in force nor under way
     Withdraw(withdraw::Args),
