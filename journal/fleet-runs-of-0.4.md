@@ -252,6 +252,13 @@ In two runs, fibre had 242 / 1,273 and 326 / 1,576, with 1 and 39 failed updates
 
 2,000 voters had 216 / 1,351 in one run, and 0.14% of the scans and 0.23% of the updates failed. The machines were busy for 0.48 of the time, and 2% of the entries missed their round.
 
-## Fourteenth and fifteenth sets of machines
+## Fourteenth set of machines
 
 **Questions.** Do thin sites finish now that they fetch more at a time? Are the two stalls that the traces showed among slow members gone? And does the draft for 2,000 voters cost the calm fleet anything?
+
+Only the first was run. Thin sites finished 95% of their scans and 83% of their updates, with medians of 2.9 and 3.7 s. But 1.1% of the updates failed on fibre and 1.5% on cellular links.
+This set lost 0.14 of its processor time to other tenants, and the failures were at machines whose voters had left the rounds as thin ones do.
+
+## The last three sets of machines
+
+**Question.** What are the figures of 0.4.0, in turn with 0.3.0: on the fleet, with light sites, on the mixed fleet and with 2,000 voters? Each needs machines or packets of its own size.
