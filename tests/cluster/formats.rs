@@ -11,13 +11,26 @@ use std::path::{Path, PathBuf};
 
 use stillframe_store::format::{VERSION, recover};
 
-use crate::common::{Cluster, Process};
+use crate::common::{Cluster, Process, stillframe, succeed};
+use crate::rosters::assert_says;
 
 const NODES: usize = 4;
+/// Since format 5, two light sites and an observer follow the voters. The second light site has claims
+/// and no value.
+const LIGHT: usize = 4;
+const OBSERVER: usize = 6;
+/// What sites were granted of a limit of 1,000. The claims of sites 3 and 5 are in their annexes.
+const GRANTS: [(usize, u64); 4] = [(0, 100), (3, 200), (4, 250), (5, 400)];
+/// Each saved proof, with the node and the flags of its scan.
+const PROOFS: [(&str, usize, &str); 2] =
+    [("proof-all.json", 0, ""), ("proof-chosen.json", OBSERVER, " --slots=1,3-5")];
+const RECEIPT: &str = "grant.json";
+/// A receipt binds its roster's addresses, so that roster is also kept as it ran.
+const ROSTER_AS_RUN: &str = "roster-as-run.toml";
 const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
 
 /// The oldest first.
-const FIXTURES: [&str; 4] = ["disk-2", "disk-2-receipt", "disk-3", "disk-4"];
+const FIXTURES: [&str; 5] = ["disk-2", "disk-2-receipt", "disk-3", "disk-4", "disk-5"];
 const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
 /// The first byte of a shard, a checkpoint and a state, in format 2 and since format 3.
@@ -32,6 +45,14 @@ fn value(node: usize, turn: usize) -> String {
     format!("value {turn} of node {node}. ").repeat(8)
 }
 
+fn last_values(cluster: &Cluster) -> Vec<String> {
+    let mut values = Vec::from_iter((0..NODES).map(|node| value(node, 2)));
+    if cluster.nodes.len() > NODES {
+        values.extend([value(LIGHT, 2), String::new()]);
+    }
+    values
+}
+
 /// Makes the fixture's roster fit any cluster's ports.
 fn addresses(cluster: &Cluster) -> impl Iterator<Item = (String, String)> {
     let address = |node| format!("\"127.0.0.1:{}\"", cluster.ports.peer(node));
@@ -39,15 +60,44 @@ fn addresses(cluster: &Cluster) -> impl Iterator<Item = (String, String)> {
     (0..cluster.nodes.len()).map(move |node| (address(node), kept(node)))
 }
 
+fn init_with_guests() -> Cluster {
+    let cluster = Cluster::empty(OBSERVER + 1);
+    let flags = ["--nodes=4", "--light=2", "--observers=1", "--pool=line=1000", "--rating=600"];
+    succeed(stillframe("init", cluster.dir.path()).args(flags).args(cluster.ports.args()));
+    cluster
+}
+
+/// Starts the nodes as an operator who has moved them would. Since format 5 a log knows that it is a copy.
+fn start_moved(cluster: &mut Cluster, nodes: impl Iterator<Item = usize>) {
+    for node in nodes {
+        if fs::read(cluster.log_file(node)).is_ok_and(|log| recover(&log).unwrap().version >= 5) {
+            succeed(&mut stillframe("trust-copy", &cluster.folder(node)));
+        }
+        cluster.start(node);
+    }
+}
+
+/// The answer, if the claim is granted. Its id is its amount.
+fn reserve(cluster: &Cluster, node: usize, amount: u64) -> Result<String, String> {
+    let claim = format!("--pool=line --period=17 --amount={amount} --id={amount}");
+    cluster.operate(&format!("reserve {claim} --json --node={}", cluster.url(node)))
+}
+
 /// The fixture, on free ports and not yet started.
 pub fn restore(name: &str) -> Cluster {
     let roster = fs::read_to_string(fixture(name).join("roster.toml")).unwrap();
-    let cluster = Cluster::init(roster.matches("[[member]]").count());
+    let cluster = if roster.contains("[[guests]]") {
+        init_with_guests()
+    } else {
+        Cluster::init(roster.matches("[[member]]").count())
+    };
     let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&kept, &real));
     for node in 0..cluster.nodes.len() {
         let (from, to) = (fixture(name).join(format!("node-{node}")), cluster.folder(node));
         fs::write(to.join("roster.toml"), &roster).unwrap();
-        fs::remove_file(to.join("data/receipt")).unwrap();
+        if to.join("data").exists() {
+            fs::remove_file(to.join("data/receipt")).unwrap();
+        }
         for file in NODE_FILES.into_iter().filter(|file| from.join(file).exists()) {
             fs::copy(from.join(file), to.join(file)).unwrap();
             fs::set_permissions(to.join(file), Permissions::from_mode(0o600)).unwrap();
@@ -65,19 +115,63 @@ async fn any_quorum_of_the_fixture_has_every_value() {
         for node in present() {
             let log = recover(&fs::read(cluster.log_file(node)).unwrap()).unwrap();
             kinds.extend(log.records.iter().map(|record| record[0]));
-            cluster.start(node);
         }
+        start_moved(&mut cluster, present());
         let expected = if name.starts_with("disk-2") { KINDS_2 } else { KINDS_3 };
         assert!(kinds.is_superset(&expected.into()), "{kinds:?}");
         for node in present() {
             cluster.ready(node).await;
-            assert_eq!(cluster.scan(node).await, Vec::from_iter((0..NODES).map(|at| value(at, 2))));
+            assert_eq!(cluster.scan(node).await, last_values(&cluster));
         }
         cluster.update((absent + 1) % NODES, "it carries on").await;
     };
     for name in FIXTURES {
         tokio::join!(without(name, 0), without(name, 1), without(name, 2), without(name, 3));
     }
+}
+
+#[tokio::test]
+async fn any_quorum_of_format_5_has_every_claim_and_serves_its_guests() {
+    let without = async |absent: usize| {
+        let mut cluster = restore("disk-5");
+        let present = || (0..=OBSERVER).filter(move |node| *node != absent);
+        start_moved(&mut cluster, present());
+        for node in present() {
+            cluster.ready(node).await;
+            assert_eq!(cluster.scan(node).await, last_values(&cluster));
+        }
+        let assert_free = |amount: u64| {
+            let free =
+                format!("free --pool=line --period=17 --json --node={}", cluster.url(OBSERVER));
+            assert_says(cluster.operate(&free).unwrap(), &format!(r#""free":{amount},"#));
+        };
+        assert_free(50);
+        // None of these would fit as a new claim.
+        for (node, amount) in GRANTS.into_iter().filter(|(node, _)| *node != absent) {
+            reserve(&cluster, node, amount).unwrap();
+        }
+        cluster.update(LIGHT, "it carries on").await;
+        reserve(&cluster, LIGHT, 20).unwrap();
+        assert_free(30);
+    };
+    // The commands block this thread, so the quorums take turns.
+    for absent in 0..NODES {
+        without(absent).await;
+    }
+}
+
+#[test]
+fn the_proofs_and_the_receipt_of_format_5_verify() {
+    let (cluster, folder) = (Cluster::empty(0), fixture("disk-5"));
+    fs::copy(folder.join(ROSTER_AS_RUN), cluster.dir.path().join("roster.toml")).unwrap();
+    let verify = |file: &str| {
+        fs::copy(folder.join(file), cluster.dir.path().join(file)).unwrap();
+        cluster.operate(&format!("verify {file} --roster=roster.toml")).unwrap()
+    };
+    for (file, ..) in PROOFS {
+        assert_says(verify(file), "members signed");
+    }
+    assert_says(verify(RECEIPT), "950 of the limit of 1000");
 }
 
 #[tokio::test]
@@ -116,31 +210,46 @@ fn the_manual_states_both_versions() {
 #[ignore = "it writes the newest fixture"]
 async fn write_the_fixture() {
     assert!(!fixture(NEWEST).exists(), "a fixture is never written again");
-    let mut cluster = Cluster::init(NODES);
-    for node in 0..NODES {
+    let start_coding = |cluster: &mut Cluster, node| {
         let mut command = cluster.command(node);
         command.arg("--set=tuning.code_from_bytes=1");
         cluster.nodes[node] = Some(Process::spawn(&mut command));
-    }
+    };
+    let mut cluster = init_with_guests();
+    (0..NODES).for_each(|node| start_coding(&mut cluster, node));
     cluster.start_all().await;
     for turn in [1, 2] {
-        for node in 0..NODES {
+        for node in 0..=LIGHT {
             cluster.update(node, &value(node, turn)).await;
         }
     }
-    (0..NODES).for_each(|node| cluster.kill(node));
+    // A process that has had no update writes its claims to the annex.
+    cluster.kill(3);
+    start_coding(&mut cluster, 3);
+    cluster.ready(3).await;
+    let [.., receipt] = GRANTS.map(|(node, amount)| reserve(&cluster, node, amount).unwrap());
+    fs::create_dir(fixture(NEWEST)).unwrap();
+    fs::write(fixture(NEWEST).join(RECEIPT), receipt).unwrap();
+    for (file, node, flags) in PROOFS {
+        let scan = format!("scan --proof --node={}{flags}", cluster.url(node));
+        fs::write(fixture(NEWEST).join(file), cluster.operate(&scan).unwrap()).unwrap();
+    }
+    cluster.kill_together(0..=OBSERVER);
 
     for node in 0..NODES {
         let mut log = fs::read(cluster.log_file(node)).unwrap();
         log.truncate(recover(&log).unwrap().end);
         fs::write(cluster.log_file(node), log).unwrap();
+    }
+    for node in 0..=OBSERVER {
         let to = fixture(NEWEST).join(format!("node-{node}"));
-        fs::create_dir_all(to.join("data")).unwrap();
-        for file in NODE_FILES {
+        for file in NODE_FILES.into_iter().filter(|file| cluster.folder(node).join(file).exists()) {
+            fs::create_dir_all(to.join(file).parent().unwrap()).unwrap();
             fs::copy(cluster.folder(node).join(file), to.join(file)).unwrap();
         }
     }
     let roster = fs::read_to_string(cluster.folder(0).join("roster.toml")).unwrap();
+    fs::write(fixture(NEWEST).join(ROSTER_AS_RUN), &roster).unwrap();
     let roster = addresses(&cluster).fold(roster, |text, (real, kept)| text.replace(&real, &kept));
     fs::write(fixture(NEWEST).join("roster.toml"), roster).unwrap();
 }

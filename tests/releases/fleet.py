@@ -74,6 +74,12 @@ class Fleet:
         ack = self.do(f"update --json --timeout-ms=60000 {value}", at)
         return int(json.loads(ack)["seq"])
 
+    def free(self, at: int, period: int) -> Any:
+        """What is free of the pool, and who holds the rest."""
+        words = f"free --json --timeout-ms=60000 --pool=line --period={period}"
+        free = json.loads(self.do(words, at))
+        return {key: free[key] for key in ("limit", "free", "lost", "sites")}
+
     def change(self, words: str) -> None:
         self.do(f"roster {words}")
         until("it is in force", lambda: self.attempt("roster submit", 0))

@@ -3,7 +3,8 @@
     unshare --net sh -c 'ip link set lo up && python3 tests/releases/keep.py target/release'
 
 The fleet has been through a disaster, has gained and retired a site, has a new operator's key and a proven
-liar, and is killed while its sites write equal values. Its keys are for this test only.
+liar, and is killed while its sites write equal values. It has names, a shared setting, a light site, an
+observer, and a pool with claims and doubts. Its keys are for this test only.
 """
 
 import json
@@ -18,12 +19,12 @@ from pathlib import Path
 from fleet import API_PORT, FIXTURES, PEER_PORT, Fleet, until
 
 FOUNDERS = range(7)
-RETIRED, ADDED = 5, 7
+RETIRED, ADDED, LIGHT, OBSERVER = 5, 7, 8, 9
 STEADY = "charge=0.82"
 
 
-def save_proof(fleet: Fleet, name: str) -> None:
-    proof = fleet.do("scan --proof --timeout-ms=60000", 0)
+def save_proof(fleet: Fleet, name: str, flags: str = "", at: int = 0) -> None:
+    proof = fleet.do(f"scan --proof --timeout-ms=60000 {flags}", at)
     (fleet.folder / f"proof-{name}.json").write_text(proof)
 
 
@@ -35,11 +36,35 @@ def give_roster(fleet: Fleet, site: int) -> None:
 def restart(fleet: Fleet) -> None:
     (fleet.folder / "salvage.json").write_text(fleet.do("roster salvage", 0))
     fleet.kill(FOUNDERS)
-    fleet.do("roster restart salvage.json")
+    fleet.do("roster restart salvage.json --free-from=10")
     for site in FOUNDERS:
         give_roster(fleet, site)
         fleet.do(f"roster begin --dir=node-{site} salvage.json")
     fleet.start(FOUNDERS)
+
+
+def name_sites(fleet: Fleet) -> None:
+    rows = [
+        f"127.0.0.1:{PEER_PORT + it},default,quay-{it},F{it}" for it in fleet.running
+    ]
+    (fleet.folder / "hosts.csv").write_text(
+        "\n".join(["host,region,name,feeder", *rows])
+    )
+    fleet.do("roster apply hosts.csv", 0)
+
+
+def admit_guests(fleet: Fleet) -> None:
+    for site, kind in (LIGHT, "light"), (OBSERVER, "observer"):
+        fleet.do(f"keygen --dir=node-{site} --api-port={API_PORT + site}")
+        fleet.change(f"admit --{kind} node-{site}/public.key")
+        give_roster(fleet, site)
+    fleet.start([LIGHT, OBSERVER])
+
+
+def reserve(fleet: Fleet, site: int) -> None:
+    claim = f"--pool=line --period=30 --amount={10 + site} --id=bid"
+    grant = fleet.do(f"reserve {claim} --json --timeout-ms=60000", site)
+    (fleet.folder / f"grant-{site}.json").write_text(grant)
 
 
 def catch_a_liar(fleet: Fleet) -> int:
@@ -85,7 +110,7 @@ def kill_under_load(fleet: Fleet) -> dict[int, tuple[int, str]]:
 
 
 def live(fleet: Fleet) -> None:
-    fleet.do(f"init --nodes={len(FOUNDERS)} --dir=.")
+    fleet.do(f"init --nodes={len(FOUNDERS)} --dir=. --pool=line=900 --rating=100")
     fleet.start(FOUNDERS)
     saved = {site: (fleet.update(site, STEADY), STEADY) for site in FOUNDERS}
     save_proof(fleet, "founded")
@@ -98,16 +123,27 @@ def live(fleet: Fleet) -> None:
     fleet.change(f"add --key=node-{ADDED}/public.key --address={address}")
     give_roster(fleet, ADDED)
     fleet.start([ADDED])
+    name_sites(fleet)
+    admit_guests(fleet)
+    fleet.change("set poll_gap_ms=20")
+    fleet.change("pool line --limit=1000 --rating=90 --free-from=20")
+    # Only site 0 has had an update since it started, so the others' claims go to their annexes.
+    for site in 0, RETIRED, ADDED, LIGHT:
+        reserve(fleet, site)
     fleet.change("operator --new-key=second.key")
-    fleet.change(f"retire {RETIRED} --operator-key=second.key")
+    fleet.change(f"retire {RETIRED} --operator-key=second.key --free-from=31")
     fleet.kill([RETIRED])
     liar = catch_a_liar(fleet)
     save_proof(fleet, "liar")
+    save_proof(fleet, "chosen", f"--slots=0,{RETIRED},{LIGHT}", OBSERVER)
+    free = {period: fleet.free(0, period) for period in (9, 19, 30, 31)}
+    fleet.kill([OBSERVER])
 
     del saved[liar]
-    sites = list(fleet.running)
+    sites = [site for site in fleet.running if site != LIGHT]
     saved |= kill_under_load(fleet)
     facts = {"sites": sites, "liar": liar, "retired": [RETIRED], "saved": saved}
+    facts |= {"light": [LIGHT], "observers": [OBSERVER], "free": free}
     (fleet.folder / "facts.json").write_text(json.dumps(facts))
 
 
