@@ -13,6 +13,7 @@ use crate::base::Base;
 use crate::context::doubled;
 use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut, seq_of};
 use crate::members::Members;
+use crate::read::LOOK_EVERY;
 use crate::samples::{SAMPLE_MAX, Samples};
 use crate::spread::{Relay, is_own_turn};
 use crate::{Message, Time};
@@ -134,6 +135,8 @@ impl Publisher {
             self.to_cover.age(base.cx.now, base.pace.harmless());
         }
         let is_uncovered = base.kernel.uncovered() > 0;
+        // After a blackout, a whole fleet is behind for want of processor time.
+        let is_behind = is_behind && base.pace.poll_spacing() < LOOK_EVERY;
         self.gauge.look(&mut base.cx, Signs { is_uncovered, are_values_late, is_behind });
     }
 

@@ -12,10 +12,14 @@ struct Arguments {
     options: measure::Options,
 }
 
+fn report(flags: &str) -> String {
+    let options = Arguments::parse_from(format!("measure {flags}").split_whitespace()).options;
+    measure::run(&options, None).unwrap()
+}
+
 /// Of any scan or update, in seconds. It is infinite if one did not finish.
 fn longest_wait(flags: &str) -> f64 {
-    let options = Arguments::parse_from(format!("measure {flags}").split_whitespace()).options;
-    let report = measure::run(&options, None).unwrap();
+    let report = report(flags);
     let [scan, update] = [" scan", " update"].map(|operation| {
         let row = report.lines().find(|line| line.starts_with(operation)).unwrap();
         row.split_whitespace().nth(5).unwrap().parse::<f64>().unwrap()
@@ -75,6 +79,18 @@ fn polls_leave_a_large_crowded_fleet_time_for_its_rounds() {
     let load = "--updates 2 --scans 1 --warm-up 0s --span 3s --drain 10s";
     let longest = longest_wait(&format!("{fleet} {load}"));
     assert!(longest < 3.5, "an operation took {longest} s");
+}
+
+/// The links have no limit. If a wait for a processor passes for a queue, each tracer causes more, for good.
+#[test]
+fn tracers_stop_once_a_crowded_fleet_is_back_from_a_blackout() {
+    let fleet = "-n 200 --regions 1 --round-trip-near 200us --work 2 --nodes-a-machine 34 --cores 1 \
+                 --poll-block 25 --poll-gap 36ms --start-speedup 8 --settle 2s";
+    let load = "--updates 2 --scans 1 --warm-up 3s --blackout --span 14s --drain 0s --timeline 2s";
+    let report = report(&format!("{fleet} {load}"));
+    // Each row of the timeline ends with the five most common messages.
+    let last_step = report.trim_end().lines().last().unwrap();
+    assert!(last_step.contains("Bundle") && !last_step.contains("Tracer"), "{report}");
 }
 
 /// These machines serve the load in under 2 s. If waits go on following the empty rounds before it, cuts come

@@ -135,8 +135,9 @@ impl Gauge {
         let none = (now, now);
         let slowest = *drained.first().unwrap_or(&none);
         let (left_at, back_at) = *drained.get(doubted).or(drained.last()).unwrap_or(&none);
-        // A pause of this node's holds up every tracer.
-        let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + SLACK).max(pace.woke_at(now));
+        // A pause of this node's holds up every tracer, and so do full processors, which more tracers would fill further.
+        let slack = SLACK + pace.poll_spacing() * 2;
+        let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + slack).max(pace.woke_at(now));
         let overdue_after = |returned: Time| {
             let next = self.sent.iter().find(|(_, at)| *at > returned);
             next.map_or(Duration::ZERO, |(_, at)| now.saturating_sub(due_at(*at)))

@@ -107,8 +107,13 @@ impl Inquiry {
     fn narrow(&mut self, base: &mut Base, to: &mut Vec<NodeId>) {
         shuffle(to, &mut base.cx.rng);
         let is_heard = |id: NodeId| base.peers.heard_at(id).is_some();
+        // On full processors most of those are only late, and each would answer twice.
+        let may_prompt = self.news <= SAMPLED_MAX || !base.pace.is_pressed();
         let prompted = Vec::from_iter(to.extract_if(.., |id| {
-            is_heard(*id) && !self.answered.contains(*id) && !self.prompted.contains(*id)
+            may_prompt
+                && is_heard(*id)
+                && !self.answered.contains(*id)
+                && !self.prompted.contains(*id)
         }));
         // A third of the voters may be dead, and must not take the turns of those that are not.
         let mut counts = [0; 2];
