@@ -143,11 +143,12 @@ pub enum Command {
     ///
     /// They affect only speed, and take effect with no restart.
     ///
-    /// poll_gap_ms (1 to 500, default 12): for how long the scans of 600 voters or more are gathered
-    /// into one request to the voters. It is less in a smaller fleet, and up to four times as long
-    /// on slow links. Longer means fewer messages and slower scans.
+    /// poll_gap_ms (1 to 500, default 12): for how long the scans of 600 voters are gathered into
+    /// one request to the voters. It is in proportion to the voters, up to 1,500, and longer on slow
+    /// links or full processors. Longer means fewer messages and slower scans.
     ///
     /// poll_block (4 to 1000, default 75): about the most voters that one node asks for those scans.
+    /// That grows by two thirds from 1,200 voters to 2,000.
     ///
     /// cutter_rounds (1 or more, default 1): for how many rounds one voter stays first in line to
     /// begin them. More gains nothing, and a failed voter then delays each of them.
