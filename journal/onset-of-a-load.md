@@ -1,5 +1,7 @@
 # The onset of a load on a large, crowded fleet
 
+The first attempt, below, helped only in the simulator. [The second](#the-second-attempt) found the main cause, and is what stands.
+
 **Problem.** 2,000 voters on the fleet's machines, and 600 on one machine, failed operations for 15 s or more after a load began, and then recovered under the same load.
 `scripts/bench/crowded PROGRAM 600` on 32 cores showed it most plainly. This is one run of b2e74749's first form, before the beat came from the cut:
 
@@ -35,7 +37,7 @@ So fleets of up to 100, where an early cut costs little, are unchanged.
 
 **Test.** `a_large_crowded_fleet_meets_the_timeout_when_its_load_begins`.
 
-**Real nodes still fail.** These are runs of `scripts/bench/crowded PROGRAM 600`, two of each build, in turn. The figures are the updates that failed.
+**Real nodes still failed.** These are runs of `scripts/bench/crowded PROGRAM 600`, two of each build, in turn. The figures are the updates that failed.
 The host held the machine's cores back for 11 and 56 s in the first build's runs, and for 24 and 4 s in the second's, so they compare only roughly.
 
 | Build | The first light load | The full rates | The light load after them |
@@ -45,5 +47,96 @@ The host held the machine's cores back for 11 and 56 s in the first build's runs
 
 Both did worse after the full rates than the run at the top of this page, and we have not found out why. After a blackout, f272c6de had all 600 ready in 41 s, and 320 on 8 cores in 38 s.
 
-**What is left.** The first crowd's cut still goes with nobody awaited. At 2,000 a node sent about 1,200 messages a second during the onset, of which about half belonged to polls, and many members told all others twice that they were slow.
+**What was left.** The first crowd's cut still goes with nobody awaited. At 2,000 a node sent about 1,200 messages a second during the onset, of which about half belonged to polls, and many members told all others twice that they were slow.
 A profile of the core among 1,000 simulated members showed no sweep over all peers that took over 2%.
+
+## The second attempt
+
+This time we counted, on real nodes, each thread's processor time and the messages by kind, and logged every cut. These are single runs of the light load among 600 nodes on 32 cores,
+where a node can have 53 ms of each second. Pairs are for the first and the second half of the 15 s.
+
+| | ab9454db | The same, with polls gathered for 100 ms |
+|---|---|---|
+| Updates that failed | 98% | 0.1% |
+| A node's poll messages a second, for one scan | 605, 424 | 158, 171 |
+| Its read thread, ms a second | 24, 20 | 15, 15 |
+| The time for which that waited for a core | 721, 545 | 132, 111 |
+| Entries that missed their round | 99.6% | 15% |
+
+**There were three causes.**
+
+1. **Polls fed on themselves.** A question wakes a whole block, however few scans it serves. Late polls bring hedges, further hubs and censuses, and all of that goes before the rounds.
+   The scanner held back only once its node was 300 ms overdue. A node that is some tens of milliseconds late for every turn never is.
+2. **A wave that missed its cut made the next one miss.** The next cutter took it at once, while the owners were signing again. Cuts then held a few hundred entries, and often none of their own round.
+   On full processors those rounds are no shorter, so each update only takes one more.
+3. **The first waits under a load were those of empty rounds,** as the first attempt had found. But its sign, two late timers on end, came late or not at all, and a single hasty stand-in is enough to split a round.
+
+**The changes,** all for fleets of over 100 voters:
+
+| Change | How |
+|---|---|
+| Spacing | A node keeps the mean lateness of its timers. It leaves eight times the part beyond 7.5 ms between its polls, up to 400 ms, and asks no further hubs. The mean replaces the slow fading above |
+| Surge | Entries that pile up show a load before any round under it is timed. A quorum is allowed 0.4 ms for each entry beyond twice what the timed rounds had |
+| Beat | While either of those holds, or after a cut that was mostly of older entries, the cutter waits for the new wave. Owners that were left out are awaited, if they are most |
+| Waits | A quorum is also allowed twice the spacing |
+
+### Each by itself
+
+The command under Options, with 30 to a core and a span of 8 s, on a draft with a switch for each change. The switches were not kept. Figures are milliseconds, for seeds 0 to 2.
+
+| | Update p99 | Scan p50 |
+|---|---|---|
+| None | 3,594, 3,659, 3,523 | 22 to 24 |
+| Spacing, surge and beat | 1,786, 1,941, 2,305 | 110 to 135 |
+| Those without spacing | 2,784, 2,696, 3,222 | 22 to 24 |
+| Those without surge | 2,145, 2,124, 2,363 | 112 to 140 |
+| Those without beat | 1,863, 1,957, 2,272 | 109 to 136 |
+| **All four, kept** | 1,747, 1,978, 2,237 | 113 to 135 |
+
+Beat and waits show no gain here. Beat stays because real fleets were seen stuck in that mode, and we did not measure it alone on one. Waits stays for the pair of runs below, which is weak evidence.
+
+| 600 real nodes, one run of the draft each. Scan / acknowledgment p99, in seconds | Without waits | With them |
+|---|---|---|
+| The first light load | 1.1 / 3.3 | 0.36 / 2.7 |
+| The full rates | 25 / 30, and 30 updates failed | 8.2 / 15 |
+| The light load after them | 0.42 / 2.3 | 0.41 / 1.9 |
+
+Nothing else failed. At the full rates the load generator was itself starved, and ran 9.0 and 2.7 s late at p99.
+
+**Cost.** On a crowded machine, the median scan takes five times as long. Among 160 simulated members on the fleet's machines (`measure --fleet -n 160`, one run each), scan / update p99 went as follows.
+
+| | Before | After |
+|---|---|---|
+| Calm | 52 / 335 | 54 / 335 |
+| Mixed liars, two seeds | 80 / 733, 76 / 587 | 88 / 721, 82 / 505 |
+| A third run a tenth of the time | 192 / 1,057 | 142 / 652 |
+
+**Wrong guesses.** We took the failure for a regression between b2e74749 and 0eb4d1e4, and never bisected it. That range does add censuses while a scanner is unsure who is late, which belongs to the first cause.
+We also thought that the full rates did better than the light load, but they only have a longer timeout. Notices of slowness, pings and fetches came to under 20 messages a second.
+
+### 2,000 voters
+
+There [rounds ran back to back](fleet-runs-of-0.4.md), so a starved machine had no lull in which to catch up. Three defaults now grow past 600 voters. At 2,000, a hub's turn is 30 ms, a block has 125 voters, and full waves are 557 ms apart.
+These are single runs on different sets of 250 machines. The second has all the changes above, which were not run apart at this size.
+
+| | 289735c6 | e60e089e, before its rebase |
+|---|---|---|
+| Updates that failed | 13% | 0.2% |
+| Scan / acknowledgment p50, ms | 234 / 2,433 | 73 / 679 |
+| The same at p99 | Failed | 216 / 1,351 |
+| Entries that missed their round | 73% | 2% |
+| A node's messages a second | 1,207 | 585 |
+| The share of time that hosts withheld from the machines | 14% | 7% |
+
+All of the remaining failures were at one machine, from which half of the time was withheld. Its nodes stayed rounds behind. A second machine failed 181 operations in the warm-up.
+
+### After a blackout
+
+A node that is behind sends tracers, to see whether its link is full. After a blackout all are behind, and a tracer that waited for a processor passed for a queue and caused more.
+Among 200 simulated members, 34 to a core, they were a third of all messages and had not stopped after 20 s. The supposed queues also held entries back.
+Tracers are now allowed twice the spacing, and a very late node sends none for being behind. From 10 to 18 s after the restart, update p99 fell from 4.0 to 4.7 s to 2.5 to 2.8.
+
+The first update came hardly sooner: 8.0 s against 8.2. In the same change, a pressed node stopped asking late members a second time while answers still come. That spared only 2% of the inquiries.
+
+**Tests.** `polls_leave_a_large_crowded_fleet_time_for_its_rounds`, whose longest wait was 5.3 s before and is 2.5, and `tracers_stop_once_a_crowded_fleet_is_back_from_a_blackout`.
+No test isolates the beat, or covers the longer turns and periods, since 2,000 simulated members take too long.

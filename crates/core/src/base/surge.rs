@@ -43,3 +43,27 @@ impl Surge {
         self.load().saturating_sub(self.timed.usual() * 2)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::LAPSE_AFTER;
+
+    #[test]
+    fn a_load_is_allowed_for_until_its_rounds_are_timed_and_again_after_a_lull() {
+        let mut surge = Surge::default();
+        let rounds = |surge: &mut Surge, owners| {
+            [(); 9].map(|()| {
+                surge.note_waiting(owners);
+                let allowance = surge.allowance();
+                surge.note_round();
+                allowance.as_millis()
+            })
+        };
+        assert_eq!(rounds(&mut surge, 0), [0; 9]);
+        assert_eq!(rounds(&mut surge, 600), [240, 240, 240, 240, 240, 240, 0, 0, 0]);
+        surge.age(Time::ZERO);
+        surge.age(LAPSE_AFTER);
+        assert_eq!(rounds(&mut surge, 600)[0], 240);
+    }
+}
