@@ -27,10 +27,11 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [hubs](hubs.md) | A block's members take turns as its hub | Stands |
 | [poll-for-certificate](poll-for-certificate.md) | A scan returns a view that a quorum names, ahead of its certificate | Stands |
 | [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for | Partly replaced by [lateness](lateness.md) |
-| [lateness](lateness.md) | Lateness is judged against peers, and makes no work. What each lie costs | Stands |
+| [lateness](lateness.md) | Lateness is judged against peers, and makes no work. What each lie costs | Stands, but [scans-that-wait-for-views](scans-that-wait-for-views.md) replaced its rule for second ballots |
+| [scans-that-wait-for-views](scans-that-wait-for-views.md) | A second vote waits for a collector's word, and repairs ask the signers | Stands |
 | [aggregators](aggregators.md) | A tree for cuts, shares and sums lost at 600 voters, and was taken out | Lost |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back | Stands |
-| [onset-of-a-load](onset-of-a-load.md) | A large fleet whose processors are full follows its newest round | Stands |
+| [onset-of-a-load](onset-of-a-load.md) | A large fleet whose processors are full polls less often, and its waits allow for a new load | Stands |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced | Replaced by [beat-and-period](beat-and-period.md) and [stragglers](stragglers.md) |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once | Stands |
 | [stragglers](stragglers.md) | Where a round of 600 spends its time, and why the cut sets the beat | Stands |
@@ -68,6 +69,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [lasting-evidence](lasting-evidence.md) | Where proof of equivocation is kept, and how scans carry it | Stands |
 | [true-status](true-status.md) | The margin, ages and volatile storage | Stands |
 | **Checking and measuring** | | |
+| [the-manual](the-manual.md) | What the manual keeps, and where the rest went | Stands |
+| [checks-that-had-weakened](checks-that-had-weakened.md) | Ported tests are checked by breaking what they test | Stands |
 | [ci-time](ci-time.md) | Nearly all of CI runs side by side | Stands |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models | Stands |
 | [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, predicts the fleet, and holds 10,000 members | Stands |
