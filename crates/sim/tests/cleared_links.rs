@@ -71,13 +71,15 @@ fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
 }
 
 /// An update takes 4.5 s here in any case, so one stand-in makes it late. That befalls about one seed in
-/// twelve, and must not grow back towards the three in four that it once was.
+/// twelve, and must not grow back towards the three in four that it once was. A seed that never finishes
+/// panics with other words, and so fails the test.
 #[test]
-#[should_panic(expected = "stall at")]
+#[should_panic(expected = "a few seeds are late")]
 fn known_issue_very_far_links_stay_slow_after_they_clear() {
     let stalls = stalls_once_values_are_small(600, 96);
-    assert!(stalls.len() < 96 / 4, "{} seeds are late", stalls.len());
-    assert_eq!(stalls, [""; 0]);
+    let count = stalls.len();
+    assert!(count <= 12, "the known issue has grown to {count} seeds");
+    assert!(count == 0, "a few seeds are late, {count} in all: {stalls:?}");
 }
 
 #[test]
