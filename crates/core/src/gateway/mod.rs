@@ -39,6 +39,8 @@ const SENT_BYTES_PER_SECOND: u64 = 16_000_000;
 const KEYS_AT_ONCE: usize = 200;
 /// Each budget can be saved up for this long.
 const SAVED: Duration = Duration::from_secs(1);
+/// A budget that has run out is left to grow for this long. What waits for it then shares packets and wake-ups.
+const REFILL: Duration = SAVED.checked_div(10).expect("ten is not zero");
 /// A seat is handed no more while this much has yet to leave.
 const UNSENT_BYTES_MAX: usize = 48 << 10;
 /// What open asks and unsent answers may hold together. The last large answer may pass it.
@@ -90,7 +92,8 @@ pub struct Gateway {
     waker: Waker,
     stock: Option<Stock>,
     seats: BTreeMap<SeatId, Seat>,
-    budgets: [Budget; 3],
+    /// Each with the time until which it is left to grow.
+    budgets: [(Budget, Time); 3],
     /// The next slot whose key it is to derive, and when.
     preparing: (usize, Time),
     outputs: VecDeque<GatewayOutput>,
@@ -208,7 +211,7 @@ impl Gateway {
             // A member that is starting has more urgent work.
             let end = slots.min(*next + KEYS_AT_ONCE * usize::from(witness.stated().is_some()));
             (*next..end).for_each(|slot| witness.prepare_for(slot as NodeId));
-            (*next, *due_at) = (end, now + SAVED / 10);
+            (*next, *due_at) = (end, now + REFILL);
         }
         self.deadline = if *next < slots { *due_at } else { Time::MAX };
     }
@@ -241,9 +244,12 @@ impl Gateway {
         line.sort_unstable();
         let (mut held_bytes, mut has_acted) = (self.held_bytes(), false);
         for (_, id) in line {
-            let ready_at = self.budgets[ration as usize].ready_at(SAVED);
-            if ready_at > now {
-                self.deadline = self.deadline.min(ready_at);
+            let (budget, refilled_at) = &mut self.budgets[ration as usize];
+            if budget.ready_at(SAVED) > now {
+                *refilled_at = budget.ready_at(SAVED) + REFILL;
+            }
+            if *refilled_at > now {
+                self.deadline = self.deadline.min(*refilled_at);
                 return false;
             }
             let cost = match ration {
@@ -252,7 +258,7 @@ impl Gateway {
                 Ration::Bytes => self.send(now, id, stock, &mut held_bytes),
             };
             if let Some(cost) = cost {
-                self.budgets[ration as usize].spend(now, cost);
+                self.budgets[ration as usize].0.spend(now, cost);
                 self.seats.entry(id).and_modify(|seat| seat.turn_at[ration as usize] = now);
                 has_acted = true;
             }

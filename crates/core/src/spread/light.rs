@@ -165,7 +165,13 @@ impl Lights {
                 && may_cut(it.seq, round.max(round_of(it.seq)))
         };
         let arrival = |Tagged { entry, tags }| {
-            Some(Arrival { at: now, from, entry: GuestEntry { held: Held::new(entry)?, tags } })
+            let held = Held::new(entry)?;
+            // A site may have sent it to every gateway. All copies then share one check of the signature.
+            let Entry { slot, seq, digest } = *held.entry();
+            let waiting = self.from_row.iter().filter(|_| is_gateway).map(|it| &it.entry.held);
+            let mut known = pool.find(slot, seq, Some(digest)).into_iter().chain(waiting);
+            let held = known.find(|it| it.signed() == held.signed()).cloned().unwrap_or(held);
+            Some(Arrival { at: now, from, entry: GuestEntry { held, tags } })
         };
         let paid = entries.into_iter().take_while(is_paid);
         let mut arrivals = Vec::from_iter(paid.filter(is_of_use).flat_map(arrival));
@@ -194,11 +200,11 @@ impl Lights {
     fn check(&mut self, base: &mut Base, pool: &mut Pool, mut arrivals: Vec<Arrival>) {
         let now = base.cx.now;
         arrivals.retain(|it| !base.peers.is_banned(it.from, now));
-        let all = arrivals.iter().map(|it| &it.entry.held);
-        Held::check_all(&base.cx.roster, all, &mut base.cx.rng);
+        let all = arrivals.iter().map(|it| (it.entry.held.entry(), &it.entry.held));
+        Held::check_all(&base.cx.roster, BTreeMap::from_iter(all).into_values(), &mut base.cx.rng);
         for Arrival { at, from, entry } in arrivals {
             let held = entry.held.clone();
-            if held.verdict() != Some(true) {
+            if !held.is_signed(&base.cx.roster) {
                 base.ban(from);
                 continue;
             }

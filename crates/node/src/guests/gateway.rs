@@ -79,7 +79,7 @@ impl Toll {
     }
 }
 
-/// Keeps the thread to a fifth of a core, whatever guests find to ask of it.
+/// Keeps the thread to a twentieth of a core, whatever guests find to ask of it.
 #[derive(Default)]
 struct Effort {
     used: Duration,
@@ -89,8 +89,9 @@ struct Effort {
 impl Effort {
     fn rest(&mut self, now: Duration) {
         let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or(self.used);
-        self.paid_at = self.paid_at.max(now) + (used - std::mem::replace(&mut self.used, used)) * 5;
-        std::thread::sleep(self.paid_at.saturating_sub(now + TOLL_SAVED));
+        self.paid_at =
+            self.paid_at.max(now) + (used - std::mem::replace(&mut self.used, used)) * 20;
+        std::thread::sleep(self.paid_at.saturating_sub(now + TOLL_SAVED * 4));
     }
 }
 
