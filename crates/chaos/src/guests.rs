@@ -22,6 +22,10 @@ pub(crate) fn run_hostile(loaded: Loaded, lie: GuestLie) -> Result<()> {
     let (keys, mut rng, mut has_begun) = (config.keys.clone(), fastrand::Rng::new(), false);
     stillframe_node::run_guest_with(*config, move |ask, roster| {
         has_begun |= matches!(ask.errand, Errand::Publish(_));
+        // A site that has been convicted signs no more of its own accord, so its polls stand in for its entries.
+        let is_mute = lie == GuestLie::Equivocate && matches!(ask.errand, Errand::Poll { .. });
+        let entry = is_mute.then(|| GuestLie::Hurry.twist(ask, roster, &keys, &mut rng));
+        let ask = entry.as_ref().unwrap_or(ask);
         let voters = roster.voters().iter().filter(|_| has_begun);
         voters.map(|voter| (voter, lie.twist(ask, roster, &keys, &mut rng))).collect()
     })

@@ -31,14 +31,19 @@ type Mischief = Box<dyn FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)>>;
 
 /// Runs a light site or an observer until SIGINT or SIGTERM, or until it must stop.
 pub fn run_guest(config: GuestConfig) -> Result<()> {
-    run_guest_with(config, |_, _| Vec::new())
+    run(config, None)
 }
 
 /// [`run_guest`], for a test. With each of its asks it also sends those that `mischief` gives, each to its voter.
+/// It goes on whatever it finds in its slot.
 pub fn run_guest_with(
     config: GuestConfig,
     mischief: impl FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)> + 'static,
 ) -> Result<()> {
+    run(config, Some(Box::new(mischief)))
+}
+
+fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let GuestConfig { roster, me, keys, api, .. } = config.clone();
     let _span = tracing::error_span!("node", slot = me).entered();
     let signals = clients::Signals::catch()?;
@@ -63,7 +68,7 @@ pub fn run_guest_with(
         clock: Clock::start(),
         dialler: dialler.into(),
         links: HashMap::new(),
-        mischief: Box::new(mischief),
+        mischief,
         inbox,
         asked: HashMap::new(),
         statuses: Vec::new(),
@@ -95,7 +100,7 @@ struct Driver {
     clock: Clock,
     dialler: Arc<Dialler>,
     links: HashMap<LinkId, Link>,
-    mischief: Mischief,
+    mischief: Option<Mischief>,
     inbox: Inbox,
     /// When each open update and scan arrived, and the requests for the status that wait for a poll.
     asked: HashMap<RequestId, Time>,
@@ -206,6 +211,7 @@ impl Driver {
             GuestOutput::Rejoined(round) => self.inbox.rejoined(round),
             GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate),
             GuestOutput::Marks(proofs) => self.inbox.set_evidence(proofs),
+            GuestOutput::Halt(_) if self.mischief.is_some() => {}
             GuestOutput::Halt(cause) => return Err(cause.into()),
         }
         Ok(())
@@ -213,8 +219,9 @@ impl Driver {
 
     /// It goes on links that the core knows nothing of.
     fn make_mischief(&mut self, message: &ToGateway) {
-        let (ToGateway::Ask(ask), roster) = (message, self.core.roster()) else { return };
-        for (voter, ask) in (self.mischief)(ask, roster) {
+        let (ToGateway::Ask(ask), Some(mischief)) = (message, &mut self.mischief) else { return };
+        let roster = self.core.roster();
+        for (voter, ask) in mischief(ask, roster) {
             let (id, member) =
                 (LinkId::MAX - LinkId::from(voter), &roster.listing().members[usize::from(voter)]);
             let link = self
