@@ -202,7 +202,11 @@ impl Options {
     fn start(&self, world: &mut World) -> Result<(Vec<Pid>, Vec<Group>), Violation> {
         let mut live: Vec<_> = (0..self.n).collect();
         world.rng.shuffle(&mut live);
-        let groups = self.slow_down(world, &live);
+        let mut order = live.clone();
+        if self.side_by_side {
+            order.sort_by_key(|pid| (self.n - pid * self.regions % self.n, *pid));
+        }
+        let groups = self.slow_down(world, &order);
         self.side_by_side.then(|| live.sort_unstable());
         live.truncate(self.n.saturating_sub(self.dead));
         live.sort_unstable();

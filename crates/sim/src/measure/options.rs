@@ -197,7 +197,8 @@ pub struct Options {
     /// They run once in this time
     #[arg(long, default_value = "1s", value_parser = parse_duration)]
     pub(super) part_time_period: Duration,
-    /// The dead or part-time members are the last ones, and not picked at random
+    /// The dead or part-time members are the last ones, and those on slow links the last of each
+    /// region. Otherwise they are picked at random
     #[arg(long)]
     pub(super) side_by_side: bool,
     /// Have members lie from the start of the warm-up: `mixed`, or lies' names joined by `+`
