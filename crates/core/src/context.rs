@@ -60,7 +60,10 @@ impl Context {
     }
 
     pub fn send_all(&mut self, mut to: Vec<NodeId>, message: impl Into<Message>) {
-        let message = message.into();
+        let message = match message.into() {
+            Message::Inquiry(nonce) if self.is_away() => Message::InquiryFromAway(nonce),
+            message => message,
+        };
         if to.contains(&self.me) {
             to.retain(|peer| *peer != self.me);
             self.loopback.push_back(message.clone());

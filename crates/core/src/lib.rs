@@ -15,7 +15,7 @@
 //! | `fetch` | pulls what a node lacks, and supplies it |
 //! | `agree` | cuts batches, and turns shares into seals and certificates |
 //! | `publisher`, `restart` | when to sign, and how to come back |
-//! | `lifeline` | serves the clients of a voter whose link cannot carry the rounds |
+//! | `lifeline` | serves the clients of a voter that cannot keep up with the rounds |
 //! | `nat` | stands between a site and its transport, and finds a way to each member |
 //! | `node`, `handover` | the wiring, and the move to the next roster |
 //! | `guest`, `gateway` | a light site or an observer, and the part of a voter that serves those |

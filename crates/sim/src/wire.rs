@@ -50,6 +50,7 @@ pub fn carried(message: &Message) -> impl Iterator<Item = Carried<'_>> {
         Message::Plea(entry) => (&[], std::slice::from_ref(entry)),
         Message::Lifeline(it) => match &**it {
             Lifeline::Ask { entry, .. } => (&[], entry.as_slice()),
+            Lifeline::Entry(entry) => (&[], std::slice::from_ref(entry)),
             _ => (&[], &[]),
         },
         _ => (&[], &[]),

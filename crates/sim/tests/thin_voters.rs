@@ -1,10 +1,14 @@
 //! A voter whose link cannot carry the rounds' small messages. Times are simulated, so runs repeat exactly.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use stillframe_core::message::Lifeline;
+use stillframe_core::message::guest::Errand;
 use stillframe_core::{Message, NodeId, Time};
+use stillframe_sim::changes::Step;
 use stillframe_sim::clients::Operation;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -106,4 +110,130 @@ fn sponsors_that_fail_it_in_any_way_cost_it_only_time() {
         let longest = longest_wait(&mut world, ms(5000), |pid| pid == THIN);
         assert!(longest < ms(25_000), "{longest:?}");
     });
+}
+
+/// Counts the messages from now on that `is_counted` picks by their sender, their content and their recipient.
+fn count(world: &mut World, is_counted: fn(usize, &Message, usize) -> bool) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let seen = count.clone();
+    world.filter(move |parcel, to| {
+        let is_it = is_counted(parcel.from.into(), parcel.message.bare(), to.into());
+        seen.set(seen.get() + usize::from(is_it));
+        Verdict::Pass
+    });
+    count
+}
+
+fn is_round_for_thin(_: usize, message: &Message, to: usize) -> bool {
+    to == THIN && matches!(message, Message::Bundle(_) | Message::Seal(_) | Message::Share(_))
+}
+
+#[test]
+fn it_stays_away_when_the_roster_changes() {
+    let mut world = fleet(0);
+    let sent = count(&mut world, is_round_for_thin);
+    let next = world.sign(&world.roster, &[Step::Retire(15)]).unwrap();
+    world.submit(0, &next);
+    let longest = longest_wait(&mut world, ms(10_000), |pid| pid == THIN);
+    assert_eq!((world.roster_in_force(), sent.get()), (1, 0));
+    assert!(longest < ms(15_000), "{longest:?}");
+}
+
+#[test]
+fn what_it_sent_before_it_went_does_not_bring_the_rounds_back() {
+    let mut world = fleet(0);
+    let sent = count(&mut world, is_round_for_thin);
+    let others = Vec::from_iter((0..16).filter(|id| usize::from(*id) != THIN));
+    world.send(THIN, &others, Message::Away(true));
+    world.run_for(ms(3000)).unwrap();
+    world.send(THIN, &others, Message::Pass(1));
+    world.run_for(ms(3000)).unwrap();
+    assert_eq!(sent.get(), 0);
+}
+
+/// A view takes 300 KB, as one of 600 sites' telemetry does when it is packed. One member has been on a link
+/// of 3 Mbit/s for 10 s, which adds 150 ms and loses one packet in a hundred.
+fn fleet_with_large_views(seed: u64) -> World {
+    let mut world = World::new(Setup { seed, disk_latency: ms(60), ..Setup::new(25) });
+    let values = ValueKind::Random(12_000);
+    let load = Load { updates_per_second: 10.0, scans_per_second: 5.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    (world.network.lag[THIN], world.network.packet_loss[THIN]) = (ms(75), 0.01);
+    world.set_link_rate(THIN, Some(3_000_000));
+    world.start_all();
+    world.run_for(ms(10_000)).unwrap();
+    world
+}
+
+#[test]
+fn its_operations_beat_the_default_timeout_where_a_view_takes_a_second() {
+    (0..2).into_par_iter().for_each(|seed| {
+        let mut world = fleet_with_large_views(seed);
+        let sent = count(&mut world, is_round_for_thin);
+        let longest = longest_wait(&mut world, ms(20_000), |pid| pid == THIN);
+        assert!(longest < ms(4750), "seed {seed}: {longest:?}");
+        assert_eq!(sent.get(), 0, "seed {seed}: it has tried the rounds again");
+    });
+}
+
+/// The same piece, with a byte of its last value changed.
+fn altered(packed: &[u8]) -> Message {
+    let (mut plain, mut again) = (Vec::with_capacity(1 << 20), Vec::with_capacity(1 << 20));
+    let length = zstd_safe::decompress(&mut plain, packed).unwrap();
+    plain[length - 10] ^= 1;
+    zstd_safe::compress(&mut again, &plain, 1).unwrap();
+    Lifeline::Answer(again.into()).into()
+}
+
+#[test]
+fn helpers_that_alter_values_are_found_out_and_not_asked_again() {
+    let mut world = fleet_with_large_views(0);
+    let (caught, is_forging) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (pieces, is_forged, mut liars) = (caught.clone(), is_forging.clone(), Vec::new());
+    // The first three helpers are the liars.
+    world.filter(move |parcel, to| {
+        let Message::Lifeline(message) = &parcel.message else { return Verdict::Pass };
+        match &**message {
+            Lifeline::Ask { ask, .. } if matches!(ask.errand, Errand::Watch(_)) => {
+                liars.extend((liars.len() < 3).then_some(to));
+            }
+            Lifeline::Answer(packed) if liars.contains(&parcel.from) && !is_forged.get() => {
+                pieces.borrow_mut().push((parcel.from, altered(packed)));
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let mut lies = 0;
+    for _ in 0..1000 {
+        world.run_for(ms(5)).unwrap();
+        is_forging.set(true);
+        for (liar, piece) in caught.take() {
+            world.send(liar.into(), &[THIN as NodeId], piece);
+            lies += 1;
+        }
+        is_forging.set(false);
+    }
+    let longest = longest_wait(&mut world, ms(5000), |pid| pid == THIN);
+    assert!(lies > 0 && caught.borrow().is_empty(), "{lies} lies at first");
+    assert!(longest < ms(4750), "{longest:?}");
+}
+
+/// Member 6 hears the first row from the member in its own column, until that says that it skips the waves.
+#[test]
+fn a_relay_that_skips_is_left_even_if_the_rest_of_its_row_are_slow() {
+    let mut world = World::new(Setup::new(25));
+    world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    let left = count(&mut world, |from, message, to| {
+        (from, to) == (6, THIN) && matches!(message, Message::Subscribe { on: false })
+    });
+    for pid in 0..5 {
+        let millis = if pid == THIN { 500 } else { 90 };
+        world.send(pid, &[6], Message::Slow { millis });
+    }
+    world.run_for(ms(1000)).unwrap();
+    assert!(left.get() > 0);
 }

@@ -11,13 +11,17 @@ use crate::guest::Ask;
 #[repr(u8)]
 #[expect(clippy::large_enum_variant, reason = "a message holds it in a box")]
 pub enum Lifeline {
-    /// A guest's ask for a poll and all slots, and an entry to pass on. The tags and the certificate come
-    /// unbidden. The slots come only after [`Lifeline::More`], in messages of about `piece_bytes`.
+    /// A guest's ask for a poll and all slots, and an entry that the view is to show. The tags and the certificate
+    /// come unbidden. The slots come only after [`Lifeline::More`], in pieces of about `piece_bytes`.
+    /// An ask to watch is for the pieces of the view with just that height.
     Ask { ask: Ask, entry: Option<Published>, piece_bytes: u16 } = 0,
-    /// Send so many further messages for the ask with this number.
-    More { number: u32, count: u8 } = 1,
-    /// A list of what a gateway would send a guest, compressed.
+    /// Send these pieces for the ask with this number.
+    More { number: u32, pieces: Vec<u16> } = 1,
+    /// A number and a list of what a gateway would send a guest, compressed. With a certificate the number is
+    /// how many pieces its view has, and with slots it is which piece they are.
     Answer(Bytes) = 2,
     /// To a voter that is away: no round ends without it.
     Needed = 3,
+    /// Pass this entry on, ahead of the next ask.
+    Entry(Published) = 4,
 }

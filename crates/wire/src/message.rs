@@ -36,7 +36,7 @@ pub enum Message {
     Subscribe {
         on: bool,
     } = 4,
-    /// The sender's link cannot carry the waves. It takes no bundles until it subscribes again, and
+    /// The sender cannot keep up with the waves. It takes no bundles until it subscribes again, and
     /// has no use for the bulk that is on its way.
     Skipping = 5,
     /// An entry that cuts keep leaving out.
@@ -113,6 +113,8 @@ pub enum Message {
 
     /// To all: the sender's link cannot carry the rounds, so send it nothing unasked. Or it is back.
     Away(bool) = 40,
+    /// An inquiry that does not show its sender to be back.
+    InquiryFromAway(Nonce) = 42,
     Lifeline(Box<Lifeline>) = 41,
 }
 
@@ -185,6 +187,7 @@ impl Message {
                 | Self::Want { .. }
                 | Self::Recap(_)
                 | Self::Inquiry(_)
+                | Self::InquiryFromAway(_)
         )
     }
 
@@ -196,6 +199,7 @@ impl Message {
                 | Self::Lifeline(_)
                 | Self::Handover(_)
                 | Self::Inquiry(_)
+                | Self::InquiryFromAway(_)
                 | Self::Answer(_)
         )
     }
@@ -227,7 +231,7 @@ impl Message {
             Self::Proofs(_) => "evidence",
             Self::Want { .. } => "want",
             Self::Supply { .. } => "fetched",
-            Self::Inquiry(_) | Self::Answer(_) => "answer",
+            Self::Inquiry(_) | Self::InquiryFromAway(_) | Self::Answer(_) => "answer",
         }
     }
 }

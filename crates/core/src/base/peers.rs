@@ -32,6 +32,8 @@ pub(crate) struct Peers {
     pub absent: Members,
     /// Those that say that their links are slow, and the late.
     pub slow: Members,
+    /// Those that say that their links cannot carry the waves.
+    pub skipping: Members,
     /// Those whose answers to polls are usually late, as far as a quorum can do without them.
     late: Members,
     said_slow: Members,
@@ -49,6 +51,7 @@ impl Peers {
             peers: vec![Peer::default(); cx.roster.slots()],
             absent,
             slow: Members::default(),
+            skipping: Members::default(),
             late: Members::default(),
             said_slow: Members::default(),
             equivocators,

@@ -32,6 +32,11 @@ impl Stock {
         Self { roster: witness.roster().clone(), snapshot, marks, piece_bytes: SLOTS_BYTES, tree }
     }
 
+    /// For the slots of an older snapshot.
+    pub fn of(roster: Arc<Roster>, snapshot: Arc<Snapshot>, piece_bytes: usize) -> Self {
+        Self { roster, snapshot, marks: Marks::default(), piece_bytes, tree: None }
+    }
+
     /// Whether a quorum of this roster has certified the snapshot.
     pub fn is_certified(&self) -> bool {
         self.snapshot.round() > self.roster.first_round()

@@ -2,7 +2,8 @@
 //!
 //! They are peers, so this goes over the peers' connections, and from the node itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::Held;
@@ -13,38 +14,49 @@ use super::task::Task;
 use crate::base::Base;
 use crate::context::Budget;
 use crate::guest::distance;
-use crate::lattice::{Published, Seq};
-use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, pack};
-use crate::message::guest::{Ask, ToGuest};
+use crate::lattice::{Published, Seq, may_cut};
+use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW, pack};
+use crate::message::guest::{Ask, Errand, ToGuest};
 use crate::read::Board;
-use crate::{NodeId, Output, Time};
+use crate::{NodeId, Output, Snapshot, Time};
 
 const SEATS_MAX: usize = 8;
-/// Each seat's budget allows four asks a second, or this much of values.
+/// Each seat's budget allows four asks a second, as many entries, and this much of values.
 const ASK_COSTS: Duration = Duration::from_millis(250);
 const BYTES_PER_SECOND: u64 = 2_000_000;
 
 struct Seat {
     task: Task,
     piece_bytes: usize,
-    /// The ask's entry, until it has been passed on, and its seq.
-    entry: Option<Published>,
+    /// The seq of the entry that the view is to show.
     seq: Seq,
     stage: Stage,
-    budget: Budget,
+    /// The pieces that the peer has asked for.
+    wanted: VecDeque<u16>,
+    /// For its asks, and for what it is sent.
+    budgets: (Budget, Budget),
+    outgoing: Outgoing,
     heard_at: Time,
 }
 
-#[derive(Clone, Copy)]
 enum Stage {
     New,
+    /// The peer has its poll and this view's certificate from another sponsor.
+    Helping(Arc<Snapshot>),
     Polling {
         since: Time,
     },
-    /// The peer has room for so many more messages.
-    Sending {
-        credit: u8,
-    },
+    Sending(Vec<ToGuest>),
+}
+
+/// The entries of a seat's peer.
+#[derive(Default)]
+struct Outgoing {
+    /// The last, until it has been passed on.
+    entry: Option<Published>,
+    /// The seq of one that has come since the last ask, and so need not be passed on again with the next.
+    early: Seq,
+    budget: Budget,
 }
 
 #[derive(Default)]
@@ -53,20 +65,36 @@ pub(crate) struct Sponsor {
 }
 
 impl Sponsor {
-    /// When the seats are full, those who would choose this sponsor soonest keep theirs.
-    pub fn handle_ask(
+    /// When the seats are full, those who would choose this sponsor soonest keep theirs. `passed` are the older
+    /// snapshots that this node holds.
+    pub fn handle_ask<'a>(
         &mut self,
-        base: &Base,
+        base: &'a Base,
         from: NodeId,
         (ask, piece_bytes): (Ask, usize),
         entry: Option<Published>,
+        passed: impl Iterator<Item = &'a Arc<Snapshot>>,
     ) {
-        let (now, me) = (base.cx.now, base.cx.me);
-        let budget = self.seats.get(&from).map(|it| it.budget).unwrap_or_default();
+        let stage = match ask.errand {
+            Errand::Watch(height) => {
+                let mut held = passed.chain([base.kernel.snapshot()]);
+                let Some(snapshot) = held.find(|it| it.height() == height) else { return };
+                Stage::Helping(snapshot.clone())
+            }
+            _ => Stage::New,
+        };
+        let (heard_at, me) = (base.cx.now, base.cx.me);
+        let (budgets, mut outgoing) =
+            self.seats.remove(&from).map(|it| (it.budgets, it.outgoing)).unwrap_or_default();
         let (task, seq) = (Task::after(None, ask, 0), entry.as_ref().map_or(0, |it| it.seq));
+        if std::mem::take(&mut outgoing.early) != seq {
+            outgoing.entry = entry;
+        }
+        let (piece_bytes, wanted) =
+            (piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES), VecDeque::new());
         self.seats.insert(
             from,
-            Seat { task, piece_bytes, entry, seq, stage: Stage::New, budget, heard_at: now },
+            Seat { task, piece_bytes, seq, stage, wanted, budgets, outgoing, heard_at },
         );
         if self.seats.len() > SEATS_MAX {
             let furthest = self.seats.keys().copied().max_by_key(|id| distance(*id, me));
@@ -74,11 +102,16 @@ impl Sponsor {
         }
     }
 
-    pub fn handle_more(&mut self, now: Time, from: NodeId, number: u32, count: u8) {
-        let Some(seat) = self.seats.get_mut(&from) else { return };
-        if let (Stage::Sending { credit }, true) = (&mut seat.stage, seat.task.ask.number == number)
-        {
-            (*credit, seat.heard_at) = (credit.saturating_add(count), now);
+    pub fn handle_more(&mut self, now: Time, from: NodeId, number: u32, pieces: Vec<u16>) {
+        if let Some(seat) = self.seats.get_mut(&from).filter(|it| it.task.ask.number == number) {
+            seat.wanted.extend(pieces.into_iter().take(2 * WINDOW - seat.wanted.len()));
+            seat.heard_at = now;
+        }
+    }
+
+    pub fn handle_entry(&mut self, from: NodeId, entry: Published) {
+        if let Some(Seat { outgoing, .. }) = self.seats.get_mut(&from) {
+            (outgoing.early, outgoing.entry) = (entry.seq, Some(entry));
         }
     }
 
@@ -90,7 +123,7 @@ impl Sponsor {
         self.seats.retain(|_, seat| !base.cx.is_due(seat.heard_at + AWAY_FOR));
         let (mut reports, marks) = {
             let mut desk = board.desk();
-            let open = self.seats.values().filter(|it| !matches!(it.stage, Stage::Sending { .. }));
+            let open = self.seats.values().filter(|it| !matches!(it.stage, Stage::Sending(_)));
             let awaited = open.flat_map(|it| it.task.nonce()).map(|nonce| (nonce, Vec::new()));
             (std::mem::replace(&mut desk.sponsored, awaited.collect()), desk.marks.clone())
         };
@@ -100,69 +133,82 @@ impl Sponsor {
             for (hub, report) in own.into_iter().flatten() {
                 seat.task.take_report(&base.cx.grid, hub, &report);
             }
-            entries.extend(seat.begin(base, board, &stock, peer));
+            entries.extend(seat.outgoing.take(base, peer));
+            seat.begin(base, board, &stock, peer);
             seat.answer(base, &mut stock, peer);
         }
         entries
     }
 }
 
-impl Seat {
-    fn is_paid(&self, base: &mut Base) -> bool {
-        base.cx.is_due(self.budget.ready_at(ASK_COSTS))
-    }
-
-    /// Hands the poll to the read path once the budget allows, and returns the entry if it is the peer's own.
-    fn begin(
-        &mut self,
-        base: &mut Base,
-        board: &Board,
-        stock: &Stock,
-        peer: NodeId,
-    ) -> Option<GuestEntry> {
-        if !matches!(self.stage, Stage::New) || !self.is_paid(base) {
-            return None;
-        }
+impl Outgoing {
+    /// The entry to spread, once the budget allows, if it is the peer's own.
+    fn take(&mut self, base: &mut Base, peer: NodeId) -> Option<GuestEntry> {
+        let entry = self.entry.take_if(|_| is_paid(base, self.budget))?;
         self.budget.spend(base.cx.now, ASK_COSTS);
-        self.stage = Stage::Polling { since: base.cx.now };
-        board.desk().add_poll(self.task.take_poll(peer, stock)?);
-        base.cx.outputs.push_back(Output::Wake);
-        let held = Held::new(self.entry.take().filter(|it| it.slot == peer)?)?;
+        let held = Held::new(entry).filter(|it| it.entry().slot == peer)?;
         held.is_signed(&base.cx.roster).then(|| GuestEntry { held, tags: Vec::new() })
+    }
+}
+
+impl Seat {
+    /// Once the budget allows, hands the poll to the read path, or makes a helper's pieces.
+    fn begin(&mut self, base: &mut Base, board: &Board, stock: &Stock, peer: NodeId) {
+        if !matches!(self.stage, Stage::New | Stage::Helping(_)) || !is_paid(base, self.budgets.0) {
+            return;
+        }
+        self.budgets.0.spend(base.cx.now, ASK_COSTS);
+        if let Stage::Helping(snapshot) = &self.stage {
+            let mut stock = Stock::of(stock.roster.clone(), snapshot.clone(), self.piece_bytes);
+            let (messages, _) = stock.view_for(&self.task.ask).unwrap_or_default();
+            return self.stage = Stage::Sending(messages.into_iter().filter(is_piece).collect());
+        }
+        self.stage = Stage::Polling { since: base.cx.now };
+        if let Some(poll) = self.task.take_poll(peer, stock) {
+            board.desk().add_poll(poll);
+            base.cx.outputs.push_back(Output::Wake);
+        }
     }
 
     fn answer(&mut self, base: &mut Base, stock: &mut Stock, peer: NodeId) {
         if let Stage::Polling { since } = self.stage {
             // A view without the entry would cost its owner another, and those are slow to come.
-            let is_ready = self.task.is_ready(stock) && stock.snapshot.view.seq(peer) >= self.seq;
+            let is_awaited =
+                stock.snapshot.view.seq(peer) < self.seq && may_cut(self.seq, base.round());
+            let is_ready = self.task.is_ready(stock) && !is_awaited;
             // An answer with too few tags tells the peer that a quorum may need it.
             if !stock.is_certified() || !is_ready && !base.cx.is_due(since + HEADER_WITHIN) {
                 return;
             }
-            stock.piece_bytes = self.piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES);
+            stock.piece_bytes = self.piece_bytes;
             let cost = self.task.show(stock, true);
             self.spend(base, cost);
-            let mut header = Vec::new();
-            while !matches!(header.last(), Some(ToGuest::View { .. }))
-                && let Some((message, _)) = self.task.next_message()
-            {
-                header.push(message);
-            }
-            base.cx.send(peer, pack(&header));
-            self.stage = Stage::Sending { credit: 0 };
+            let messages = std::iter::from_fn(|| self.task.next_message()).map(|it| it.0);
+            let (pieces, header): (Vec<_>, Vec<_>) = messages.partition(is_piece);
+            base.cx.send(peer, pack(pieces.len() as u16, &header));
+            self.stage = Stage::Sending(pieces);
         }
-        while let Stage::Sending { credit: credit @ 1.. } = self.stage
-            && self.is_paid(base)
-            && let Some((message, bytes)) = self.task.next_message()
+        while let Stage::Sending(pieces) = &self.stage
+            && !self.wanted.is_empty()
+            && is_paid(base, self.budgets.1)
+            && let Some(piece) = self.wanted.pop_front()
+            && let Some(slots) = pieces.get(usize::from(piece))
         {
-            self.stage = Stage::Sending { credit: credit - 1 };
-            self.spend(base, bytes);
-            base.cx.send(peer, pack(&[message]));
+            base.cx.send(peer, pack(piece, std::slice::from_ref(slots)));
+            self.spend(base, borsh::object_length(slots).unwrap_or_default().max(PIECE_BYTES_MIN));
         }
     }
 
     fn spend(&mut self, base: &Base, bytes: usize) {
         let cost = Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_PER_SECOND);
-        self.budget.spend(base.cx.now, cost);
+        self.budgets.1.spend(base.cx.now, cost);
     }
+}
+
+fn is_paid(base: &mut Base, budget: Budget) -> bool {
+    base.cx.is_due(budget.ready_at(ASK_COSTS))
+}
+
+fn is_piece(message: &ToGuest) -> bool {
+    matches!(message, ToGuest::Slots { .. })
 }

@@ -61,6 +61,7 @@ impl Node {
         next.base.pace.round_at = cx.now;
         next.vitals = self.vitals.clone();
         next.base.set_hidden(self.base.hidden().clone());
+        next.keep_absences(self);
         let proofs = self.base.kernel.equivocations().values().copied().map(Proof::Equivocation);
         Evidence::recall(&mut next.base, proofs);
         next.board.notices().trips = self.base.pace.trips;

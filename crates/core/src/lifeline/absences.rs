@@ -24,6 +24,19 @@ pub(crate) struct Absences {
 }
 
 impl Absences {
+    /// Goes on under the roster of `cx`. Those who were `away` under the last one are on the same links.
+    pub fn succeed(self, cx: &mut Context, board: &Board, away: &Members) -> Self {
+        let is_away = |id: &NodeId| away.contains(*id) || away.contains(cx.me);
+        cx.away = cx.roster.voters().iter().filter(is_away).collect();
+        (!away.is_empty()).then(|| announce(cx, board, Members::default()));
+        self
+    }
+
+    /// Its word may then have overtaken what it sent before it went.
+    pub fn has_just_spoken(&self, now: Time, peer: NodeId) -> bool {
+        self.said_at.get(&peer).is_some_and(|(at, _)| now < *at + AWAY_FOR / 6)
+    }
+
     /// Whatever else a peer sends shows that it is back, so a lost word of that holds up no round.
     pub fn note(&mut self, cx: &mut Context, board: &Board, peer: NodeId, is_away: bool) {
         let mut new = Members::default();

@@ -3,22 +3,16 @@
 //! Sponsors race only to send the tags and a certificate, which are small. One of them then sends the values.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
-use stillframe_kernel::{Certified, Contents, Held, Kernel};
+use stillframe_kernel::{Certified, Kernel};
 
+use super::transfer::Transfer;
 use crate::context::Context;
-use crate::gateway::SLOT_BYTES;
-use crate::guest::add_shown;
-use crate::lattice::{Entry, Places, Published, View};
+use crate::lattice::{Places, Published};
 use crate::members::Members;
-use crate::message::guest::{self, Ask, Runs, Shown};
+use crate::message::guest::{self, Ask, Runs};
 use crate::message::{Lifeline, Nonce};
 use crate::{NodeId, Time};
-
-/// So many messages of values may be on their way at once.
-pub(super) const WINDOW: u8 = 8;
 
 pub(super) struct Errand {
     pub began_at: Time,
@@ -26,22 +20,9 @@ pub(super) struct Errand {
     piece_bytes: usize,
     pub entry: Option<Published>,
     pub asked: Members,
-    /// The certificate that each sponsor has answered with.
-    pub shown: BTreeMap<NodeId, Certified>,
+    /// The certificate that each sponsor has answered with, and how many pieces its view has.
+    pub shown: BTreeMap<NodeId, (Certified, u16)>,
     pub transfer: Option<Transfer>,
-}
-
-pub(super) struct Transfer {
-    pub sponsor: NodeId,
-    pub certified: Certified,
-    pub began_at: Time,
-    /// When the last message came, and the longest wait for one.
-    pub heard_at: Time,
-    pub longest_gap: Duration,
-    pub messages: u32,
-    pub bytes: usize,
-    changes: BTreeMap<NodeId, Arc<Held>>,
-    piece_bytes: usize,
 }
 
 impl Errand {
@@ -75,50 +56,13 @@ impl Errand {
         cx.send(sponsor, Lifeline::Ask { ask, entry, piece_bytes: self.piece_bytes as u16 });
     }
 
-    pub fn choose(&mut self, cx: &mut Context, sponsor: NodeId, certified: Certified) {
-        cx.send(sponsor, Lifeline::More { number: self.number(), count: WINDOW });
-        let (began_at, heard_at, (longest_gap, messages, bytes, changes)) =
-            (cx.now, cx.now, Default::default());
-        self.transfer = Some(Transfer {
-            sponsor,
-            certified,
-            began_at,
-            heard_at,
-            longest_gap,
-            messages,
-            bytes,
-            changes,
-            piece_bytes: self.piece_bytes,
-        });
-    }
-}
-
-impl Transfer {
-    /// The slots came in `packed_bytes`. `None` if no correct sponsor sends them.
-    pub fn take(
-        &mut self,
-        cx: &Context,
-        slots: Vec<Shown>,
-        is_last: bool,
-        packed_bytes: usize,
-    ) -> Option<()> {
-        let bytes = slots.len() * SLOT_BYTES + add_shown(&mut self.changes, &cx.roster, slots)?;
-        self.longest_gap = self.longest_gap.max(cx.now - self.heard_at);
-        (self.heard_at, self.messages) = (cx.now, self.messages + 1);
-        // The sponsor's own budget counts them unpacked.
-        self.bytes += packed_bytes.max(bytes / 8);
-        (is_last || bytes >= self.piece_bytes).then_some(())
-    }
-
-    /// The snapshot with the changes. The kernel finds out whether that is the certified view.
-    pub fn contents(&self, kernel: &Kernel) -> Option<Arc<Contents>> {
-        let old = &kernel.snapshot().view;
-        let kept = old.entries().filter(|it| !self.changes.contains_key(&it.slot));
-        let mut view = View::empty(old.slots());
-        kept.chain(self.changes.values().map(|it| *it.entry())).for_each(|it| _ = view.join(&it));
-        let find = |&Entry { slot, seq, digest }: &Entry| {
-            self.changes.get(&slot).cloned().or_else(|| kernel.find(slot, seq, Some(digest)))
-        };
-        Contents::gather(view, find).ok()
+    /// Begins to fetch the view that `sponsor` has shown.
+    pub fn choose(&mut self, cx: &mut Context, sponsor: NodeId, helpers: &Members) {
+        let ((certified, pieces), piece_bytes) = (self.shown[&sponsor].clone(), self.piece_bytes);
+        let ask = Ask { errand: guest::Errand::Watch(certified.height()), ..self.ask.clone() };
+        let ask = Lifeline::Ask { ask, entry: None, piece_bytes: piece_bytes as u16 };
+        cx.send_all(helpers.iter().collect(), ask);
+        let (view, sizes) = ((self.number(), certified), (pieces, piece_bytes));
+        self.transfer = Some(Transfer::new(cx, view, (sponsor, helpers), sizes));
     }
 }

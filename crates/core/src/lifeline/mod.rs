@@ -1,4 +1,4 @@
-//! Serves the clients of a voter whose link cannot carry even the rounds' small messages.
+//! Serves the clients of a voter that cannot keep up with the rounds, for want of a link or of a processor.
 //!
 //! Such a node goes **away**: it tells all to send it nothing unasked, and sends them nothing itself. It then
 //! asks a **sponsor** for one thing at a time, as a guest asks its gateway: to poll for it, to pass its entry on,
@@ -6,50 +6,56 @@
 //! It comes back once views arrive quickly, or a quorum needs it.
 
 mod absences;
+mod departure;
 mod errand;
+mod transfer;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::{Certified, DATE_HOLDS_FOR};
+use stillframe_kernel::{Certified, Contents, DATE_HOLDS_FOR};
 
 use self::absences::announce;
 pub(crate) use self::absences::{AWAY_FOR, Absences};
-use self::errand::{Errand, Transfer, WINDOW};
+pub(crate) use self::departure::Signs;
+use self::departure::{Cause, Departure};
+use self::errand::Errand;
+pub(crate) use self::transfer::WINDOW;
+use self::transfer::{Progress, Transfer};
 use crate::base::Base;
-use crate::context::doubled;
+use crate::context::{doubled, shuffle};
 use crate::crypto::encode;
 use crate::gateway::SLOTS_BYTES;
 use crate::guest::{TAGS_PER_VOTER_MAX, distance};
 use crate::io::Standing;
-use crate::lattice::{Published, Round};
+use crate::lattice::{Published, may_cut};
 use crate::members::Members;
 use crate::message::guest::{MARKS_MAX, TO_GUEST_BYTES_MAX, ToGuest};
 use crate::message::{self, Proof};
 use crate::read::{Board, Carried, LOOK_EVERY};
 use crate::{Message, NodeId, Output, Time};
 
-/// A node is starved once it has been behind for this many looks, with no new view and no poll answered.
-const STARVED_LOOKS: u32 = 8;
+/// A node is starved once its snapshot is this far behind the certificates that it sees.
+pub(crate) const STARVED_FOR: Duration = LOOK_EVERY.saturating_mul(4);
 /// A sponsor answers within this time, with whatever tags it has. The next is asked then.
 pub(crate) const HEADER_WITHIN: Duration = Duration::from_secs(1);
 /// The node comes back after this many errands on end have been quick, or have met only silence.
 const ERRANDS_ON_END: u32 = 3;
 /// While what was sent before it went keeps arriving, answers queue behind that, so more may fail.
 const FAILURES_MAX: u32 = 12;
-/// Such a link carries the small messages of any fleet's rounds.
-const ENOUGH_BYTES_PER_SECOND: u64 = 128_000;
 pub(crate) const PIECE_BYTES_MIN: usize = 2048;
+const HELPERS_MAX: usize = 7;
 const ZSTD_LEVEL: i32 = 1;
 
-pub(crate) fn pack(messages: &[ToGuest]) -> message::Lifeline {
-    let plain = encode(messages);
+pub(crate) fn pack(piece: u16, messages: &[ToGuest]) -> message::Lifeline {
+    let plain = encode(&(piece, messages));
     let mut packed = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
     zstd_safe::compress(&mut packed, &plain, ZSTD_LEVEL).expect("there is room");
     message::Lifeline::Answer(packed.into())
 }
 
-fn unpack(packed: &[u8]) -> Option<Vec<ToGuest>> {
+fn unpack(packed: &[u8]) -> Option<(u16, Vec<ToGuest>)> {
     let mut plain = Vec::with_capacity(TO_GUEST_BYTES_MAX);
     zstd_safe::decompress(&mut plain, packed).ok()?;
     borsh::from_slice(&plain).ok()
@@ -57,9 +63,7 @@ fn unpack(packed: &[u8]) -> Option<Vec<ToGuest>> {
 
 #[derive(Default)]
 pub(crate) struct Lifeline {
-    /// For how many looks on end it has been starved, and the last certified round at the first of them.
-    starved: Option<(u32, Round)>,
-    looked_in: Round,
+    departure: Departure,
     away: Option<Away>,
     /// When it last went or came back, and how often it has said so.
     moved: Option<(Time, u32)>,
@@ -87,11 +91,17 @@ struct Away {
     callers: Members,
     /// When it last got what peers had sent before they heard that it is away. Answers queue behind that.
     stale_at: Option<Time>,
+    /// Those from whom any of that has come since it last reminded them, and when that was.
+    unaware: Members,
+    reminded_at: Time,
     /// The size of each message of values. A window of them takes about a second, since the transport drops
     /// what waits for long.
     piece_bytes: usize,
-    /// Its last entry, and how many views have come without it.
-    entry: Option<(Published, u32)>,
+    /// The helpers for this view, or else those that have sent pieces of the last.
+    helpers: Members,
+    /// Its last entry, until a view shows it, and how many views on end have lacked the one that was asked for.
+    entry: Option<Published>,
+    misses: u32,
 }
 
 impl Lifeline {
@@ -99,53 +109,56 @@ impl Lifeline {
         self.away.is_some()
     }
 
-    pub fn note_stale(&mut self, now: Time) {
-        self.away.iter_mut().for_each(|away| (away.silences, away.stale_at) = (0, Some(now)));
+    pub fn note_stale(&mut self, now: Time, from: NodeId) {
+        let Some(away) = &mut self.away else { return };
+        (away.silences, away.stale_at) = (0, Some(now));
+        away.unaware.insert(from);
     }
 
-    /// Call this at each look, unless it is away. It has seen round `certified` end, and no quorum has answered
-    /// the polls that were sent from `polled_at` on.
-    pub fn look(&mut self, base: &mut Base, certified: Round, polled_at: Option<Time>) {
-        let is_starved = std::mem::replace(&mut self.looked_in, base.round()) == base.round()
-            && certified >= base.round()
-            && !base.kernel.is_rebuilding()
-            // A full processor makes a node as late, and a sponsor would not help.
-            && base.pace.lateness.level() < LOOK_EVERY;
-        let (looks, first) = self.starved.unwrap_or((0, certified));
-        self.starved = is_starved.then_some((looks + 1, first));
-        let within = LOOK_EVERY * STARVED_LOOKS + base.pace.trips.least * 2;
-        // Rounds that go on meanwhile show that no quorum needs it.
-        if is_starved
-            && looks + 1 >= STARVED_LOOKS
-            && certified > first + 1
-            && polled_at.is_some_and(|at| base.cx.now > at + within)
-        {
-            self.leave(base);
+    /// Goes on under the roster of `base`, on the same link.
+    pub fn succeed(self, base: &Base) -> Self {
+        let Self { away, mut order, .. } = self;
+        order.retain(|id| base.cx.roster.voters().contains(*id));
+        let known = Members::from_iter(order.iter().copied());
+        order.extend(base.cx.others().filter(|id| !known.contains(*id)));
+        let away = away.map(|Away { piece_bytes, .. }| Away { piece_bytes, ..Away::default() });
+        Self { away, order, departure: Departure::default(), ..self }
+    }
+
+    /// Call this at each look, unless it is away. `signers` have signed the best certificate.
+    pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
+        let cause = self.departure.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
+        if cause.is_some_and(|it| !is_common(base, it)) && !base.kernel.is_rebuilding() {
+            self.leave(base, signers);
         }
     }
 
-    fn leave(&mut self, base: &mut Base) {
+    fn has_just_moved(&self, now: Time) -> bool {
+        self.moved.is_some_and(|(at, _)| now < at + AWAY_FOR)
+    }
+
+    fn leave(&mut self, base: &mut Base, signers: &Members) {
         let cx = &mut base.cx;
-        let is_soon = self.moved.is_some_and(|(at, _)| cx.now < at + AWAY_FOR);
-        self.relapses = if is_soon { self.relapses + 1 } else { 0 };
-        if self.order.is_empty() {
-            self.order = cx.others().collect();
-            self.order.make_contiguous().sort_by_cached_key(|id| distance(cx.me, *id));
-        }
+        self.relapses = if self.has_just_moved(cx.now) { self.relapses + 1 } else { 0 };
+        // Those who have just voted in time are up, and on good links.
+        self.order = cx.others().collect();
+        let rank = |id: &NodeId| (!signers.contains(*id), distance(cx.me, *id));
+        self.order.make_contiguous().sort_by_cached_key(rank);
         let view_bytes = base.kernel.snapshot().values.iter().map(|it| it.len()).sum::<usize>();
-        let piece_bytes = view_bytes / usize::from(WINDOW).pow(2);
-        self.away = Some(Away { piece_bytes, ..Away::default() });
+        // When a load has only just begun, the snapshot does not show its values yet.
+        let piece_bytes = view_bytes.max(cx.roster.voters().len() * PIECE_BYTES_MIN) / WINDOW / 2;
+        self.away = Some(Away { piece_bytes, reminded_at: cx.now, ..Away::default() });
         self.moved = Some((cx.now, 0));
     }
 
     fn come_back(&mut self, base: &mut Base, board: &Board) {
-        (self.away, self.moved, self.starved) = (None, Some((base.cx.now, 0)), None);
+        (self.away, self.moved) = (None, Some((base.cx.now, 0)));
         base.cx.away = Members::default();
         announce(&mut base.cx, board, Members::default());
     }
 
     /// A word may be lost, or wait in a queue. One that it is away must also be renewed.
-    fn tell_all(&mut self, base: &mut Base, board: &Board) {
+    fn tell_all(&mut self, base: &mut Base) {
         let is_away = self.is_away();
         let Some((_, times)) = self.moved.as_mut().filter(|(_, times)| is_away || *times < 3)
         else {
@@ -154,30 +167,26 @@ impl Lifeline {
         let gap = doubled(HEADER_WITHIN / 2, *times, AWAY_FOR / 3);
         if *times == 0 || base.cx.is_due(self.said_at + gap) {
             (*times, self.said_at) = (*times + 1, base.cx.now);
-            // Peers that had not heard yet have dialled again, and have filled those connections too.
-            if let Some(away) = self.away.as_ref().filter(|it| it.is_draining(base.cx.now)) {
-                let asked =
-                    away.errand.iter().flat_map(|it| it.asked.iter()).chain(away.tardy.iter());
-                let mut others = base.cx.away.clone();
-                asked.for_each(|id| others.remove(id));
-                announce(&mut base.cx, board, others);
-            }
             base.cx.broadcast(Message::Away(is_away));
         }
     }
 
     pub fn handle_answer(&mut self, base: &mut Base, board: &Board, from: NodeId, packed: &[u8]) {
-        let Some(Away { errand: Some(errand), tardy, .. }) = &mut self.away else { return };
-        if !errand.asked.contains(from) {
+        let Some(Away { errand: Some(errand), tardy, helpers, .. }) = &mut self.away else {
+            return;
+        };
+        let is_helper = errand.transfer.is_some() && helpers.contains(from);
+        if !errand.asked.contains(from) && !is_helper {
             // It answers, and has a connection now.
             if tardy.contains(from) && errand.transfer.is_none() {
                 errand.ask(&mut base.cx, from);
             }
             return;
         }
-        let (own, is_new) = (errand.number(), !errand.shown.contains_key(&from));
+        let (own, is_new) = (errand.number(), !errand.shown.contains_key(&from) && !is_helper);
         let mut left = base.cx.roster.voters().len() * TAGS_PER_VOTER_MAX;
-        for message in unpack(packed).into_iter().flatten().take(2) {
+        let (piece, messages) = unpack(packed).unwrap_or_default();
+        for message in messages.into_iter().take(2) {
             match message {
                 ToGuest::Tags { number, parts } if number == own && is_new => {
                     let fits = |it: &message::Tags| {
@@ -191,21 +200,17 @@ impl Lifeline {
                 ToGuest::View { number, certificate, marks, .. } if number == own && is_new => {
                     let certified = base.kernel.check_certificate(base.cx.now, &certificate);
                     let Some(certified) = certified else { return base.ban(from) };
-                    errand.shown.insert(from, certified);
+                    errand.shown.insert(from, (certified, piece));
                     let proofs = marks.into_iter().take(MARKS_MAX).map(Proof::Equivocation);
                     base.cx.send(base.cx.me, Message::Proofs(proofs.collect()));
                 }
-                ToGuest::Slots { number, slots, is_last } if number == own => {
-                    let Some(transfer) = errand.transfer.as_mut().filter(|it| it.sponsor == from)
-                    else {
-                        return;
-                    };
-                    return match transfer.take(&base.cx, slots, is_last, packed.len()) {
-                        None => self.fail(base, board),
-                        Some(()) if is_last => self.finish(base, board),
-                        Some(()) => {
-                            base.cx.send(from, message::Lifeline::More { number, count: 1 })
-                        }
+                ToGuest::Slots { number, slots, .. } if number == own => {
+                    let Some(transfer) = &mut errand.transfer else { return };
+                    let node = (&mut base.cx, &base.kernel);
+                    return match transfer.take(node, from, (piece, slots)) {
+                        Progress::Open => {}
+                        Progress::Done(contents) => self.finish(base, board, &contents),
+                        Progress::Failed => self.fail(base, board),
                     };
                 }
                 _ => {}
@@ -246,32 +251,30 @@ impl Lifeline {
         }
     }
 
-    fn finish(&mut self, base: &mut Base, board: &Board) {
+    fn finish(&mut self, base: &mut Base, board: &Board, contents: &Arc<Contents>) {
         let Some(away) = &mut self.away else { return };
-        let Some(transfer) = away.errand.as_ref().and_then(|it| it.transfer.as_ref()) else {
+        let Some(Errand { transfer: Some(transfer), entry, .. }) = away.errand.take() else {
             return;
         };
-        let (now, contents) = (base.cx.now, transfer.contents(&base.kernel));
-        let Some(contents) = contents.filter(|it| it.hash() == transfer.certified.ballot.view)
-        else {
-            return self.fail(base, board);
-        };
-        let has_risen = base.kernel.adopt(now, &transfer.certified, &contents);
+        let awaited = entry.map_or(0, |it| it.seq);
+        away.sign(base, transfer.sponsor);
+        let (now, (senders, liars)) = (base.cx.now, transfer.senders());
+        liars.iter().for_each(|id| base.ban(id));
+        away.helpers = senders;
+        let has_risen = base.kernel.adopt(now, &transfer.certified, contents);
         away.patience = away.patience.min(HEADER_WITHIN + transfer.longest_gap * 3);
-        let pieces_a_second =
-            f64::from(transfer.messages) / (now - transfer.began_at).as_secs_f64();
-        let growth = (pieces_a_second / f64::from(WINDOW)).min(2.0);
+        let pieces_a_second = f64::from(transfer.pieces) / (now - transfer.began_at).as_secs_f64();
+        let growth = (pieces_a_second / WINDOW as f64).min(4.0);
         away.piece_bytes = (away.piece_bytes as f64 * growth) as usize;
-        away.quick = if is_quick(base, transfer) { away.quick + 1 } else { 0 };
-        (away.errand, away.tardy, away.failures, away.silences) = Default::default();
+        away.quick =
+            if transfer.was_quick(&base.cx, base.pace.trips.least) { away.quick + 1 } else { 0 };
+        (away.tardy, away.failures, away.silences) = Default::default();
         away.callers = Members::default();
         let shown = base.kernel.snapshot().view.seq(base.cx.me);
-        away.entry.take_if(|(entry, _)| entry.seq <= shown);
+        away.entry.take_if(|entry| entry.seq <= shown);
         // A sponsor may serve views, and drop entries.
-        if let Some((_, misses)) = &mut away.entry {
-            *misses += 1;
-            self.order.rotate_left(usize::from(misses.is_multiple_of(2)));
-        }
+        away.misses = if awaited > shown { away.misses + 1 } else { 0 };
+        self.order.rotate_left(usize::from(away.misses > 0 && away.misses.is_multiple_of(2)));
         let stays_until = self.moved.map_or(now, |(at, _)| at)
             + doubled(HEADER_WITHIN, self.relapses * 2, AWAY_FOR);
         let have_rounds_stopped = !has_risen && now >= base.pace.round_at + HEADER_WITHIN;
@@ -292,8 +295,9 @@ impl Lifeline {
             announce(&mut base.cx, board, all);
             begin_poll(base, board);
         }
-        self.tell_all(base, board);
+        self.tell_all(base);
         let Some(away) = &mut self.away else { return };
+        away.remind(base, board);
         let (nonce, fresh_from, are_checked) = {
             let Carried { nonce, fresh_from, parts } = &board.notices().carried;
             (*nonce, *fresh_from, parts.is_empty())
@@ -302,7 +306,7 @@ impl Lifeline {
         if away.errand.is_none() {
             self.last_number += 1;
             let (poll, entry) =
-                ((self.last_number, nonce, 1 + away.failures as u8), away.sign(base));
+                ((self.last_number, nonce, 1 + away.failures as u8), away.entry.clone());
             away.piece_bytes = away.piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES);
             away.errand =
                 Some(Errand::new(base.cx.now, &base.kernel, poll, away.piece_bytes, entry));
@@ -315,22 +319,30 @@ impl Lifeline {
             && errand.shown.len() > 1
             && are_checked
             && fresh_from.is_none();
-        let highest = errand.shown.iter().max_by_key(|(_, it)| it.height());
+        let highest = errand.shown.iter().max_by_key(|(_, (it, _))| it.height());
         let is_fresh = |it: &Certified| fresh_from.is_some_and(|least| it.height() >= least);
         if errand.transfer.is_none()
-            && let Some((&sponsor, certified)) =
-                highest.filter(|(_, it)| away.is_needed || is_fresh(it))
+            && let Some((&sponsor, (certified, pieces))) =
+                highest.filter(|(_, (it, _))| away.is_needed || is_fresh(it))
         {
             let at = self.order.iter().position(|id| *id == sponsor).unwrap_or_default();
             self.order.rotate_left(at);
-            errand.choose(&mut base.cx, sponsor, certified.clone());
+            // A link that needs smaller pieces is filled by one connection.
+            let count =
+                usize::from(*pieces) * 2 / WINDOW * usize::from(away.piece_bytes == SLOTS_BYTES);
+            away.helpers =
+                pick_helpers(base, (sponsor, &away.helpers), certified, count.saturating_sub(1));
+            errand.choose(&mut base.cx, sponsor, &away.helpers);
             if away.patience.is_zero() {
-                let took = base.cx.now - errand.began_at.max(away.stale_at.unwrap_or_default());
+                let took = base.cx.now - errand.began_at;
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
             }
         }
-        if let Some(Transfer { heard_at, .. }) = errand.transfer {
-            if base.cx.is_due(heard_at.max(away.stale_at.unwrap_or_default()) + away.patience) {
+        if let Some(transfer @ &Transfer { sponsor, heard_at, .. }) = errand.transfer.as_ref() {
+            if transfer.ends_within(HEADER_WITHIN * 3 / 2) {
+                away.sign(base, sponsor);
+            }
+            if base.cx.is_due(heard_at + away.patience) {
                 away.patience = doubled(away.patience, 1, AWAY_FOR);
                 away.piece_bytes /= 4;
                 self.fail(base, board);
@@ -351,26 +363,62 @@ impl Away {
         self.stale_at.is_some_and(|at| now < at + HEADER_WITHIN)
     }
 
-    /// The entry that is to go with the next ask.
-    fn sign(&mut self, base: &mut Base) -> Option<Published> {
-        base.kernel.waiting_bytes()?;
+    /// Tells those again who may not have heard. They may also have dialled again, and filled those connections.
+    fn remind(&mut self, base: &mut Base, board: &Board) {
+        if self.unaware.is_empty() || !base.cx.is_due(self.reminded_at + HEADER_WITHIN) {
+            return;
+        }
+        let unaware = std::mem::take(&mut self.unaware);
+        let asked = self.errand.iter().map(|it| &it.asked);
+        let used =
+            Members::from_iter(asked.chain([&self.tardy, &self.helpers]).flat_map(Members::iter));
+        announce(&mut base.cx, board, unaware.iter().filter(|id| !used.contains(*id)).collect());
+        base.cx.send_all(unaware.iter().collect(), Message::Away(true));
+        self.reminded_at = base.cx.now;
+    }
+
+    /// R1 allows one entry for each snapshot. It is signed while the next view arrives, so that the rounds
+    /// have certified it by the time that the link is free for the view after that.
+    fn sign(&mut self, base: &mut Base, sponsor: NodeId) {
         // An acknowledgment tells its client that the node no longer counts among the f.
         let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        if let Some(held) = votes.then(|| base.kernel.sign_update(base.cx.now)).flatten() {
-            self.entry = Some((held.published(), self.entry.as_ref().map_or(0, |it| it.1)));
+        let is_out = self.entry.as_ref().is_some_and(|it| may_cut(it.seq, base.round()));
+        if votes
+            && base.kernel.waiting_bytes().is_some()
+            && (base.kernel.has_unsigned_update() || !is_out)
+            && let Some(held) = base.kernel.sign_update(base.cx.now)
+        {
+            self.entry = Some(held.published());
+            base.cx.send(sponsor, message::Lifeline::Entry(held.published()));
         }
-        self.entry.as_ref().map(|(entry, _)| entry.clone())
     }
+}
+
+/// The `last` helpers come first, since their connections are open. The rest are signers of the certificate.
+fn pick_helpers(
+    base: &mut Base,
+    (sponsor, last): (NodeId, &Members),
+    certified: &Certified,
+    count: usize,
+) -> Members {
+    let mut signers =
+        Vec::from_iter(certified.votes.signers.iter().filter(|id| !last.contains(*id)));
+    shuffle(&mut signers, &mut base.cx.rng);
+    let is_fit = |id: &NodeId| {
+        ![sponsor, base.cx.me].contains(id) && !base.peers.is_banned(*id, base.cx.now)
+    };
+    last.iter().chain(signers).filter(is_fit).take(count.min(HELPERS_MAX)).collect()
+}
+
+/// Whether so many others are behind that the whole fleet must be overloaded. Sponsors would then only have more
+/// work. Those that have gone for good reason do not keep a node from leaving a link that is full.
+fn is_common(base: &Base, cause: Cause) -> bool {
+    let skipping = base.peers.skipping.iter().filter(|id| !base.cx.away.contains(*id)).count();
+    let away = if cause == Cause::Link { 0 } else { base.cx.away.len() };
+    (skipping + away) * 2 > base.cx.roster.faults().max(64)
 }
 
 fn begin_poll(base: &mut Base, board: &Board) {
     board.notices().carried = Carried::default();
     base.cx.outputs.push_back(Output::Wake);
-}
-
-fn is_quick(base: &Base, transfer: &Transfer) -> bool {
-    let trips =
-        (base.pace.trips.least * 2 + LOOK_EVERY / 4) * (1 + transfer.messages / u32::from(WINDOW));
-    let bytes = Duration::from_micros(transfer.bytes as u64 * 1_000_000 / ENOUGH_BYTES_PER_SECOND);
-    base.cx.now <= transfer.began_at + trips + bytes
 }

@@ -308,7 +308,10 @@ impl Router {
     }
 
     /// Their link is full, or this node's is. Every way then seems lost, and probes would only fill it further.
+    /// Ways that were chosen while it filled up would never be mended, so they are forgotten.
     pub fn set_away(&mut self, members: Members) {
+        let new = members.iter().filter(|id| !self.away.contains(*id));
+        new.for_each(|id| self.ways.forget(self.cx.now, id));
         self.away = members;
     }
 

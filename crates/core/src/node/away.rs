@@ -1,6 +1,8 @@
 //! Wires up what serves a voter on a thin link, at both ends.
 
 use super::Node;
+use crate::io::Standing;
+use crate::lifeline::{STARVED_FOR, Signs};
 use crate::message::Lifeline;
 use crate::{Message, NodeId, Time};
 
@@ -8,13 +10,17 @@ impl Node {
     /// Says whether the message is to be read. What still comes for a node that is away is stale.
     pub(super) fn heed_absences(&mut self, from: NodeId, message: &Message) -> bool {
         if self.lifeline.is_away() {
-            (!message.passes_while_away()).then(|| self.lifeline.note_stale(self.base.cx.now));
+            (!message.passes_while_away())
+                .then(|| self.lifeline.note_stale(self.base.cx.now, from));
             return message.passes_while_away();
         }
         let is_away = match message {
             Message::Away(is_away) => *is_away,
             Message::Lifeline(it) if matches!(**it, Lifeline::Ask { .. }) => true,
-            Message::Lifeline(_) => return true,
+            Message::Lifeline(_) | Message::Answer(_) => return true,
+            Message::InquiryFromAway(_) => true,
+            Message::Inquiry(_) => false,
+            _ if self.absences.has_just_spoken(self.base.cx.now, from) => return true,
             _ => false,
         };
         if from != self.base.cx.me {
@@ -26,12 +32,17 @@ impl Node {
     pub(super) fn handle_lifeline(&mut self, from: NodeId, message: Lifeline) {
         let Self { base, sponsor, .. } = self;
         match message {
-            Lifeline::Ask { ask, entry, piece_bytes } => {
-                sponsor.handle_ask(base, from, (ask, piece_bytes.into()), entry)
+            Lifeline::Ask { ask, entry, piece_bytes } => sponsor.handle_ask(
+                base,
+                from,
+                (ask, piece_bytes.into()),
+                entry,
+                self.supply.passed(),
+            ),
+            Lifeline::More { number, pieces } => {
+                sponsor.handle_more(base.cx.now, from, number, pieces)
             }
-            Lifeline::More { number, count } => {
-                sponsor.handle_more(base.cx.now, from, number, count)
-            }
+            Lifeline::Entry(entry) => sponsor.handle_entry(from, entry),
             Lifeline::Needed => self.lifeline.handle_call(base, &self.board, from),
             Lifeline::Answer(packed) => {
                 self.lifeline.handle_answer(base, &self.board, from, &packed)
@@ -45,8 +56,25 @@ impl Node {
             self.absences.age(&mut self.base.cx, &self.board);
             let open = self.voter.is_waiting(&self.base).then(|| self.base.round());
             self.absences.call_back(&mut self.base.cx, open);
-            let certified = self.views.best(&self.base).ballot.round;
-            self.lifeline.look(&mut self.base, certified, polled_at);
+            // The first polls after a start also wait for handshakes.
+            let patience = if self.board.notices().quorum_heard_at.is_some() { 1 } else { 4 };
+            let within = STARVED_FOR * patience + self.base.pace.trips.least * 2;
+            let best = self.views.best(&self.base).clone();
+            let signs = Signs {
+                held: self.base.kernel.snapshot().round(),
+                certified: best.ballot.round,
+                has_joined: self.base.kernel.standing() == Standing::Voting,
+                is_clogged: self.sources.is_skipping()
+                    || polled_at.is_some_and(|at| self.base.cx.now > at + within),
+            };
+            self.lifeline.look(&mut self.base, signs, &best.votes.signers);
         }
+    }
+
+    /// A new roster changes no link, so whoever was away under that of `last` stays away.
+    pub(crate) fn keep_absences(&mut self, last: &mut Self) {
+        self.lifeline = std::mem::take(&mut last.lifeline).succeed(&self.base);
+        let (absences, away) = (std::mem::take(&mut last.absences), &last.base.cx.away);
+        self.absences = absences.succeed(&mut self.base.cx, &self.board, away);
     }
 }

@@ -111,8 +111,10 @@ impl Slowness {
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
         let mut trips = Vec::from_iter(self.said.values().map(|(trip, _)| *trip));
         trips.sort_unstable();
+        let skipping = self.said.iter().filter(|(_, (trip, _))| *trip == LAGGARD_TRIP);
+        base.peers.skipping = skipping.map(|(id, _)| *id).collect();
         // One more laggard than a quorum can spare must not give all of them their turns back.
-        let laggards = trips.iter().filter(|trip| **trip == LAGGARD_TRIP).count();
+        let laggards = base.peers.skipping.len();
         let spare =
             if laggards * 2 < base.cx.roster.voters().len() { spare.max(laggards) } else { spare };
         let usual = trips.into_iter().nth_back(spare).unwrap_or_default();

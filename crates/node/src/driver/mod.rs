@@ -234,8 +234,8 @@ impl<P: Machine> Driver<P> {
         let me = self.config.me;
         match (std::mem::replace(&mut self.is_away, all.contains(me)), self.is_away) {
             (false, true) => tracing::warn!(
-                "this node's link cannot carry the rounds, so it stops voting, and serves its clients \
-                 through one peer at a time"
+                "this node cannot keep up with the rounds, so it stops voting, and serves its clients \
+                 through a few peers: check its link and its processor"
             ),
             (true, false) => tracing::info!("takes part in the rounds again"),
             _ => {}

@@ -42,9 +42,11 @@ impl Transport {
         }
     }
 
-    /// Call this once the core has read that `peer` skips.
+    /// Call this once the core has read that `peer` skips. If it has gone away since, it wants what is on its way.
     pub fn handle_skipping(&mut self, peer: NodeId) {
-        self.reset(LinkId { peer, lane: Lane::Bulk });
+        if !self.detours.away.contains(peer) {
+            self.reset(LinkId { peer, lane: Lane::Bulk });
+        }
     }
 
     /// Empties both lanes to the `new` ones, and dials none of `all` for the copy of a datagram.

@@ -1,0 +1,102 @@
+//! Decides when a node goes away.
+
+use std::time::Duration;
+
+use super::STARVED_FOR;
+use crate::Time;
+use crate::lattice::Round;
+use crate::read::LOOK_EVERY;
+
+/// Rounds that take no longer than this show that a quorum has time to spare.
+const BRISK_ROUND: Duration = LOOK_EVERY.saturating_mul(3);
+
+/// What a node knows of itself at one look.
+#[derive(Clone, Copy)]
+pub(crate) struct Signs {
+    /// The rounds of its snapshot, and of the best certificate that it has seen.
+    pub held: Round,
+    pub certified: Round,
+    /// Its bundles come rounds late, or its polls go unanswered.
+    pub is_clogged: bool,
+    /// It has caught up since it started.
+    pub has_joined: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Cause {
+    Link,
+    /// Most likely a full processor.
+    Unknown,
+}
+
+/// A time in which the node has lacked the view of one certificate.
+struct Wait {
+    certified: Round,
+    since: Time,
+    looks: u32,
+    /// The part of it that a full processor does not explain.
+    idle: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Departure {
+    looked_at: Time,
+    wait: Option<Wait>,
+}
+
+impl Departure {
+    /// Call this at each look. Returns why the node should go, if it should.
+    pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
+        let Signs { held, certified, .. } = signs;
+        let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
+        self.wait.take_if(|it| held >= it.certified);
+        let Some(wait) = &mut self.wait else {
+            let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
+            self.wait = (certified > held).then_some(wait);
+            return None;
+        };
+        // A full processor makes looks late, which no link can.
+        wait.idle = (wait.idle + LOOK_EVERY).saturating_sub(late_by * 4);
+        wait.looks += 1;
+        // Rounds that go on meanwhile show that no quorum needs it. If one has just called it back, a
+        // certificate from before that may still come.
+        let (rounds, lasted) = (certified.saturating_sub(wait.certified), now - wait.since);
+        if signs.is_clogged
+            && rounds > Round::from(has_just_returned)
+            && wait.idle + LOOK_EVERY > STARVED_FOR
+        {
+            return Some(Cause::Link);
+        }
+        // A pause is one long look, and the node needs a few more to catch up.
+        let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= STARVED_FOR * 2;
+        let is_brisk = lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
+        (signs.has_joined && is_lasting && is_brisk).then_some(Cause::Unknown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first verdict on a node that gets no view, with its time in milliseconds.
+    fn verdict(look_ms: u64, round_ms: u64, is_clogged: bool) -> Option<(Cause, u64)> {
+        let mut departure = Departure::default();
+        (0..40).map(|look| look * look_ms).find_map(|at| {
+            let signs =
+                Signs { held: 0, certified: 1 + at / round_ms, is_clogged, has_joined: true };
+            Some((departure.look(Time::from_millis(at), signs, false)?, at))
+        })
+    }
+
+    #[test]
+    fn only_a_node_whose_looks_are_punctual_blames_its_link() {
+        assert_eq!(verdict(251, 300, true), Some((Cause::Link, 1004)));
+        assert_eq!(verdict(400, 300, true), Some((Cause::Unknown, 2000)));
+        assert_eq!(verdict(250, 300, false), Some((Cause::Unknown, 2000)));
+    }
+
+    #[test]
+    fn a_busy_node_stays_while_the_whole_fleet_is_slow() {
+        assert_eq!(verdict(400, 1500, true), None);
+    }
+}

@@ -1,0 +1,190 @@
+//! Fetches the values of one view, piece by piece.
+//!
+//! One connection carries only 1 Mbit/s if its round trip is 150 ms and it loses one packet in a hundred. So
+//! **helpers**, which have the same view as the sponsor, send some of the pieces of a large one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_kernel::{Certified, Contents, Held, Kernel};
+
+use crate::context::Context;
+use crate::crypto::{Digest, hash_of};
+use crate::gateway::SLOT_BYTES;
+use crate::guest::add_shown;
+use crate::lattice::{Entry, View};
+use crate::members::Members;
+use crate::message::Lifeline;
+use crate::message::guest::Shown;
+use crate::read::LOOK_EVERY;
+use crate::samples::SLOW_BY;
+use crate::{NodeId, Time};
+
+/// So many pieces may be on their way from a sponsor that has no helpers, and otherwise half as many from each.
+pub(crate) const WINDOW: usize = 8;
+
+fn window(helpers: usize) -> usize {
+    if helpers == 0 { WINDOW } else { WINDOW / 2 }
+}
+
+pub(super) struct Transfer {
+    number: u32,
+    pub sponsor: NodeId,
+    pub certified: Certified,
+    pub began_at: Time,
+    /// When the last piece came, and the longest wait for one.
+    pub heard_at: Time,
+    pub longest_gap: Duration,
+    /// How long the first piece took, and the bytes of all.
+    first_took: Option<Duration>,
+    bytes: usize,
+    pub pieces: u16,
+    piece_bytes: usize,
+    /// How often each piece that has yet to come has been asked for.
+    missing: BTreeMap<u16, u8>,
+    /// The pieces that the sponsor and each helper still owe.
+    owed: BTreeMap<NodeId, Vec<u16>>,
+    /// Who has sent each piece, and a hash of its entries, in order of arrival.
+    given: Vec<(NodeId, u16, Digest)>,
+    changes: BTreeMap<NodeId, Arc<Held>>,
+}
+
+pub(super) enum Progress {
+    Open,
+    Done(Arc<Contents>),
+    /// The sponsor has lied.
+    Failed,
+}
+
+impl Transfer {
+    pub fn new(
+        cx: &mut Context,
+        (number, certified): (u32, Certified),
+        (sponsor, helpers): (NodeId, &Members),
+        (pieces, piece_bytes): (u16, usize),
+    ) -> Self {
+        let mut transfer = Self {
+            number,
+            sponsor,
+            certified,
+            began_at: cx.now,
+            heard_at: cx.now,
+            longest_gap: Duration::ZERO,
+            first_took: None,
+            bytes: 0,
+            pieces,
+            piece_bytes,
+            missing: BTreeMap::new(),
+            owed: BTreeMap::new(),
+            given: Vec::new(),
+            changes: BTreeMap::new(),
+        };
+        transfer.begin(cx, helpers);
+        transfer
+    }
+
+    fn begin(&mut self, cx: &mut Context, helpers: &Members) {
+        self.missing = (0..self.pieces).map(|piece| (piece, 0)).collect();
+        (self.owed, self.changes) = Default::default();
+        [self.sponsor]
+            .into_iter()
+            .chain(helpers.iter())
+            .for_each(|id| self.ask(cx, id, helpers.len()));
+    }
+
+    /// Fills the window of `source`. Once every piece has been asked for, a source that owes none is asked for
+    /// another's, so that a slow or silent one holds nothing up.
+    fn ask(&mut self, cx: &mut Context, source: NodeId, helpers: usize) {
+        let room = window(helpers) - self.owed.entry(source).or_default().len();
+        let unasked = self.missing.iter().filter(|(_, asks)| **asks == 0);
+        let mut pieces = Vec::from_iter(unasked.map(|(piece, _)| *piece).take(room));
+        if pieces.is_empty() && room == window(helpers) {
+            let silent =
+                self.owed.iter().filter(|(id, _)| self.given.iter().all(|it| it.0 != **id));
+            let stuck =
+                silent.flat_map(|(_, owed)| owed).filter(|it| self.missing.get(it) == Some(&1));
+            pieces.extend(stuck.take(room));
+            let next = self.missing.iter().min_by_key(|(_, asks)| **asks).map(|it| *it.0);
+            pieces.extend(next.filter(|_| pieces.is_empty()));
+        }
+        if !pieces.is_empty() {
+            pieces.iter().for_each(|piece| *self.missing.entry(*piece).or_default() += 1);
+            self.owed.entry(source).or_default().extend(&pieces);
+            cx.send(source, Lifeline::More { number: self.number, pieces });
+        }
+    }
+
+    pub fn take(
+        &mut self,
+        (cx, kernel): (&mut Context, &Kernel),
+        from: NodeId,
+        (piece, slots): (u16, Vec<Shown>),
+    ) -> Progress {
+        let Some(owed) = self.owed.get_mut(&from).filter(|it| it.contains(&piece)) else {
+            return Progress::Open;
+        };
+        owed.retain(|it| *it != piece);
+        let is_sound = self.missing.remove(&piece).is_none() || self.add(cx, from, (piece, slots));
+        if is_sound && !self.missing.is_empty() {
+            self.ask(cx, from, self.owed.len() - 1);
+            return Progress::Open;
+        }
+        match is_sound.then(|| self.contents(kernel)).flatten() {
+            Some(contents) => Progress::Done(contents),
+            None if self.owed.len() == 1 => Progress::Failed,
+            // Any of them may have lied. What the sponsor sends alone will show who.
+            None => {
+                self.begin(cx, &Members::default());
+                Progress::Open
+            }
+        }
+    }
+
+    /// Says whether correct peers can have sent the pieces so far.
+    fn add(&mut self, cx: &Context, from: NodeId, (piece, slots): (u16, Vec<Shown>)) -> bool {
+        let (mut items, count) = (BTreeMap::new(), slots.len());
+        let bytes = add_shown(&mut items, &cx.roster, slots).map(|it| it + count * SLOT_BYTES);
+        let entries = Vec::from_iter(items.values().map(|it| *it.entry()));
+        self.given.push((from, piece, hash_of("piece", &(bytes.is_some(), entries))));
+        self.longest_gap = self.longest_gap.max(cx.now - self.heard_at);
+        (self.heard_at, self.bytes) = (cx.now, self.bytes + bytes.unwrap_or_default());
+        self.first_took.get_or_insert(cx.now - self.began_at);
+        bytes.is_some_and(|it| it >= self.piece_bytes || piece + 1 == self.pieces)
+            && items.into_iter().all(|(cell, item)| self.changes.insert(cell, item).is_none())
+    }
+
+    /// The snapshot with the changes, if that is the certified view.
+    fn contents(&self, kernel: &Kernel) -> Option<Arc<Contents>> {
+        let old = &kernel.snapshot().view;
+        let kept = old.entries().filter(|it| !self.changes.contains_key(&it.slot));
+        let mut view = View::empty(old.slots());
+        kept.chain(self.changes.values().map(|it| *it.entry())).for_each(|it| _ = view.join(&it));
+        let find = |&Entry { slot, seq, digest }: &Entry| {
+            self.changes.get(&slot).cloned().or_else(|| kernel.find(slot, seq, Some(digest)))
+        };
+        Contents::gather(view, find).ok().filter(|it| it.hash() == self.certified.ballot.view)
+    }
+
+    /// Whether the rest will come within `time`, at the rate so far.
+    pub fn ends_within(&self, time: Duration) -> bool {
+        let (missing, all) = (self.missing.len() as u32, u32::from(self.pieces));
+        missing < all && (self.heard_at - self.began_at) * missing <= time * (all - missing)
+    }
+
+    /// Once it is done: whether it took little more than its round trips, and a wave of its size. The link would
+    /// then carry the rounds. `least_trip` is to the nearest peer.
+    pub fn was_quick(&self, cx: &Context, least_trip: Duration) -> bool {
+        let at_once = window(self.owed.len() - 1) * self.owed.len();
+        let trips = usize::from(self.pieces).div_ceil(at_once) as u32;
+        let trip = self.first_took.unwrap_or_default().min(least_trip + SLOW_BY);
+        cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
+    }
+
+    /// Once it is done: those who have sent a piece first, and those who have sent a false one.
+    pub fn senders(&self) -> (Members, Members) {
+        let right = BTreeMap::from_iter(self.given.iter().map(|(_, piece, hash)| (piece, hash)));
+        let lies = self.given.iter().filter(|(_, piece, hash)| right[piece] != hash);
+        (self.given.iter().map(|it| it.0).collect(), lies.map(|it| it.0).collect())
+    }
+}
