@@ -105,6 +105,52 @@ fn hostile_light_sites_slow_the_voters_by_less_than_half() {
     });
 }
 
+/// 16 voters, and 40 light sites that each send every poll and entry to all of them.
+#[test]
+fn a_floods_polls_share_packets_and_its_entries_share_checks() {
+    let guest_lies = vec![GuestLie::Flood; 40];
+    let crowd = Crowd { light: 40, per_second: 20.0, guest_lies, ..Crowd::default() };
+    let mut world = fleet(Setup::new(16), crowd);
+    world.start_all();
+    world.run_for(ms(4000)).unwrap();
+
+    // The guests' polls, the messages that they took, and the different entries.
+    let counts = Rc::new(RefCell::new((0, 0, BTreeSet::new())));
+    let seen = counts.clone();
+    world.filter(move |parcel, _| {
+        let (polls, messages, entries) = &mut *seen.borrow_mut();
+        let all = match &parcel.message {
+            Message::Read(Read::Poll(poll)) => std::slice::from_ref(poll),
+            Message::Read(Read::Polls(all)) => all,
+            Message::Light(all) => {
+                entries.extend(all.iter().map(|it| (it.entry.slot, it.entry.seq)));
+                &[]
+            }
+            _ => &[],
+        };
+        let count = all.iter().filter(|poll| poll.request.guest.is_some()).count();
+        (*polls, *messages) = (*polls + count, *messages + count.min(1));
+        Verdict::Pass
+    });
+    let signatures = Work::of(|| world.run_for(ms(2000)).unwrap()).signatures as usize;
+    let (polls, messages, entries) = counts.take();
+    assert!(polls > 10_000 && polls > messages * 10, "{polls} polls in {messages} messages");
+    // The site signs, and each voter checks once as a gateway and once as a row mate.
+    let entries = entries.len();
+    assert!(entries > 100 && signatures < entries * 40, "{signatures} for {entries} entries");
+}
+
+#[test]
+fn every_voter_convicts_the_light_sites_that_equivocate_and_no_other() {
+    let guest_lies = vec![GuestLie::Equivocate; 30];
+    let crowd = Crowd { light: 40, per_second: 5.0, guest_lies, ..Crowd::default() };
+    let mut world = fleet(Setup::new(16), crowd);
+    run(&mut world, 6);
+    for pid in 0..16 {
+        assert_eq!(world.status(pid).unwrap().equivocations.len(), 30, "voter {pid}");
+    }
+}
+
 /// Waves are about five gatherings apart here, and each gateway has an entry in most gatherings.
 #[test]
 fn light_entries_leave_with_the_waves() {
