@@ -15,7 +15,7 @@ use crate::base::Base;
 use crate::context::Budget;
 use crate::guest::distance;
 use crate::lattice::{Published, Seq, may_cut};
-use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW, pack};
+use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW_MAX, pack};
 use crate::message::guest::{Ask, Errand, ToGuest};
 use crate::read::Board;
 use crate::{NodeId, Output, Snapshot, Time};
@@ -104,7 +104,7 @@ impl Sponsor {
 
     pub fn handle_more(&mut self, now: Time, from: NodeId, number: u32, pieces: Vec<u16>) {
         if let Some(seat) = self.seats.get_mut(&from).filter(|it| it.task.ask.number == number) {
-            seat.wanted.extend(pieces.into_iter().take(2 * WINDOW - seat.wanted.len()));
+            seat.wanted.extend(pieces.into_iter().take(WINDOW_MAX - seat.wanted.len()));
             seat.heard_at = now;
         }
     }

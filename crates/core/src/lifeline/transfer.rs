@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use stillframe_kernel::{Certified, Contents, Held, Kernel};
 
+use super::PIECE_BYTES_MIN;
 use crate::context::Context;
 use crate::crypto::{Digest, hash_of};
-use crate::gateway::SLOT_BYTES;
+use crate::gateway::{SLOT_BYTES, SLOTS_BYTES};
 use crate::guest::add_shown;
 use crate::lattice::{Entry, View};
 use crate::members::Members;
@@ -22,11 +23,9 @@ use crate::samples::SLOW_BY;
 use crate::{NodeId, Time};
 
 /// So many pieces may be on their way from a sponsor that has no helpers, and otherwise half as many from each.
-pub(crate) const WINDOW: usize = 8;
-
-fn window(helpers: usize) -> usize {
-    if helpers == 0 { WINDOW } else { WINDOW / 2 }
-}
+pub(super) const WINDOW: usize = 8;
+/// Where pieces prove too small for the link, the window grows to the bytes that the largest would have.
+pub(crate) const WINDOW_MAX: usize = WINDOW * SLOTS_BYTES / PIECE_BYTES_MIN;
 
 pub(super) struct Transfer {
     number: u32,
@@ -93,13 +92,22 @@ impl Transfer {
             .for_each(|id| self.ask(cx, id, helpers.len()));
     }
 
+    fn window(&self, helpers: usize) -> usize {
+        let a_second = self.given.len() as f64 / (self.heard_at - self.began_at).as_secs_f64();
+        match helpers {
+            0 => (a_second as usize).clamp(WINDOW, WINDOW * SLOTS_BYTES / self.piece_bytes),
+            _ => WINDOW / 2,
+        }
+    }
+
     /// Fills the window of `source`. Once every piece has been asked for, a source that owes none is asked for
     /// another's, so that a slow or silent one holds nothing up.
     fn ask(&mut self, cx: &mut Context, source: NodeId, helpers: usize) {
-        let room = window(helpers) - self.owed.entry(source).or_default().len();
+        let window = self.window(helpers);
+        let room = window.saturating_sub(self.owed.entry(source).or_default().len());
         let unasked = self.missing.iter().filter(|(_, asks)| **asks == 0);
         let mut pieces = Vec::from_iter(unasked.map(|(piece, _)| *piece).take(room));
-        if pieces.is_empty() && room == window(helpers) {
+        if pieces.is_empty() && room == window {
             let silent =
                 self.owed.iter().filter(|(id, _)| self.given.iter().all(|it| it.0 != **id));
             let stuck =
@@ -175,7 +183,7 @@ impl Transfer {
     /// Once it is done: whether it took little more than its round trips, and a wave of its size. The link would
     /// then carry the rounds. `least_trip` is to the nearest peer.
     pub fn was_quick(&self, cx: &Context, least_trip: Duration) -> bool {
-        let at_once = window(self.owed.len() - 1) * self.owed.len();
+        let at_once = self.window(self.owed.len() - 1) * self.owed.len();
         let trips = usize::from(self.pieces).div_ceil(at_once) as u32;
         let trip = self.first_took.unwrap_or_default().min(least_trip + SLOW_BY);
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
