@@ -112,7 +112,7 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
     let crowd = Crowd { light: 40, per_second: 20.0, guest_lies, ..Crowd::default() };
     let mut world = fleet(Setup::new(16), crowd);
     world.start_all();
-    world.run_for(ms(4000)).unwrap();
+    world.run_for(ms(3000)).unwrap();
 
     // The guests' polls, the messages that they took, and the different entries.
     let counts = Rc::new(RefCell::new((0, 0, BTreeSet::new())));
@@ -132,12 +132,16 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
         (*polls, *messages) = (*polls + count, *messages + count.min(1));
         Verdict::Pass
     });
-    let signatures = Work::of(|| world.run_for(ms(2000)).unwrap()).signatures as usize;
+    let signatures = Work::of(|| world.run_for(ms(1000)).unwrap()).signatures as usize;
     let (polls, messages, entries) = counts.take();
-    assert!(polls > 10_000 && polls > messages * 10, "{polls} polls in {messages} messages");
-    // The site signs, and each voter checks once as a gateway and once as a row mate.
+    println!(
+        "{polls} polls in {messages} messages, {signatures} checks of {} entries",
+        entries.len()
+    );
+    assert!(polls > 5000 && polls > messages * 10, "{polls} polls in {messages} messages");
+    // A voter checks an entry as a gateway, as a row mate and for its wrong tag, and voters write too.
     let entries = entries.len();
-    assert!(entries > 100 && signatures < entries * 40, "{signatures} for {entries} entries");
+    assert!(entries > 50 && signatures < entries * 16 * 4, "{signatures} for {entries} entries");
 }
 
 #[test]

@@ -206,7 +206,7 @@ fn helpers_that_alter_values_are_found_out_and_not_asked_again() {
         Verdict::Pass
     });
     let mut lies = 0;
-    for _ in 0..1000 {
+    for _ in 0..2000 {
         world.run_for(ms(5)).unwrap();
         is_forging.set(true);
         for (liar, piece) in caught.take() {
@@ -220,9 +220,9 @@ fn helpers_that_alter_values_are_found_out_and_not_asked_again() {
     assert!(longest < ms(4750), "{longest:?}");
 }
 
-/// Member 6 hears the first row from the member in its own column, until that says that it skips the waves.
+/// Member 6 hears the first row from the member in its own column, until that says that it is away.
 #[test]
-fn a_relay_that_skips_is_left_even_if_the_rest_of_its_row_are_slow() {
+fn a_relay_that_goes_away_is_left_at_once() {
     let mut world = World::new(Setup::new(25));
     world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
     world.start_all();
@@ -230,10 +230,7 @@ fn a_relay_that_skips_is_left_even_if_the_rest_of_its_row_are_slow() {
     let left = count(&mut world, |from, message, to| {
         (from, to) == (6, THIN) && matches!(message, Message::Subscribe { on: false })
     });
-    for pid in 0..5 {
-        let millis = if pid == THIN { 500 } else { 90 };
-        world.send(pid, &[6], Message::Slow { millis });
-    }
+    world.send(THIN, &[6], Message::Away(true));
     world.run_for(ms(1000)).unwrap();
     assert!(left.get() > 0);
 }

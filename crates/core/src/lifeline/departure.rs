@@ -20,13 +20,14 @@ pub(crate) struct Signs {
     pub is_clogged: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
+    /// Its quickest round trip.
+    pub trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Cause {
     Link,
-    /// Most likely a full processor.
-    Unknown,
+    Processor,
 }
 
 /// A time in which the node has lacked the view of one certificate.
@@ -61,16 +62,19 @@ impl Departure {
         // Rounds that go on meanwhile show that no quorum needs it. If one has just called it back, a
         // certificate from before that may still come.
         let (rounds, lasted) = (certified.saturating_sub(wait.certified), now - wait.since);
+        // A link that is only far needs this long for the view that is on its way and the next.
+        let patience = (signs.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
         if signs.is_clogged
             && rounds > Round::from(has_just_returned)
-            && wait.idle + LOOK_EVERY > STARVED_FOR
+            && wait.idle + LOOK_EVERY > patience
         {
             return Some(Cause::Link);
         }
         // A pause is one long look, and the node needs a few more to catch up.
-        let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= STARVED_FOR * 2;
+        let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
         let is_brisk = lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
-        (signs.has_joined && is_lasting && is_brisk).then_some(Cause::Unknown)
+        let is_busy = wait.idle < lasted * 7 / 8;
+        (signs.has_joined && is_lasting && is_brisk && is_busy).then_some(Cause::Processor)
     }
 }
 
@@ -82,8 +86,13 @@ mod tests {
     fn verdict(look_ms: u64, round_ms: u64, is_clogged: bool) -> Option<(Cause, u64)> {
         let mut departure = Departure::default();
         (0..40).map(|look| look * look_ms).find_map(|at| {
-            let signs =
-                Signs { held: 0, certified: 1 + at / round_ms, is_clogged, has_joined: true };
+            let signs = Signs {
+                held: 0,
+                certified: 1 + at / round_ms,
+                is_clogged,
+                has_joined: true,
+                trip: Duration::ZERO,
+            };
             Some((departure.look(Time::from_millis(at), signs, false)?, at))
         })
     }
@@ -91,8 +100,8 @@ mod tests {
     #[test]
     fn only_a_node_whose_looks_are_punctual_blames_its_link() {
         assert_eq!(verdict(251, 300, true), Some((Cause::Link, 1004)));
-        assert_eq!(verdict(400, 300, true), Some((Cause::Unknown, 2000)));
-        assert_eq!(verdict(250, 300, false), Some((Cause::Unknown, 2000)));
+        assert_eq!(verdict(400, 300, true), Some((Cause::Processor, 2000)));
+        assert_eq!(verdict(250, 300, false), None);
     }
 
     #[test]

@@ -334,7 +334,7 @@ impl Lifeline {
                 pick_helpers(base, (sponsor, &away.helpers), certified, count.saturating_sub(1));
             errand.choose(&mut base.cx, sponsor, &away.helpers);
             if away.patience.is_zero() {
-                let took = base.cx.now - errand.began_at;
+                let took = base.cx.now - errand.began_at.max(away.stale_at.unwrap_or_default());
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
             }
         }
@@ -342,7 +342,10 @@ impl Lifeline {
             if transfer.ends_within(HEADER_WITHIN * 3 / 2) {
                 away.sign(base, sponsor);
             }
-            if base.cx.is_due(heard_at + away.patience) {
+            // Pieces queue behind what is stale. But they may also be lost, and a liar can send that for ever.
+            let drained_at =
+                away.stale_at.unwrap_or_default().clamp(heard_at, heard_at + DATE_HOLDS_FOR);
+            if base.cx.is_due(drained_at + away.patience) {
                 away.patience = doubled(away.patience, 1, AWAY_FOR);
                 away.piece_bytes /= 4;
                 self.fail(base, board);

@@ -14,13 +14,18 @@ impl Node {
                 .then(|| self.lifeline.note_stale(self.base.cx.now, from));
             return message.passes_while_away();
         }
+        let has_just_spoken = self.absences.has_just_spoken(self.base.cx.now, from);
         let is_away = match message {
             Message::Away(is_away) => *is_away,
+            // Its word that it is back has overtaken this.
+            Message::Lifeline(_) if has_just_spoken && !self.base.cx.away.contains(from) => {
+                return true;
+            }
             Message::Lifeline(it) if matches!(**it, Lifeline::Ask { .. }) => true,
             Message::Lifeline(_) | Message::Answer(_) => return true,
             Message::InquiryFromAway(_) => true,
             Message::Inquiry(_) => false,
-            _ if self.absences.has_just_spoken(self.base.cx.now, from) => return true,
+            _ if has_just_spoken => return true,
             _ => false,
         };
         if from != self.base.cx.me {
@@ -43,6 +48,10 @@ impl Node {
                 sponsor.handle_more(base.cx.now, from, number, pieces)
             }
             Lifeline::Entry(entry) => sponsor.handle_entry(from, entry),
+            // An old ask may have reached the caller after the word that this node is back.
+            Lifeline::Needed if !self.lifeline.is_away() => {
+                base.cx.send(from, Message::Away(false))
+            }
             Lifeline::Needed => self.lifeline.handle_call(base, &self.board, from),
             Lifeline::Answer(packed) => {
                 self.lifeline.handle_answer(base, &self.board, from, &packed)
@@ -57,13 +66,14 @@ impl Node {
             let open = self.voter.is_waiting(&self.base).then(|| self.base.round());
             self.absences.call_back(&mut self.base.cx, open);
             // The first polls after a start also wait for handshakes.
-            let patience = if self.board.notices().quorum_heard_at.is_some() { 1 } else { 4 };
+            let patience = if self.board.notices().quorum_heard_at.is_some() { 2 } else { 4 };
             let within = STARVED_FOR * patience + self.base.pace.trips.least * 2;
             let best = self.views.best(&self.base).clone();
             let signs = Signs {
                 held: self.base.kernel.snapshot().round(),
                 certified: best.ballot.round,
                 has_joined: self.base.kernel.standing() == Standing::Voting,
+                trip: self.base.pace.trips.least,
                 is_clogged: self.sources.is_skipping()
                     || polled_at.is_some_and(|at| self.base.cx.now > at + within),
             };

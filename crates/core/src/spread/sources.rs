@@ -173,9 +173,9 @@ impl Sources {
     }
 }
 
-/// A source that is slow or hidden is better than none. One that has left the waves has nothing to pass on.
+/// A source that is slow or hidden is better than none. One that is away has nothing to pass on.
 fn unfitness(base: &Base, id: NodeId) -> u8 {
-    let has_left = base.cx.away.contains(id) || base.peers.skipping.contains(id);
+    let has_left = base.cx.away.contains(id);
     match has_left || base.peers.is_unheard(id) || base.peers.is_caught(id, base.cx.now) {
         true => 2,
         false => u8::from(base.peers.slow.contains(id) || base.hidden().contains(id)),
