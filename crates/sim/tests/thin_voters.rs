@@ -228,7 +228,7 @@ fn a_relay_that_goes_away_is_left_at_once() {
     world.start_all();
     world.run_for(ms(3000)).unwrap();
     let left = count(&mut world, |from, message, to| {
-        (from, to) == (6, THIN) && matches!(message, Message::Subscribe { on: false })
+        from == 6 && to < 5 && matches!(message, Message::Subscribe { on: true })
     });
     world.send(THIN, &[6], Message::Away(true));
     world.run_for(ms(1000)).unwrap();

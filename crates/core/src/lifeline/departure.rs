@@ -42,6 +42,8 @@ struct Wait {
 #[derive(Default)]
 pub(super) struct Departure {
     looked_at: Time,
+    /// The round of the best certificate, and when it came.
+    newest: (Round, Time),
     wait: Option<Wait>,
 }
 
@@ -50,6 +52,9 @@ impl Departure {
     pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
+        if certified != self.newest.0 {
+            self.newest = (certified, now);
+        }
         self.wait.take_if(|it| held >= it.certified);
         let Some(wait) = &mut self.wait else {
             let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
@@ -59,6 +64,10 @@ impl Departure {
         // A full processor makes looks late, which no link can.
         wait.idle = (wait.idle + LOOK_EVERY).saturating_sub(late_by * 4);
         wait.looks += 1;
+        // A node that hears no more is cut off, and no sponsor could help it.
+        if now > self.newest.1 + STARVED_FOR {
+            return None;
+        }
         // Rounds that go on meanwhile show that no quorum needs it. If one has just called it back, a
         // certificate from before that may still come.
         let (rounds, lasted) = (certified.saturating_sub(wait.certified), now - wait.since);

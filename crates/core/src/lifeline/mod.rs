@@ -222,6 +222,12 @@ impl Lifeline {
     pub fn handle_call(&mut self, base: &mut Base, board: &Board, from: NodeId) {
         let Some(away) = self.away.as_mut().filter(|it| !it.is_needed) else { return };
         away.callers.insert(from);
+        // A caller is up, and its poll will show whether it is right.
+        let errand =
+            away.errand.as_mut().filter(|it| it.transfer.is_none() && !it.asked.contains(from));
+        if let Some(errand) = errand.filter(|_| away.callers.len() <= 2) {
+            errand.ask(&mut base.cx, from);
+        }
         let roster = &base.cx.roster;
         if away.callers.len() > roster.voters().len() - roster.quorum() {
             (away.is_needed, away.errand) = (true, None);
@@ -319,6 +325,10 @@ impl Lifeline {
             && errand.shown.len() > 1
             && are_checked
             && fresh_from.is_none();
+        let needs_second = errand.asked.len() == 1
+            && errand.shown.len() == 1
+            && are_checked
+            && fresh_from.is_none();
         let highest = errand.shown.iter().max_by_key(|(_, (it, _))| it.height());
         let is_fresh = |it: &Certified| fresh_from.is_some_and(|least| it.height() >= least);
         if errand.transfer.is_none()
@@ -354,7 +364,8 @@ impl Lifeline {
         } else if base.cx.is_due(errand.began_at + DATE_HOLDS_FOR - HEADER_WITHIN / 2) {
             self.fail(base, board);
         } else if let Some(next) = self.order.iter().find(|id| !errand.asked.contains(**id))
-            && base.cx.is_due(errand.began_at + hedge_every * errand.asked.len() as u32)
+            && (needs_second
+                || base.cx.is_due(errand.began_at + hedge_every * errand.asked.len() as u32))
         {
             errand.ask(&mut base.cx, *next);
         }
