@@ -180,11 +180,11 @@ impl Transfer {
         missing < all && (self.heard_at - self.began_at) * missing <= time * (all - missing)
     }
 
-    /// Once it is done: whether it took little more than its round trips, and a wave of its size. The link would
+    /// Once it is done: whether it took little more than a round trip or two, and a wave of its size. The link would
     /// then carry the rounds. `least_trip` is to the nearest peer.
     pub fn was_quick(&self, cx: &Context, least_trip: Duration) -> bool {
         let at_once = self.window(self.owed.len() - 1) * self.owed.len();
-        let trips = usize::from(self.pieces).div_ceil(at_once) as u32;
+        let trips = usize::from(self.pieces).div_ceil(at_once).min(2) as u32;
         let trip = self.first_took.unwrap_or_default().min(least_trip + SLOW_BY);
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }
