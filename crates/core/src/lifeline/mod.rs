@@ -281,8 +281,10 @@ impl Lifeline {
         // A sponsor may serve views, and drop entries.
         away.misses = if awaited > shown { away.misses + 1 } else { 0 };
         self.order.rotate_left(usize::from(away.misses > 0 && away.misses.is_multiple_of(2)));
-        let stays_until = self.moved.map_or(now, |(at, _)| at)
-            + doubled(HEADER_WITHIN, self.relapses * 2, AWAY_FOR);
+        // Each move is told to every voter, so in a large fleet they must be rare.
+        let least = HEADER_WITHIN * (1 + base.cx.roster.voters().len() as u32 / 32);
+        let stays_until =
+            self.moved.map_or(now, |(at, _)| at) + doubled(least, self.relapses * 2, AWAY_FOR);
         let have_rounds_stopped = !has_risen && now >= base.pace.round_at + HEADER_WITHIN;
         if away.is_needed
             || have_rounds_stopped
@@ -348,14 +350,19 @@ impl Lifeline {
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
             }
         }
-        if let Some(transfer @ &Transfer { sponsor, heard_at, .. }) = errand.transfer.as_ref() {
+        if let Some(transfer @ &Transfer { sponsor, heard_at, longest_gap, .. }) =
+            errand.transfer.as_ref()
+        {
             if transfer.ends_within(HEADER_WITHIN * 3 / 2) {
                 away.sign(base, sponsor);
             }
             // Pieces queue behind what is stale. But they may also be lost, and a liar can send that for ever.
             let drained_at =
                 away.stale_at.unwrap_or_default().clamp(heard_at, heard_at + DATE_HOLDS_FOR);
-            if base.cx.is_due(drained_at + away.patience) {
+            // A call suggests that members have died, and the sponsor may be among them.
+            let is_pressed = !away.callers.is_empty() && !longest_gap.is_zero();
+            let most = if is_pressed { HEADER_WITHIN + longest_gap * 3 / 2 } else { AWAY_FOR };
+            if base.cx.is_due(drained_at + away.patience.min(most)) {
                 away.patience = doubled(away.patience, 1, AWAY_FOR);
                 away.piece_bytes /= 4;
                 self.fail(base, board);
