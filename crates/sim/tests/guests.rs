@@ -134,10 +134,6 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
     });
     let signatures = Work::of(|| world.run_for(ms(1000)).unwrap()).signatures as usize;
     let (polls, messages, entries) = counts.take();
-    println!(
-        "{polls} polls in {messages} messages, {signatures} checks of {} entries",
-        entries.len()
-    );
     assert!(polls > 5000 && polls > messages * 10, "{polls} polls in {messages} messages");
     // A voter checks an entry as a gateway, as a row mate and for its wrong tag, and voters write too.
     let entries = entries.len();

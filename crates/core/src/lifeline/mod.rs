@@ -99,6 +99,10 @@ struct Away {
     piece_bytes: usize,
     /// The helpers for this view, or else those that have sent pieces of the last.
     helpers: Members,
+    /// Those whose pieces have differed from a sponsor's.
+    suspects: Members,
+    /// How long a whole view may take, if over half of [`AWAY_FOR`]. A liar could dole out pieces for ever.
+    allowed: Duration,
     /// Its last entry, until a view shows it, and how many views on end have lacked the one that was asked for.
     entry: Option<Published>,
     misses: u32,
@@ -265,7 +269,10 @@ impl Lifeline {
         let awaited = entry.map_or(0, |it| it.seq);
         away.sign(base, transfer.sponsor);
         let (now, (senders, liars)) = (base.cx.now, transfer.senders());
-        liars.iter().for_each(|id| base.ban(id));
+        // Nothing proves whether they or the sponsor lied, so it does without both.
+        away.suspects.extend(liars.iter());
+        self.order.rotate_left(usize::from(!liars.is_empty()));
+        away.allowed = (now - transfer.began_at) * 3;
         away.helpers = senders;
         let has_risen = base.kernel.adopt(now, &transfer.certified, contents);
         away.patience = away.patience.min(HEADER_WITHIN + transfer.longest_gap * 3);
@@ -342,15 +349,19 @@ impl Lifeline {
             // A link that needs smaller pieces is filled by one connection.
             let count =
                 usize::from(*pieces) * 2 / WINDOW * usize::from(away.piece_bytes == SLOTS_BYTES);
-            away.helpers =
-                pick_helpers(base, (sponsor, &away.helpers), certified, count.saturating_sub(1));
+            away.helpers = pick_helpers(
+                base,
+                (sponsor, &away.helpers, &away.suspects),
+                certified,
+                count.saturating_sub(1),
+            );
             errand.choose(&mut base.cx, sponsor, &away.helpers);
             if away.patience.is_zero() {
                 let took = base.cx.now - errand.began_at.max(away.stale_at.unwrap_or_default());
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
             }
         }
-        if let Some(transfer @ &Transfer { sponsor, heard_at, longest_gap, .. }) =
+        if let Some(transfer @ &Transfer { sponsor, began_at, heard_at, longest_gap, .. }) =
             errand.transfer.as_ref()
         {
             if transfer.ends_within(HEADER_WITHIN * 3 / 2) {
@@ -362,7 +373,11 @@ impl Lifeline {
             // A call suggests that members have died, and the sponsor may be among them.
             let is_pressed = !away.callers.is_empty() && !longest_gap.is_zero();
             let most = if is_pressed { HEADER_WITHIN + longest_gap * 3 / 2 } else { AWAY_FOR };
-            if base.cx.is_due(drained_at + away.patience.min(most)) {
+            let allowed = away.allowed.max(AWAY_FOR / 2);
+            if base.cx.is_due(began_at + allowed) {
+                away.allowed = allowed * 2;
+                self.fail(base, board);
+            } else if base.cx.is_due(drained_at + away.patience.min(most)) {
                 away.patience = doubled(away.patience, 1, AWAY_FOR);
                 away.piece_bytes /= 4;
                 self.fail(base, board);
@@ -418,16 +433,14 @@ impl Away {
 /// The `last` helpers come first, since their connections are open. The rest are signers of the certificate.
 fn pick_helpers(
     base: &mut Base,
-    (sponsor, last): (NodeId, &Members),
+    (sponsor, last, suspects): (NodeId, &Members, &Members),
     certified: &Certified,
     count: usize,
 ) -> Members {
     let mut signers =
         Vec::from_iter(certified.votes.signers.iter().filter(|id| !last.contains(*id)));
     shuffle(&mut signers, &mut base.cx.rng);
-    let is_fit = |id: &NodeId| {
-        ![sponsor, base.cx.me].contains(id) && !base.peers.is_banned(*id, base.cx.now)
-    };
+    let is_fit = |id: &NodeId| ![sponsor, base.cx.me].contains(id) && !suspects.contains(*id);
     last.iter().chain(signers).filter(is_fit).take(count.min(HELPERS_MAX)).collect()
 }
 

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::crypto::{Digest, hash_of};
 use crate::gateway::{SLOT_BYTES, SLOTS_BYTES};
 use crate::guest::add_shown;
-use crate::lattice::{Entry, View};
+use crate::lattice::{Entry, View, slot_of};
 use crate::members::Members;
 use crate::message::Lifeline;
 use crate::message::guest::Shown;
@@ -27,6 +27,9 @@ pub(super) const WINDOW: usize = 8;
 /// Where pieces prove too small for the link, the window grows to the bytes that the largest would have.
 pub(crate) const WINDOW_MAX: usize = WINDOW * SLOTS_BYTES / PIECE_BYTES_MIN;
 
+/// A view may keep values from before the roster lowered their limits, but not more than this of them.
+const OVERSIZED_BYTES_MAX: usize = 32 << 20;
+
 pub(super) struct Transfer {
     number: u32,
     pub sponsor: NodeId,
@@ -38,6 +41,7 @@ pub(super) struct Transfer {
     /// How long the first piece took, and the bytes of all.
     first_took: Option<Duration>,
     bytes: usize,
+    oversized_bytes: usize,
     pub pieces: u16,
     piece_bytes: usize,
     /// How often each piece that has yet to come has been asked for.
@@ -72,6 +76,7 @@ impl Transfer {
             longest_gap: Duration::ZERO,
             first_took: None,
             bytes: 0,
+            oversized_bytes: 0,
             pieces,
             piece_bytes,
             missing: BTreeMap::new(),
@@ -85,7 +90,7 @@ impl Transfer {
 
     fn begin(&mut self, cx: &mut Context, helpers: &Members) {
         self.missing = (0..self.pieces).map(|piece| (piece, 0)).collect();
-        (self.owed, self.changes) = Default::default();
+        (self.owed, self.changes, self.oversized_bytes) = Default::default();
         [self.sponsor]
             .into_iter()
             .chain(helpers.iter())
@@ -158,7 +163,11 @@ impl Transfer {
         self.longest_gap = self.longest_gap.max(cx.now - self.heard_at);
         (self.heard_at, self.bytes) = (cx.now, self.bytes + bytes.unwrap_or_default());
         self.first_took.get_or_insert(cx.now - self.began_at);
-        bytes.is_some_and(|it| it >= self.piece_bytes || piece + 1 == self.pieces)
+        let oversized =
+            items.iter().filter(|(cell, it)| !cx.roster.allows(slot_of(**cell), it.value()));
+        self.oversized_bytes += oversized.map(|(_, it)| it.value().len()).sum::<usize>();
+        self.oversized_bytes <= OVERSIZED_BYTES_MAX
+            && bytes.is_some_and(|it| it >= self.piece_bytes || piece + 1 == self.pieces)
             && items.into_iter().all(|(cell, item)| self.changes.insert(cell, item).is_none())
     }
 
@@ -189,7 +198,7 @@ impl Transfer {
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }
 
-    /// Once it is done: those who have sent a piece first, and those who have sent a false one.
+    /// Once it is done: those who have sent a piece first, and those whose piece the sponsor has contradicted.
     pub fn senders(&self) -> (Members, Members) {
         let right = BTreeMap::from_iter(self.given.iter().map(|(_, piece, hash)| (piece, hash)));
         let lies = self.given.iter().filter(|(_, piece, hash)| right[piece] != hash);
