@@ -297,7 +297,7 @@ with 2,000 sites and 290 with 10,000, whatever the values' size.
 
 ## Beside etcd and simplex
 
-Commit `db990b6`, on the machines of the runs in [alternatives.md](../docs/alternatives.md), which has the peers' rows.
+Commit `db990b6`, on the machines of the runs in [a later entry](beside-etcd-and-simplex.md#earlier-runs-of-the-peers-in-four-regions), which has the peers' rows.
 
 **Stillframe has the fastest scans, and the slowest updates.**
 

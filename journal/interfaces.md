@@ -24,7 +24,7 @@ All three commands also widen their pipe to 1 MiB, which was not timed alone. A 
 
 **Not used.** msgspec decodes MessagePack straight into the client's types, in 0.21 ms for 600 values of 2 KB where cbor2 takes 0.75. But the node would need a third format, and it cannot decode part of a view either.
 
-## What is left
+## What that left
 
 The aim was for Python and the commands to take at most twice as long as raw CBOR on large views. **That is missed,** except by some of Python's calls with values of 64 KiB. These are the ranges of three runs' medians at `2e6614c`, in ms:
 
@@ -39,3 +39,70 @@ On large views the commands now take about as long as curl. Both get a third mor
 which this server gives no wait to hide behind.
 
 A watch slept until its next view was due, and a sleep that is already due lasts until the timer's next millisecond. Without it, a watch of 4 small slots as raw CBOR went from 1.24 to 1.30 ms to 0.14 to 0.17.
+
+## A second pass
+
+The benchmark gained reserve, views of 10,000 slots, a share of changed slots and a quorum's wait. **The worst gap was at the size that nobody had timed.** Two loops took time in the square of a view's size.
+The ranges are of three runs' medians in ms, with `aba8ee6a` and `48353cbf` in turn on an idle 32-core virtual machine. Both were built without link-time optimisation.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The Rust client looks for an item's end from where the last frame ended (`15be1db7`) | Its watch of 10,000 slots of 2 KB | 854 to 892 | 43 to 56 |
+| | `watch --json` | 908 to 1,042 | 61 to 84 |
+| The node looks for values to hand over from where the last item ended (`48353cbf`) | A scan of those by the Rust client | 141 to 153 | 26 to 37 |
+| A command's connection and its printer take turns (`475a7032`) | `scan --json` of 600 slots of 64 KiB | 58 to 62 | 41 to 52 |
+| | Of 600 slots of 2 KB | 3.9 to 5.0 | 3.8 to 4.8 |
+| | Of 10,000 slots of 2 KB | 65 to 76 | **83 to 110** |
+| Python does less for each slot (`cadf9da7`), and glibc keeps its freed memory (`3dafa4a7`) | A scan of 600 slots of 2 KB by `AsyncClient` | 5.2 to 6.1 | 3.1 to 4.4 |
+| | Its update-then-scan | 2.9 to 3.3 | 2.1 to 2.4 |
+
+The command's change cut its page faults from 2,258 to 658 in the first case. We did not find out why the third case lost. It stays because a command no longer holds megabytes of an answer while its reader keeps up.
+Python's two changes were timed apart only on a busy machine. The first took a scan of 10,000 small slots from 52 to 60 ms of processor time to 34 to 37. The second took a plain scan of 600 from 179 to 331 page faults to 12.
+
+These are the medians of the three runs at `48353cbf`:
+
+| Slots | Call | Raw CBOR | curl | Commands | Rust | Python | asyncio |
+|---|---|---|---|---|---|---|---|
+| 4 of 100 bytes | Update | 0.17 | 0.54 | 1.8 | 0.29 | 0.88 | 0.67 |
+|  | Scan | 0.11 | 0.50 | 1.9 | 0.19 | 0.83 | 0.47 |
+|  | Update-then-scan | 0.14 | 0.54 | 1.8 | 0.35 | 1.2 | 0.73 |
+|  | Watch | 0.15 | 0.17 | 0.39 | 0.47 | 0.55 | 0.27 |
+|  | Reserve | 0.17 | 0.51 | 1.3 | 0.24 | 0.93 | 0.45 |
+| 4 of 64 KiB | Scan | 0.30 | 1.2 | 2.3 | 0.40 | 1.1 | 0.90 |
+| 100 of 100 bytes | Scan | 0.15 | 0.59 | 1.9 | 0.29 | 0.94 | 0.51 |
+| 100 of 64 KiB | Update | 0.31 | 0.71 | 2.0 | 0.56 | 1.5 | 1.3 |
+|  | Scan | 4.0 | 15 | 12 | 5.3 | 7.0 | 7.2 |
+|  | Update-then-scan | 2.7 | 13 | 13 | 4.0 | 5.3 | 5.7 |
+|  | Watch | 4.0 | 14 | 12 | 5.2 | 6.0 | 5.4 |
+|  | Reserve | 0.48 | 0.65 | 1.5 | 0.41 | 0.87 | 0.70 |
+| 600 of 256 bytes | Scan | 0.59 | 1.2 | 3.0 | 0.86 | 2.4 | 2.1 |
+| 600 of 2 KB | Update | 0.27 | 0.52 | 1.5 | 0.40 | 1.2 | 0.85 |
+|  | Scan | 1.1 | 3.6 | 4.7 | 1.3 | 3.4 | 3.2 |
+|  | Scan, beyond a quorum's wait of 10 ms | 1.1 | 3.6 | 4.6 | 0.76 | 2.6 | 2.1 |
+|  | Update-then-scan | 1.0 | 3.2 | 4.3 | 1.5 | 2.5 | 2.2 |
+|  | Watch | 1.1 | 3.1 | 3.0 | 1.5 | 2.5 | 2.5 |
+|  | Watch, where a tenth of the slots change | 0.40 | 0.46 | 0.79 | 0.64 | 0.73 | 0.50 |
+|  | Reserve | 1.0 | 1.5 | 2.6 | 1.4 | 1.8 | 1.7 |
+| 600 of 64 KiB | Scan | 14 | 70 | 52 | 26 | 50 | 40 |
+|  | Update-then-scan | 20 | 73 | 51 | 41 | 46 | 24 |
+|  | Watch | 13 | 64 | 80 | 39 | 31 | 28 |
+| 10,000 of 256 bytes | Scan | 5.2 | 7.7 | 10 | 12 | 26 | 25 |
+| 10,000 of 2 KB | Scan | 15 | 47 | 94 | 28 | 63 | 72 |
+
+**The aim of twice raw CBOR is still missed.** With 100 values of 64 KiB, Python takes 1.4 to 2.1 times as long, and with 600 of 2 KB, 2.2 to 3.1 times. On those views the commands take 2.7 to 4.8 times, which is about what curl takes.
+
+A scan of 10,000 slots should cost no more a slot than one of 600. That holds through every interface with values of 256 bytes. With 2 KB it holds for raw CBOR and curl, and **the commands and clients take 1.1 to 1.35 times as much a slot.**
+
+| Weighed and not built | Why not |
+|---|---|
+| Another layout or decoder for Python. For 600 values of 2 KB in the cache, the decoder took 0.41 ms, a loop over `struct` 0.22, CBOR in columns 0.13 and MessagePack 0.11 | A scan of four small slots already takes 0.5 to 0.8 ms. None of these would reach the aim, and each needs a parser of our own or a third format |
+| `vmsplice`, since writes to the pipe are 30% of a command's processor time | A reader that splices the pages on would see them change |
+
+## What a node's HTTP thread costs
+
+Under the main load with about 32 nodes on a busy machine, it took a tenth of the processor time of the nodes and their load together, and woke 47 times a second. The allocator had 29% of its samples, probably because a thread that wakes finds its caches cold.
+No other function had over 3.1%. In scans of 600 slots of 2 KB, the largest part was the copy of the values, at 15%.
+
+Two layers of middleware boxed a service and a future for each request. The connection now chooses among three routers (`c2376559`). In one run in which half of the nodes had each build, the thread took 9.3 ms a second before and 8.6 after. That is under 1% of a node.
+
+Tickets are 20 of its 45 requests a second. We again [left them](values-ahead.md), since a mistake there lets an old update undo a newer one.

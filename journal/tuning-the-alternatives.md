@@ -46,7 +46,7 @@ began. The driver now refuses to run until its mesh is whole.
 
 ## In four regions
 
-Single runs of 10 s on the machines of [docs/alternatives.md](../docs/alternatives.md). They overturned two of one machine's findings.
+Single runs of 10 s on the machines of [the peers' runs in four regions](beside-etcd-and-simplex.md#earlier-runs-of-the-peers-in-four-regions). They overturned two of one machine's findings.
 There etcd's scans took less than half as long as Stillframe's, and here twice as long: its median of 66 ms is over three round trips between
 regions. And simplex's updates at 100 voters had been nearly three times as slow as Stillframe's. That was the crowded machine, and here they are faster.
 
