@@ -37,6 +37,15 @@ In the last row the light sites took about 16 cores and the voters 13, besides t
 In the simulator, a light site that writes 256 bytes and scans 20 adjacent slots every 5 s moves 3.45 GB a month among 1,000 slots and 3.49 among 10,000. An idle one moves 0.09.
 That is with four voters, and 130 bytes of headers for each message. 600 voters add about 1 KB of tags to each scan.
 
+`scripts/bench/light-traffic target/release 31 SLOTS` counts real processes' traffic at their interface, both ways, with the headers of TLS, TCP and IP. These are GB a month, as the mean of 20 sites in one run.
+With 600 voters, the tags on each entry would add about 2.6 to a busy site, by arithmetic.
+
+| Each site | 1,000 slots | 10,000 slots |
+|---|---|---|
+| Writes, and scans 20 adjacent slots | 4.88 | 5.56 |
+| The same, with 20 scattered slots | 15.95 | 17.07 |
+| Is idle | 0.09 | 0.09 |
+
 ## What went wrong
 
 - **600 voters collapsed under 9,400 light sites,** at commit `9d82277`. All 10,004 processes were ready in 38 s, but under load no update finished in 15 s. The voters' machines were full: each voter sent 2,400 messages a second, against 814 in the calm.
@@ -88,10 +97,9 @@ The third run had both that and the change to the polls, so what each gains alon
 ## Open
 
 - A light site cannot plead, so its progress among lying cutters rests on the advocates, and not on a run of its own.
-- A light value rests on shards for 16 rounds, and is replaced after about 20. So a voter writes nearly every one whole: 1,156 KB/s on the fleet, against 325. A longer rest would spare most of that, and lengthen the return from a blackout.
+- A light value rests on shards for 16 rounds, and is replaced after about 20. So a voter writes nearly every one whole: 1,156 KB/s on the fleet, against 325. A longer rest would spare most of that, and lengthen the return from a blackout. We left it, since 64 rounds would mean four times as many batches to decode.
 - Light sites that send wrong tags bring the signatures' cost back. That has not been tried among 600.
-- **Floods slow real voters fourfold.** With `scripts/bench/guests`, in one run on 32 cores, 200 light sites sent every ask to all 31 voters. The voters' p99s were 26.5 ms for a scan and 298 for an update.
+- **Floods slowed real voters fourfold,** and [still up to twofold](guest-floods.md). With `scripts/bench/guests`, in one run on 32 cores, 200 light sites sent every ask to all 31 voters. The voters' p99s were 26.5 ms for a scan and 298 for an update.
   Beside ten lying gateways they were 9.6 and 68, and light sites waited 24 and 171 ms, and 3.7 s at most. No operation failed, and the histories passed. The calm figures were not kept.
-- In that run, light sites that were told to equivocate stopped with an error, probably on finding their own mark. So its 9.1 and 71 ms show little.
 - On one commit, `hostile_light_sites_slow_the_voters_by_less_than_half` failed for two of seven lies. Among 16 voters, updates took up to twice as long for 350 ms, once in 9 s, which raised their p99 from 37 to 60 ms.
   It passes after unrelated changes to the rounds, and the cause of that hiccup is not known.
