@@ -22,6 +22,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first | Stands |
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands |
+| [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
+| [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Stands |
 | **Speed** | | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead | Stands, but [hubs](hubs.md) replaced its portals |
 | [hubs](hubs.md) | A block's members take turns as its hub | Stands |
@@ -84,6 +86,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | Entry | Holds |
 |---|---|
 | [fleet-runs-of-0.4](fleet-runs-of-0.4.md) | What each speed step gains on the fleet |
+| [beside-etcd-and-simplex](beside-etcd-and-simplex.md) | Every run of the three systems in turn |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |
 | [figures-of-early-0.2](figures-of-early-0.2.md) | What lies and an upgrade cost in the first builds with no lead |
 | [figures-of-0.1](figures-of-0.1.md) | Every figure of release 0.1.0 and its forerunners |
