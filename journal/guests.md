@@ -103,3 +103,4 @@ The third run had both that and the change to the polls, so what each gains alon
   Beside ten lying gateways they were 9.6 and 68, and light sites waited 24 and 171 ms, and 3.7 s at most. No operation failed, and the histories passed. The calm figures were not kept.
 - On one commit, `hostile_light_sites_slow_the_voters_by_less_than_half` failed for two of seven lies. Among 16 voters, updates took up to twice as long for 350 ms, once in 9 s, which raised their p99 from 37 to 60 ms.
   It passes after unrelated changes to the rounds, and the cause of that hiccup is not known.
+- `stillframe-sim replay 5186 --guests` stalls. A light site holds links to all three correct voters of four, and repeats a poll and a watch of all slots for over a minute, while rounds go on. The cause is not known.
