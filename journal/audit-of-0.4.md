@@ -10,7 +10,7 @@ Its recorder keys everything by voter and runs in one process. So `audit.mixed` 
 
 ## Method
 
-[The audit's page](../audit/README.md#a-mixed-fleet) has the commands. Each site has its own network namespace, and six clients that update, send late updates, scan, watch and reserve.
+[The audit's page](../audit/README.md) has the commands. Each site has its own network namespace, and six clients that update, send late updates, scan, watch and reserve.
 A run has two storms of overlapping faults, of 22 s each, or 40 s with thin links. Each is followed by a calm in which every call must succeed, the first with as many voters down as may be.
 Fleets had 4 to 16 voters. They ran four at a time on one shared 32-core machine, whose load average was between 40 and 780. The build had no LTO.
 
