@@ -140,3 +140,13 @@ The first update came hardly sooner: 8.0 s against 8.2. In the same change, a pr
 
 **Tests.** `polls_leave_a_large_crowded_fleet_time_for_its_rounds`, whose longest wait was 5.3 s before and is 2.5, and `tracers_stop_once_a_crowded_fleet_is_back_from_a_blackout`.
 No test isolates the beat, or covers the longer turns and periods, since 2,000 simulated members take too long.
+
+### The final code
+
+Three runs of `scripts/bench/crowded PROGRAM 600` on 6fa80557, built without link-time optimisation, on one fresh machine. **The first failed,** and we do not know why. Pairs are scan / acknowledgment p99, in seconds.
+
+| Run | The first light load | The full rates | The light load after them | All ready after a blackout |
+|---|---|---|---|---|
+| 1 | 1,309 of 27,178 operations failed | 2,101 of 150,882 failed | 0.62 / 2.1 | 37 s |
+| 2 | 0.73 / 3.6 | 15 / 12 | 0.57 / 2.7 | 37 s |
+| 3 | 0.53 / 2.8 | 14 / 12 | 0.62 / 2.1 | 38 s |
