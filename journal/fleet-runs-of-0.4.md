@@ -263,7 +263,7 @@ This set lost 0.14 of its processor time to other tenants, and the failures were
 
 **Question.** What are the figures of 0.4.0, in turn with 0.3.0: on the fleet, with light sites, on the mixed fleet and with 2,000 voters? Each needs machines or packets of its own size.
 
-[docs/performance.md](../docs/performance.md#figures) has the first set's figures, of the code of 1d4a5fe. The other two sets are not recorded here.
+[docs/performance.md](../docs/performance.md#figures) has the figures of the first two sets, of the code of 1d4a5fe. The 2,000 voters were not run again.
 By the medians, scan p99 is 0.77 of that of 0.3.0, acknowledgment p99 0.73, and processor time 0.95. The oldest slot is no younger. Other tenants took 0.02 to 0.03 of the machines in the runs of 0.4.0,
 and 0.03 to 0.04 in those of 0.3.0, which favours the former. Two machines were starved, and with 199 nodes killed [the fleet stalled](bugs/bare-quorum-with-starved-voters.md).
 
