@@ -34,7 +34,11 @@ pub fn start_faulty(cluster: &mut Cluster, node: usize) {
 async fn a_file_that_cannot_be_read_is_repaired() {
     for (file, is_damage) in [("log", true), ("receipt", false)] {
         let (mut cluster, faults) = with_faulty_disk(3).await;
+        // The update needs node 3, which therefore has a synced record past the sector that can be read.
+        // Without one, the unreadable part would rightly count as a torn tail.
+        cluster.kill(2);
         cluster.update(3, "intact").await;
+        cluster.start_all().await;
         cluster.kill(3);
         let log = fs::read(cluster.log_file(3)).unwrap();
         fs::write(faults.join(file), "").unwrap();
