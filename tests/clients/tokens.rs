@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use stillframe_client::Error;
 
-use crate::common::{Cluster, PATIENCE, PROGRAM, Process, succeed, until};
+use crate::common::{Cluster, PATIENCE, Process, program, succeed, until};
 use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
 
 /// The body and then the status.
@@ -117,9 +117,9 @@ async fn a_pem_file_may_have_a_byte_order_mark() {
 
         // Files that were joined with `cat` each keep their mark.
         fs::write(folder.join("ca"), [marked(&other), marked(&node.certificate)].concat()).unwrap();
-        let mut scan = Command::new(PROGRAM);
+        let mut scan = program(&folder);
         scan.args(["scan", "--ca-file=ca", "--token-file=read_token_file", "--node", &node.url()]);
-        succeed(scan.current_dir(folder));
+        succeed(&mut scan);
     }
 }
 
@@ -127,8 +127,8 @@ async fn a_pem_file_may_have_a_byte_order_mark() {
 async fn the_operators_key_stands_in_for_a_token_and_the_roster_alone_does_not() {
     let node = Guarded::running(4).await;
     let roster = |words: &str| {
-        let mut command = std::process::Command::new(crate::common::PROGRAM);
-        command.current_dir(node.cluster.dir.path()).arg("roster").args(words.split(' '));
+        let mut command = program(node.cluster.dir.path());
+        command.arg("roster").args(words.split(' '));
         command
             .env("STILLFRAME_NODE", node.url())
             .env("STILLFRAME_CA_FILE", "node-0/tls_certificate");

@@ -110,8 +110,8 @@ async fn a_command_whose_output_is_full_still_does_its_work_and_says_so_by_its_s
     let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
     let status = |args: &str| {
         let full = || std::fs::File::create("/dev/full").unwrap();
-        let mut command = std::process::Command::new(crate::common::PROGRAM);
-        command.current_dir(&cluster.dir).args(args.split(' ')).stdout(full()).stderr(full());
+        let mut command = crate::common::program(cluster.dir.path());
+        command.args(args.split(' ')).stdout(full()).stderr(full());
         command.status().unwrap().code()
     };
     for args in [

@@ -222,8 +222,7 @@ async fn bench_drives_each_kind_of_node_and_checks_their_history_together() {
     let cluster = running().await;
     cluster.update(LIGHT, "from before the run").await;
     let run = |line: String| {
-        let mut command = Command::new(crate::common::PROGRAM);
-        succeed(command.args(line.split(' ')).current_dir(cluster.dir.path()));
+        succeed(crate::common::program(cluster.dir.path()).args(line.split(' ')));
     };
     let load = "--warmup=0 --duration=3 --light-rate=2 --light-slots=1 --timeout-ms=60000";
     run(format!("bench --node=http://127.0.0.1:{} {load} --out=run", cluster.ports.api(0)));

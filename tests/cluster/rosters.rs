@@ -11,11 +11,11 @@ use stillframe_config::{read_roster, read_roster_and_fate};
 use stillframe_core::crypto::encode;
 use tokio::time::timeout;
 
-use crate::common::{Cluster, PROGRAM, Process, stillframe, succeed, until};
+use crate::common::{Cluster, Process, program, stillframe, succeed, until};
 
 /// `stillframe ARGS` in `dir`: what it printed, as an error if it failed.
 fn run(dir: &Path, args: &str) -> Result<String, String> {
-    let output = Command::new(PROGRAM).current_dir(dir).args(args.split(' ')).output().unwrap();
+    let output = program(dir).args(args.split(' ')).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     if output.status.success() { Ok(text) } else { Err(text) }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{Cluster, PROGRAM, until};
+use crate::common::{Cluster, PROGRAM, program, until};
 use crate::disks::with_faulty_disk;
 
 impl Cluster {
@@ -23,7 +23,7 @@ impl Cluster {
     /// What `stillframe COMMAND` prints, whether or not it succeeds.
     fn printed(&self, node: usize, command: &str) -> String {
         let node = format!("--node=http://127.0.0.1:{}", self.ports.api(node));
-        let output = std::process::Command::new(PROGRAM).args([command, &node]).output().unwrap();
+        let output = program(self.dir.path()).args([command, &node]).output().unwrap();
         String::from_utf8(output.stdout).unwrap()
     }
 
@@ -139,8 +139,7 @@ async fn a_scan_marks_a_retired_site() {
     }
     let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
     for words in [&["retire", "4"][..], &["submit", &node, "--timeout-ms=30000"]] {
-        let mut roster = std::process::Command::new(PROGRAM);
-        crate::common::succeed(roster.current_dir(&cluster.dir).arg("roster").args(words));
+        crate::common::succeed(program(cluster.dir.path()).arg("roster").args(words));
     }
     let text = cluster.printed(0, "scan");
     let lines: Vec<_> = text.lines().collect();

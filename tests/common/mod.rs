@@ -17,6 +17,16 @@ pub async fn until(what: &str, holds: impl AsyncFnMut() -> bool) {
     stillframe_rig::until(what, holds).await.unwrap();
 }
 
+/// `stillframe`, run in `dir`, where it also keeps its floors.
+///
+/// Floors in the user's home would outlive the test. A fixture is the same cluster each time that it
+/// is restored, so a later test on the same port would rightly be refused as a cluster that went back.
+pub fn program(dir: &Path) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(dir).env("XDG_STATE_HOME", dir);
+    command
+}
+
 /// `stillframe SUBCOMMAND --dir DIR`.
 pub fn stillframe(subcommand: &str, dir: &Path) -> Command {
     let mut command = Command::new(PROGRAM);
