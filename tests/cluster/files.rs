@@ -8,7 +8,7 @@ use std::process::Command;
 
 use stillframe_config::{Folder, keys, read_roster};
 
-use crate::common::{Cluster, PROGRAM, succeed};
+use crate::common::{Cluster, PROGRAM, stillframe, succeed};
 use crate::rosters::assert_says;
 
 fn all_under(folder: &Path) -> Vec<PathBuf> {
@@ -168,6 +168,15 @@ fn init_keeps_a_host_list_that_has_the_name_of_its_table() {
     fs::write(&list, "192.0.2.1\n").unwrap();
     assert_says(cluster.operate("init --hosts=nodes.csv --dir=.").unwrap_err(), "already exists");
     assert_eq!(fs::read_to_string(list).unwrap(), "192.0.2.1\n");
+}
+
+#[test]
+fn init_names_a_misspelt_heading() {
+    let cluster = Cluster::empty(1);
+    let list = cluster.dir.path().join("hosts.csv");
+    fs::write(&list, "host,regoin\n192.0.2.1,north\n").unwrap();
+    let said = stillframe("init", cluster.dir.path()).arg("--hosts").arg(list).output().unwrap();
+    assert_says(String::from_utf8(said.stderr).unwrap(), r#"the column "regoin" is a label"#);
 }
 
 #[test]

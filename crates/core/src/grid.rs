@@ -180,8 +180,9 @@ mod tests {
 
     #[test]
     fn no_hub_of_a_large_fleet_serves_too_many() {
-        let largest = grid(10_000, 4).blocks.iter().map(Group::len).max().unwrap();
-        assert_eq!(largest, 125, "a region of 2,500 has 20 blocks");
+        let largest = |voters| grid(voters, 4).blocks.iter().map(Group::len).max().unwrap();
+        assert!([600, 900, 1200].into_iter().all(|voters| largest(voters) <= 76));
+        assert_eq!(largest(10_000), 125, "a region of 2,500 has 20 blocks");
     }
 
     #[test]

@@ -198,3 +198,18 @@ fn a_seed_replays_exactly() {
         assert!(history(&first) == history(&second), "seed {seed} ran in two ways");
     }
 }
+
+/// Each found a stall once. They seldom meet the same order of events again, so `cases` sets up the causes too.
+#[test]
+fn the_seeds_that_found_stalls_pass() {
+    let of = |seeds: &'static [u64]| seeds.into_par_iter().flat_map(|seed| plans(*seed..seed + 1));
+    of(&[1711, 330, 756, 1571, 261, 10524, 13310]).for_each(|plan| {
+        let (seed, waited) = (plan.setup.seed, passes(&Plan { lies: None, ..plan }).longest_wait);
+        assert!(waited < ms(10_000), "seed {seed} waited {waited:?} after the healing");
+    });
+    of(&[114_621, 117_409]).for_each(|plan| _ = passes(&Plan { lies: None, ..plan }));
+    of(&[2256, 21584, 69574, 686_513]).for_each(|plan| _ = passes(&plan));
+    of(&[15357]).for_each(|plan| {
+        assert!(passes(&Plan { lies: "hide".parse().ok(), ..plan }).world.told.count() > 0);
+    });
+}

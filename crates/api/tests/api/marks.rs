@@ -53,21 +53,23 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
 
 #[tokio::test]
 async fn a_scanner_drops_a_mark_of_which_the_node_knows_nothing() {
-    let mut node = Served::start(4).await;
-    let other = node.client.clone().with_values_ahead(false);
-    let scanner = other.scanner();
-    let held = refilled(&node.genesis, 8);
-    node.inbox.set_evidence(vec![equivocation(2)]);
-    assert_eq!(marked(&node.showing(&held, scanner.scan()).await.unwrap()), [2]);
+    for has_values_ahead in [false, true] {
+        let mut node = Served::start(4).await;
+        let other = node.client.clone().with_values_ahead(has_values_ahead);
+        let scanner = other.scanner();
+        let held = refilled(&node.genesis, 8);
+        node.inbox.set_evidence(vec![equivocation(2)]);
+        assert_eq!(marked(&node.showing(&held, scanner.scan()).await.unwrap()), [2]);
 
-    // The node forgets that answer, as it does when it restarts.
-    node.inbox.set_evidence(Vec::new());
-    let mut later = held.clone();
-    for _ in 0..64 {
-        later = refilled(&later, 8);
-        node.showing(&later, other.scan()).await.unwrap();
+        // The node forgets that answer, as it does when it restarts.
+        node.inbox.set_evidence(Vec::new());
+        let mut later = held.clone();
+        for _ in 0..64 {
+            later = refilled(&later, 8);
+            node.showing(&later, other.scan()).await.unwrap();
+        }
+        assert_shows(&node.showing(&held, scanner.scan()).await.unwrap(), &held);
     }
-    assert_shows(&node.showing(&held, scanner.scan()).await.unwrap(), &held);
 }
 
 #[tokio::test]

@@ -266,8 +266,10 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
     let mut node = Served::start(64).await;
     let old = refilled(&node.genesis, 5000);
     let new = after(&old, [(3, random(7))]);
-    for format in [Format::Json, Format::Cbor] {
-        let client = node.client.clone().with_format(format).with_values_ahead(false);
+    for (format, has_values_ahead) in
+        [(Format::Json, false), (Format::Cbor, false), (Format::Cbor, true)]
+    {
+        let client = node.client.clone().with_format(format).with_values_ahead(has_values_ahead);
         node.inbox.advanced(old.clone());
         assert_shows(&node.showing(&old, client.scan()).await.unwrap(), &old);
         assert_shows(&node.showing(&new, client.scan()).await.unwrap(), &new);
@@ -276,6 +278,9 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
         let again = after(&old, []);
         assert_shows(&node.showing(&again, client.scan()).await.unwrap(), &again);
 
+        if has_values_ahead {
+            continue;
+        }
         // Values that the node could only have from before show that it does not encode twice.
         let blank = Arc::new(Snapshot { values: vec![Bytes::new(); 64], ..(*old).clone() });
         assert_shows(&node.showing(&blank, client.scan()).await.unwrap(), &old);
