@@ -146,7 +146,7 @@ async def record_host(options: argparse.Namespace) -> None:
     for row in rows:
         host, port = row["api"].rsplit(":", 1)
         addresses[int(row["folder"].removeprefix("node-"))] = Address(host, int(port))
-    load = Load(options.update_rate, options.scan_rate, options.watch_ms)
+    load = Load(options.update_rate, options.scan_rate, options.watch_ms, chosen_scans=options.chosen_rate)
     recorder = Recorder(record.Writer(options.out), addresses, load, random.Random())
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(recorder.run(), options.until - record.now() / 1e6)
@@ -185,6 +185,7 @@ def arguments() -> argparse.Namespace:
     host.add_argument("--until", type=float, required=True, help="when to stop, in Unix time")
     host.add_argument("--update-rate", type=float, default=Load.updates, help="a second, at each node")
     host.add_argument("--scan-rate", type=float, default=Load.scans, help="a second, at each node")
+    host.add_argument("--chosen-rate", type=float, default=Load.chosen_scans, help="0 for 0.3.0 or earlier")
     host.add_argument("--watch-ms", type=int, default=1000, help="the gap between watched views; 0 for none")
 
     check = commands.add_parser("check", help="merge records and check them")
