@@ -14,12 +14,12 @@ from dataclasses import replace
 from pathlib import Path
 
 from ..scenario import lies_told
-from . import hour, planted, record, rules
-from .cases import CASES
+from . import cases, guards, hour, planted, record, rules
 from .changes import Changes
 from .plans import HOUR, PLANS, Plan
 from .sites import Fleet
 
+CASES = cases.CASES | guards.GUARDS
 # No process or mount of a run outlives it.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
@@ -31,9 +31,10 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
             if call["status"] == 200:
                 counts.update([kind, f"by {call['client']}", f"at {call['role']}"])
                 counts.update(key for key in ("late", "granted") if call.get(key))
+                counts["dropped"] += call.get("reason") == "dropped"
             else:
                 counts["failed"] += 1
-    counts.update(it["kind"] for it in events["verified"] + events["expected"])
+    counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
     for log in fleet.folder.glob("node-*.log"):
         text = log.read_text(errors="replace")
         counts.update(away=text.count("stops voting"), lies=lies_told(log), panics=text.count("panicked"))
@@ -48,8 +49,9 @@ def run(name: str, options: argparse.Namespace) -> int:
     faults, lacking = Changes(fleet), []
     try:
         assert options.next or not plan.upgrades, "give --next the program that tests/next/build makes"
-        faults.heal()
-        for site in fleet.sites if name not in CASES else ():
+        for site in (loaded := [] if name in CASES else fleet.sites):
+            site.start()
+        for site in loaded:
             faults.load(site)
         if name == "hour":
             hour.restarts(faults, options.minutes)

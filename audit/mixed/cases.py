@@ -3,18 +3,25 @@
 import base64
 import json
 import os
+import re
+import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import stillframe
 
+from ..market import LIMIT
 from .changes import Changes
 from .clients import Client, Commands, Http, Python, Rust
 from .record import NO_ANSWER
 from .sites import Site, must
+
+DISPATCHER = Path(__file__).parents[2] / "examples/dispatcher.py"
 
 
 def expect(site: Site, rule: str, holds: object, what: object) -> None:
@@ -167,6 +174,51 @@ def topics_of(site: Site) -> dict[str, int]:
     return {topic: message["json"] for topic, message in json.loads(value)["topics"].items()}
 
 
+def mqtt_login(faults: Changes) -> None:
+    """A wrong password ends the bridge. A retained message has no time, and one too large is left out."""
+    serve(faults)
+    site, folder = faults.live()[0], faults.fleet.file.parent
+    must("mosquitto_passwd", "-c", "-b", folder / "users", "site", "right")
+    (folder / "broker.conf").write_text(f"user root\nlistener 1883 127.0.0.1\npassword_file {folder}/users\n")
+    site.spawn(["mosquitto", "-c", str(folder / "broker.conf")])
+    publish = partial(site.run, "mosquitto_pub", "-h", "127.0.0.1", "-u", "site", "-P", "right", "-q", 1)
+    assert faults.until(lambda: not publish("-r", "-t", "t/old", "-m", 1).returncode, 20), "no broker"
+    bridge = [str(site.program), "mqtt", "--topic=t/#", "--username=site", f"--password-file={folder}/word"]
+    (folder / "word").write_text("wrong\n")
+    done = site.run("timeout", 20, *bridge)
+    expect(site, "mqtt", done.returncode == 1, done)
+    (folder / "word").write_text("right\n")
+    site.spawn(bridge)
+    expect(site, "mqtt", faults.until(lambda: topics_of(site) == {"t/old": 1}, 20), topics_of(site))
+    value = json.loads(base64.b64decode(ask(site)["slots"][site.slot]["value"]))
+    expect(site, "mqtt", value["topics"]["t/old"]["at_ms"] is None, value)
+    publish("-t", "t/old", "-m", json.dumps("x" * 70000))
+    publish("-t", "t/new", "-m", 2)
+    is_right = faults.until(lambda: topics_of(site) == {"t/old": 1, "t/new": 2}, 20)
+    expect(site, "mqtt", is_right and "t/old" in site.log.read_text(), topics_of(site))
+
+
+def agents(faults: Changes) -> None:
+    """The example agents sell no more than the limit, through faults and their own restarts."""
+    serve(faults)
+    command = [sys.executable, str(DISPATCHER), "http://127.0.0.1:7400", "--seconds=600", "--period=3"]
+    running = {site: site.spawn(command) for site in faults.live("voter", "light")}
+    for fault in ["blackout", "wipe", "pause", "wipe_guest", "cut", "restart"] * 2:
+        faults.wait(3)
+        getattr(faults, fault)()
+        running[site := faults.one("voter", "light")].kill()
+        running[site] = site.spawn(command)
+        faults.wait(faults.rng.random())
+        faults.heal()
+    sold = Counter[int]()
+    for site in running:
+        for sale in map(json.loads, re.findall(r'{"site".*?}', site.log.read_text())):
+            sold[sale["period"]] += sale["kw"]
+    assert max(sold.values()) > LIMIT * 0.8, "the line was never nearly full"
+    for period, kw in sold.items():
+        expect(site, "oversold", kw <= LIMIT, (period, kw))
+
+
 def refusals(faults: Changes) -> None:
     """Each documented refusal of a guest or of a claim has its code, and no effect."""
     serve(faults)
@@ -198,4 +250,6 @@ def refusals(faults: Changes) -> None:
     expect(voter, "refusals", not any(row["seq"] for row in ask(voter)["slots"]), "a slot was written")
 
 
-CASES: dict[str, Callable[[Changes], None]] = {it.__name__: it for it in (floors, withdrawn, mqtt, refusals)}
+CASES: dict[str, Callable[[Changes], None]] = {
+    it.__name__.replace("_", "-"): it for it in (floors, withdrawn, mqtt, mqtt_login, agents, refusals)
+}

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Sequence
 
+from ..market import LIMIT, RATING
 from .faults import Faults
 from .record import OPEN_PERIODS, now, period
 from .sites import Done, Mood, Site, must
@@ -57,10 +58,12 @@ class Changes(Faults):
         attempt.join()
         self.insist("submit", but=but)
 
+    def next_slot(self) -> int:
+        return 1 + max(site.slot for site in self.fleet.sites if site.role != "observer")
+
     def bring(self, role: str, slot: int | None, *words: object, but: Sequence[Site] = ()) -> None:
         """Makes a site, signs `words` with its key, and starts it."""
-        slots = 1 + max(site.slot for site in self.fleet.sites if site.role != "observer")
-        site = Site(self.fleet, slots if slot is None else slot, role)
+        site = Site(self.fleet, self.next_slot() if slot is None else slot, role)
         site.is_gone.value = True
         # Among hidden voters, joining is an open bug with a test of its own.
         if joins := not self.plan.hidden and self.rng.random() < 0.5:
@@ -152,6 +155,65 @@ class Changes(Faults):
         )
         self.submit()
 
+    def lower_terms(self) -> None:
+        """Lowers the pool's limit and ratings while their periods are on sale, and raises them again."""
+        limit, rating = self.rng.choice([LIMIT // 2, LIMIT]), self.rng.choice([RATING // 4, RATING // 2])
+        self.sign("pool", "line", f"--limit={limit}", f"--rating={rating}")
+        self.submit()
+        start = now()
+        self.sign("settle", "--free-from", period() + OPEN_PERIODS)
+        self.submit()
+        self.wait(3)
+        self.record.add("terms", start=start, limit=limit, rating=rating)
+        self.sign("pool", "line", f"--limit={LIMIT}", f"--rating={RATING}", f"--free-from={period()}")
+        self.submit()
+
+    def periods(self) -> None:
+        """Sites list fewer periods than are on sale, for a while."""
+        for count in self.rng.randint(1, 3), 100:
+            self.sign("pool", "line", f"--periods={count}")
+            self.submit()
+            self.wait(2)
+
+    def operator(self) -> None:
+        self.sign("operator", "--new-key=new.key")
+        self.submit()
+        self.fleet.file.with_name("new.key").replace(self.fleet.file.with_name("operator.key"))
+
+    def apply(self) -> None:
+        """A host list adds two sites that have run `join`, and retires one."""
+        if not self.can_do_with_fewer() or len(self.live("voter")) > 10:
+            return
+        (old := self.one("voter")).is_faulty = True
+        (keys := self.fleet.folder / f"keys-{now()}").mkdir()
+        for site in (new := [Site(self.fleet, self.next_slot(), "voter") for _ in range(2)]):
+            must(site.program, "join", "--dir", site.folder, self.fleet.file)
+            shutil.copy(site.folder / "public.key", keys / f"{site.ip}.key")
+            site.is_faulty = True
+            site.start()
+            self.load(site)
+        rows = [f"{site.ip},r{site.slot % 2}\n" for site in self.live("voter") if site is not old]
+        self.fleet.file.with_name("hosts.csv").write_text("".join(rows))
+        self.note("roster apply", old, *new)
+        command = f"apply hosts.csv --keys={keys} --retire --wait=40"
+        self.submit([old, *new], first=command)
+        self.insist(*command.split(), but=[old, *new])
+        self.record.add("shut-out", site=old.name)
+        self.remove(old)
+
+    def change_while_away(self) -> None:
+        """The voters change while one on a thin link has stopped voting."""
+        self.calm(has_victims=False)
+        self.thinned.append(site := self.one("voter"))
+        said = len(site.log.read_text())
+        site.limit(self.plan.thin_kbit)
+        if self.until(lambda: "stops voting" in site.log.read_text()[said:], 30):
+            for change in self.rng.sample([self.add, self.rekey, self.retire, self.demote], 2):
+                before = self.fleet.file.read_text()
+                change()
+                if self.fleet.file.read_text() != before:
+                    self.note("change while away", site)
+
     def limit(self) -> None:
         self.sign("limit", self.one("light").slot, "--value-bytes", self.rng.randint(257, 2048))
         self.submit()
@@ -165,7 +227,9 @@ class Changes(Faults):
         self.sign("move", self.one("voter").slot, "--region=withdrawn")
         self.refile()
         self.note("roster withdraw")
+        self.fleet.is_withdrawing.value = True
         self.insist("withdraw")
+        self.fleet.is_withdrawing.value = False
 
     def disaster(self) -> None:
         """Every voter is salvaged at rest, so the restart may lose nothing."""
@@ -217,7 +281,7 @@ class Changes(Faults):
             return
         self.has_switched = True
         self.heal()
-        self.install(self.running(False, "voter")[self.spare() :], True)
+        self.install(self.running(False, "voter")[max(0, self.spare() - len(self.thinned)) :], True)
         self.wait(3)
         version = int(re.findall(r"Wire version: (\d+)", self.roster("show").stdout)[0]) + 1
         behind, command = self.running(False, "voter"), f"version {version} --leave-behind={self.f()}"

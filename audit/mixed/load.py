@@ -43,7 +43,8 @@ class Load:
         self.claims: list[Event] = []
 
     def run(self) -> None:
-        acts = [self.update, self.late_update, self.scan, self.scan, self.market, self.watch]
+        acts = [self.update, self.late_update, self.scan, self.scan]
+        acts += [self.market] * self.plan.traders + [self.ages] * self.plan.asks_ages + [self.watch]
         threads = [threading.Thread(target=self.repeat, args=[act], daemon=True) for act in acts]
         for thread in threads:
             thread.start()
@@ -133,10 +134,19 @@ class Load:
         views.close()
         time.sleep(self.rng.uniform(0, 2))
 
+    def ages(self) -> None:
+        start = now()
+        status, answer = self.http.request("GET", "/v1/overview")
+        if status == 200 and not self.site.lie:
+            ages = [(row["seq"], row["age_min_ms"], row["age_ms"]) for row in answer["slots"]]
+            self.fleet.record.add("ages", site=self.site.name, start=start, ages=ages)
+
     def verify(self, answer: Any) -> None:
         path = self.fleet.folder / f"proof-{os.urandom(6).hex()}.json"
         path.write_text(json.dumps(answer))
         command = [self.fleet.next or self.fleet.program, "verify", path, "--roster", self.fleet.file]
+        while self.fleet.is_withdrawing.value:
+            time.sleep(0.1)
         done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
         if done.returncode and not self.site.lie:
             return self.fleet.record.complain("proof", f"{path}: {done.stderr}")
@@ -148,16 +158,16 @@ class Load:
         if self.fleet.mood.value >= Mood.AT_REST:
             return
         rng, event = self.rng, self.begin(client="http", choice=None)
-        self.claims = [claim for claim in self.claims if claim["period"] >= period() - 1]
+        claims = self.claims = [claim for claim in self.claims if claim["period"] >= period() - 1]
         draw, query = rng.random(), f"?timeout_ms={event['ms']}"
         if draw < 0.2 or self.site.role == "observer":
             event["period"] = max(0, period() + rng.randrange(-2, OPEN_PERIODS))
             reply = self.http.request("GET", f"/v1/free{query}&pool=line&period={event['period']}")
             return self.finish("free", event, reply)
-        if draw > 0.55 or not self.claims:
+        if draw > 0.55 or not claims:
             when, amount = period() + rng.randrange(OPEN_PERIODS), rng.randint(1, RATING)
-            self.claims.append({"pool": "line", "period": when, "id": os.urandom(6).hex(), "amount": amount})
-        body = dict(self.claims[-1] if draw > 0.55 else rng.choice(self.claims))
+            claims.append({"pool": "line", "period": when, "id": os.urandom(6).hex(), "amount": amount})
+        body = dict(claims[-1] if draw > 0.55 else rng.choice(claims))
         if draw < 0.3:
             kind, body["keep"] = "give-back", body.pop("amount") // 2 * rng.randrange(2)
         else:

@@ -10,6 +10,7 @@ class Plan:
     light: int = 2
     observers: int = 1
     hidden: int = 0  # Voters behind NAT.
+    tcp_only: int = 0  # Voters whose firewalls drop UDP. With any, all paths also lose large packets.
     liars: int = 0
     lie: str = "mixed"  # As for `stillframe-liar`, or "gateway" for liars that lie to guests.
     hostile: str = ""  # A lie for each of the last light sites.
@@ -20,6 +21,8 @@ class Plan:
     large: bool = False  # Views are so large that both libraries take values ahead.
     equal: bool = False  # Most values are one of two.
     upgrades: bool = False  # It needs a next release.
+    traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
+    asks_ages: bool = False  # Each site's status page is open.
     gap: float = 0.1  # A client's mean pause, in seconds.
     storms: int = 2
     storm_seconds: float = 22
@@ -27,7 +30,7 @@ class Plan:
 
 
 PLANS = {
-    "crashes": Plan("kill restart pause cut wipe blackout copy wipe_guest old_guest"),
+    "crashes": Plan("kill restart pause cut wipe blackout copy wipe_guest old_guest", asks_ages=True),
     "power": Plan("power power restart cut wipe move wipe_guest", own_disks=True, large=True),
     "guests": Plan(
         "rekey_light wipe_guest old_guest admit limit retire_light blackout cut",
@@ -84,6 +87,24 @@ PLANS = {
         storm_seconds=40,
         needs="away",
     ),
+    "away": Plan(
+        "change_while_away restart",
+        voters=11,
+        thin_kbit=400,
+        equal=True,
+        asks_ages=True,
+        storm_seconds=50,
+        needs="change while away",
+    ),
+    "firewalls": Plan(
+        "restart blackout cut wipe rekey wipe_guest rebind", tcp_only=2, hidden=2, round_trip_ms=10
+    ),
+    "terms": Plan(
+        "lower_terms lower_terms periods rekey_light blackout wipe wipe_guest pause",
+        traders=4,
+        needs="terms, dropped",
+    ),
+    "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
     "upgrade": Plan(
         "upgrade upgrade upgrade downgrade switch switch kill cut blackout",
         upgrades=True,

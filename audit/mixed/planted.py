@@ -30,12 +30,18 @@ def mix_a_part(events: Events) -> None:
 def repeat(events: Events, times: int, **changes: object) -> None:
     given = {it["id"] for it in events["give-back"]}
     grant = next(it for it in events["reserve"] if it.get("granted") and it["id"] not in given)
+    grant = grant | {"start": grant["end"] + 1e-6, "end": grant["end"] + 2e-6}
     events["reserve"] += [grant | changes | {"id": grant["id"] + "+" * n} for n in range(times)]
 
 
 def supersede_all(events: Events) -> None:
     for update in events["update"]:
         update.get("ack", {})["superseded"] = True
+
+
+def set_ages(events: Events, ms: int) -> None:
+    for page in events["ages"]:
+        page["ages"] = [(seq, ms, ms) for seq, _, _ in page["ages"]]
 
 
 PLANTS: dict[str, Callable[[Events], object]] = {
@@ -57,6 +63,9 @@ PLANTS: dict[str, Callable[[Events], object]] = {
     "order": lambda it: acks(it)[0]["ack"].update(seq=2**60),
     "superseded": supersede_all,
     "oversold": lambda it: repeat(it, 3, amount=300),
+    "lower-terms": lambda it: it["terms"].append({"start": 0, "end": 10**6, "limit": 500, "rating": 400}),
+    "too-old": lambda it: set_ages(it, 10**6),
+    "too-young": lambda it: set_ages(it, 0),
     "repeat": lambda it: repeat(it, 1, granted=False, reason="limit"),
     "free": lambda it: [call.update(free=1000) for call in it["free"]],
     "stall": lambda it: it["calm"].append({"start": -2, "end": -1, "sites": ["node-0"]}),

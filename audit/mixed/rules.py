@@ -44,6 +44,7 @@ class Rules:
     def violations(self) -> Violations:
         for rule in self.answers, self.real_time, self.one_chain, self.values, self.market, self.progress:
             yield from rule()
+        yield from self.ages()
 
     def answers(self) -> Violations:
         """What can be judged from one answer alone."""
@@ -163,6 +164,21 @@ class Rules:
                 yield "superseded", update
             reach = max(reach, placed_by(update))
 
+    def ages(self) -> Violations:
+        """A value took effect after its update was sent, and before any fresh answer showed it."""
+        sent = {(it["slot"], it["ack"]["seq"]): it for it in sorted(self.acks, key=START)}
+        shown: dict[tuple[int, int], Event] = {}
+        for answer in sorted(self.fresh, key=END) if self.events["ages"] else ():
+            for version in seqs_of(answer).items():
+                shown.setdefault(version, answer)
+        for page in self.events["ages"]:
+            for slot, (seq, least_ms, most_ms) in enumerate(page["ages"]):
+                update, first = sent.get((slot, seq)), shown.get((slot, seq))
+                if update and least_ms and update["start"] > page["end"] - least_ms / 1000:
+                    yield "too-old", (slot, update, page)
+                if first and most_ms is not None and first["end"] < page["start"] - (most_ms + 1) / 1000:
+                    yield "too-young", (slot, first, page)
+
     def market(self) -> Violations:
         """A grant counts from its answer until its give-back is sent."""
         calls = [(it["end"], it) for it in self.events["reserve"] if it["status"] == 200]
@@ -171,12 +187,15 @@ class Rules:
         sold: dict[int, Counter[int]] = defaultdict(Counter)
         kept: dict[str, int] = defaultdict(lambda: RATING)
         granted: dict[str, int] = {}
+        granted_at: dict[str, float] = {}
+        first_sent = {it["id"]: it["start"] for it in sorted(self.events["reserve"], key=START, reverse=True)}
         for at, call in sorted(calls, key=itemgetter(0)):
             claim, sites = call["id"], sold[call["period"]]
             kept[claim] = min(kept[claim], call.get("keep", RATING))
             if (
                 call.get("reason") in ("limit", "rating", "contested")
                 and granted.get(claim) == call["amount"]
+                and granted_at[claim] < call["start"]
             ):
                 yield "repeat", call
             if call.get("granted") or claim in granted:
@@ -186,10 +205,19 @@ class Rules:
                 sites[call["slot"]] += granted[claim] - before
                 if sites.total() > LIMIT or sites[call["slot"]] > RATING:
                     yield "oversold", (dict(sites), call)
+                if granted_at.setdefault(claim, at) == at and granted[claim]:
+                    yield from self.lower_terms(first_sent[claim], call, sites)
         for call in self.events["free"]:
             sure = sum(by for at, by in steps[call["period"]] if at < call["start" if by > 0 else "end"])
             if call["status"] == 200 and call["free"] > LIMIT - sure:
                 yield "free", (sure, call)
+
+    def lower_terms(self, first_sent: float, grant: Event, sites: Counter[int]) -> Violations:
+        """They bind a claim if they were in force from its first call until its grant."""
+        for terms in self.events["terms"]:
+            is_bound = terms["start"] < first_sent and grant["end"] < terms["end"]
+            if is_bound and (sites.total() > terms["limit"] or sites[grant["slot"]] > terms["rating"]):
+                yield "lower-terms", (terms, dict(sites), grant)
 
     def progress(self) -> Violations:
         calls: dict[str, list[Event]] = defaultdict(list)

@@ -27,6 +27,10 @@ NAT = """table ip nat {
     chain outward { type nat hook postrouting priority 100; oifname "eth0" masquerade fully-random; }
 }
 """
+FIREWALL = """table ip firewall {
+    chain inward { type filter hook prerouting priority -450; iifname "eth0" %s drop; }
+}
+"""
 
 
 class Mood(enum.IntEnum):
@@ -115,6 +119,12 @@ class Site:
         with self.host.entered():
             must("nft", "-f", "-", text=NAT)
 
+    def drop(self, packets: str) -> None:
+        """Loses them in silence, before any fragments are joined."""
+        with self.host.entered():
+            must(*["ip", "link", "set", "eth0", "mtu", "1500"])
+            must("nft", "-f", "-", text=FIREWALL % packets)
+
     def limit(self, kbit: int) -> None:
         """Caps its link each way, or with 0 lifts the cap."""
         for end, device in (self.host, "eth0"), (self.fleet.network.bridge, f"v{self.number}"):
@@ -152,6 +162,8 @@ class Fleet:
         self.next = next_ if plan.upgrades else None
         self.rng, self.record = random.Random(f"{seed} {plan.faults}"), Record(folder / "record")
         self.file, self.mood = folder / "fleet/roster.toml", multiprocessing.RawValue(ctypes.c_int)
+        # Until `withdraw` returns, that file has a rival of the roster that comes into force.
+        self.is_withdrawing = multiprocessing.RawValue(ctypes.c_bool)
         roles = ["voter"] * plan.voters + ["light"] * plan.light + ["observer"] * plan.observers
         self.network = (SlowNetwork if plan.round_trip_ms else Network)(len(roles) + SPARE_HOSTS)
         if isinstance(self.network, SlowNetwork):
@@ -164,6 +176,10 @@ class Fleet:
         self.cast_liars()
         for site in self.rng.sample(self.live("voter"), plan.hidden):
             site.hide()
+        for site in self.sites * bool(plan.tcp_only):
+            site.drop("ip length > 1280")
+        for site in self.rng.sample(self.live("voter"), plan.tcp_only):
+            site.drop("ip protocol udp")
         for site in self.sites * plan.own_disks:
             site.move_to_own_disk()
 
