@@ -259,7 +259,7 @@ In two runs, fibre had 242 / 1,273 and 326 / 1,576, with 1 and 39 failed updates
 Only the first was run. Thin sites finished 95% of their scans and 83% of their updates, with medians of 2.9 and 3.7 s. But 1.1% of the updates failed on fibre and 1.5% on cellular links.
 This set lost 0.14 of its processor time to other tenants, and the failures were at machines whose voters had left the rounds as thin ones do.
 
-## The last three sets of machines
+## Fifteenth and sixteenth sets of machines
 
 **Question.** What are the figures of 0.4.0, in turn with 0.3.0: on the fleet, with light sites, on the mixed fleet and with 2,000 voters? Each needs machines or packets of its own size.
 
@@ -268,3 +268,8 @@ By the medians, scan p99 is 0.77 of that of 0.3.0, acknowledgment p99 0.73, and 
 and 0.03 to 0.04 in those of 0.3.0, which favours the former. Two machines were starved, and with 199 nodes killed [the fleet stalled](bugs/bare-quorum-with-starved-voters.md).
 
 The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-simplex.md), 600 from these medians, and 2,000 from the thirteenth set.
+
+## Seventeenth set of machines
+
+**Questions.** What do the last sites wait for after a blackout of 600? And does a bare quorum with starved voters stall there for the reason that it does among 40 on one machine?
+One machine cannot tell, because 600 nodes fill its processors. A build that traces each round runs both cases once.
