@@ -273,3 +273,9 @@ The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-
 
 **Questions.** What do the last sites wait for after a blackout of 600? And does a bare quorum with starved voters stall there for the reason that it does among 40 on one machine?
 One machine cannot tell, because 600 nodes fill its processors. A build that traces each round runs both cases once.
+
+With 199 nodes killed and six more stopped for 300 ms of every 400, the stall came again: 17,680 operations timed out.
+
+## Eighteenth set of machines
+
+**Questions.** Do the drafts cure that stall, the cost of the lie `corrupt`, and the age of the oldest slot? All three show only among 600 nodes that have processors to spare.
