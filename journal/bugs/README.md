@@ -271,6 +271,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [proxy-without-http2](proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [refused-stream-fails-lines](refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
 | [root-locks-the-node-out](root-locks-the-node-out.md) | A command run as root locked the node out of its log |
+| [memory-kept-after-a-restart](memory-kept-after-a-restart.md) | The allocator kept what reading the log had taken |
 
 ## A test or a document was at fault
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use stillframe_client::Error;
 
-use crate::common::Cluster;
+use crate::common::{Cluster, Process};
 
 #[tokio::test]
 async fn every_node_sees_every_update() {
@@ -137,4 +137,26 @@ async fn the_largest_values_survive_a_blackout_and_a_catch_up() {
     fs::remove_dir_all(cluster.folder(6).join("data")).unwrap();
     cluster.start_all().await;
     assert!(cluster.scan(6).await == values);
+}
+
+#[tokio::test]
+async fn a_restarted_node_gives_back_the_memory_that_reading_its_log_took() {
+    const LOG_BYTES: u64 = 32 << 20;
+    const RESIDENT: &str = "process_resident_memory_bytes";
+    let mut cluster = Cluster::init(1);
+    let start = async |cluster: &mut Cluster| {
+        let mut command = cluster.command(0);
+        command.arg(format!("--set=tuning.checkpoint_after_bytes={}", 2 * LOG_BYTES));
+        cluster.nodes[0] = Some(Process::spawn(&mut command));
+        cluster.ready(0).await;
+        cluster.metric(0, RESIDENT).await
+    };
+    let fresh = start(&mut cluster).await;
+    while fs::metadata(cluster.log_file(0)).unwrap().len() < LOG_BYTES {
+        let noise = String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(1 << 16));
+        cluster.update(0, &noise).await;
+    }
+    cluster.kill(0);
+    let kept = start(&mut cluster).await - fresh;
+    assert!(kept < (LOG_BYTES / 2) as f64, "it keeps {kept} bytes more than a fresh node");
 }

@@ -98,6 +98,8 @@ fn serve<P: Machine + Send>(
     let identity = Identity { cluster: listing.cluster, member };
     let usage = Usage::of(&config.folder, &config.keys);
     let (mut log, mut found) = usage.open_log(folder, identity)?;
+    // Reading the log took several times its size. Give that back before anything lasting is put in it.
+    mimalloc::collect(true);
     let has_written = match &mut found {
         Found::Records(records) => usage.vet(&mut log, records)?,
         Found::Damage(_) => false,
@@ -131,6 +133,8 @@ fn serve<P: Machine + Send>(
         usage.note(site.roster())?;
     }
     let log_is_past = last_restart_in(checkpoint, site.roster());
+    // The core has used up the log's records, so their memory can go back too.
+    mimalloc::collect(true);
     let first_roster = site.roster().clone();
     let note_use = move || usage.note(&first_roster);
     disk.volatile.set(volatile.is_some().into());

@@ -84,7 +84,8 @@ impl Layout {
 
     fn contents(self, file: &[u8], stamp: &[u8]) -> Vec<u8> {
         let (first, others) = file.split_at(file.len().min(SECTOR_BYTES));
-        let mut contents = first.to_vec();
+        let mut contents = Vec::with_capacity(file.len());
+        contents.extend(first);
         for sector in others.chunks(SECTOR_BYTES) {
             let (found, bytes) = sector.split_at(sector.len().min(self.stamp_bytes));
             let flips: u32 = found.iter().zip(stamp).map(|(a, b)| (a ^ b).count_ones()).sum();
