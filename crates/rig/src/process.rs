@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::until;
@@ -33,9 +33,15 @@ impl Process {
         String::from_utf8_lossy(&fs::read(&self.log).unwrap_or_default()).into()
     }
 
+    /// With SIGSTOP, it returns once every thread has stopped. On a busy machine, the others run on
+    /// until the one that takes the signal gets a core.
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal)
-            .expect("the process has not been reaped");
+        let pid = Pid::from_child(&self.child);
+        kill_process(pid, signal).expect("the process has not been reaped");
+        if signal == Signal::STOP {
+            let ends = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), ends).expect("it is a child");
+        }
     }
 }
 
