@@ -4,13 +4,14 @@
 //! the token.
 #![cfg(target_os = "linux")]
 
+use std::fs::File;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpSocket;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
 
@@ -19,9 +20,6 @@ use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
 
 const PEAK_MIB_MAX: u64 = 256;
 const SPAN: Duration = Duration::from_secs(3);
-
-/// One crowd has the machine at a time. Across processes, `.config/nextest.toml` sees to that.
-static FLOOR: Mutex<()> = Mutex::const_new(());
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
@@ -125,13 +123,20 @@ async fn member(
     }
 }
 
+/// One crowd has the machine at a time, until this file is dropped.
+fn take_turn() -> File {
+    let file = File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/floods.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
 /// So many connections send those bytes, and each comes back when it is closed. Meanwhile every
 /// operation must succeed, of a client that stays connected and of clients that come new.
 async fn withstands(crowds: Vec<(usize, Manner, Vec<u8>)>) {
-    let _floor = FLOOR.lock().await;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let node = Guarded::running(4).await;
+    let _turn = take_turn();
     let regular = node.client(TOKEN);
     regular.update("x".repeat(65_536)).await.unwrap();
     for other in 1..4 {
