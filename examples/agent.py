@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import stillframe
 from fleet import Fleet
+from writer import Displaced, Writer
 
 POOL = "line"
 UPDATES_A_SECOND = 20
@@ -25,12 +26,12 @@ class Agent:
 
     def __init__(self, node: stillframe.AsyncClient, telemetry: Callable[[], bytes]) -> None:
         self.node, self.telemetry = node, telemetry
-        self.fleet = Fleet()
+        self.fleet, self.writer = Fleet(), Writer(node)
         self.tally: Counter[str] = Counter()
         """Calls that have ended, by kind and outcome."""
 
     async def run(self) -> None:
-        """Ends only if the node refuses a request."""
+        """Ends only if the node refuses a request, or with `Replaced` once a later agent writes."""
 
         async def repeat(call: Callable[[], Awaitable[object]], rate: float) -> None:
             async for _ in ticks(rate):
@@ -39,12 +40,24 @@ class Agent:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(repeat(self.scan, SCANS_A_SECOND))
             tasks.create_task(repeat(self.note_liars, 1))
-            # An acknowledgment can take many ticks, so updates overlap.
+            async for _ in ticks(SCANS_A_SECOND):
+                try:
+                    if await self.attempt(self.open):
+                        await self.keep_publishing()
+                except* Displaced:
+                    pass
+
+    async def open(self) -> None:
+        await self.writer.open(self.telemetry())
+
+    async def keep_publishing(self) -> None:
+        # An acknowledgment can take many ticks, so updates overlap.
+        async with asyncio.TaskGroup() as updates:
             async for _ in ticks(UPDATES_A_SECOND):
-                tasks.create_task(self.attempt(self.publish))
+                updates.create_task(self.attempt(self.publish))
 
     async def publish(self) -> None:
-        await self.node.update(self.telemetry())
+        await self.writer.update(self.telemetry())
 
     async def scan(self) -> None:
         began = time.monotonic()

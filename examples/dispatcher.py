@@ -21,6 +21,7 @@ import msgspec
 import stillframe
 from agent import POOL, SCANS_A_SECOND, Agent, log, ticks
 from fleet import State
+from writer import Replaced
 
 TALLY_SECONDS = 5
 
@@ -96,7 +97,8 @@ async def trade(
                 limits.append((await node.free(POOL, int(time.time() / options.period))).limit)
                 break
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(agent.run())
+            if not options.only_sell:
+                tasks.create_task(agent.run())
             tasks.create_task(take_bids(agent, status, options.period, sold))
             tasks.create_task(log_states(agent, status.slot))
             tasks.create_task(log_tallies(agent, status.slot))
@@ -111,7 +113,7 @@ async def trade_at_all(options: argparse.Namespace) -> tuple[Counter[int], int]:
                 sites.create_task(trade(url, options, sold, limits))
     except* TimeoutError:
         pass
-    except* stillframe.Refused as refusals:
+    except* (stillframe.Refused, Replaced) as refusals:
         cause: Exception = refusals
         while isinstance(cause, ExceptionGroup):
             cause = cause.exceptions[0]
@@ -125,6 +127,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=10, help="how long to trade")
     parser.add_argument("--period", type=float, default=1, help="seconds in a delivery period")
     parser.add_argument("--timeout", type=float, default=2, help="seconds to wait for a node")
+    parser.add_argument("--only-sell", action="store_true", help="leave telemetry to another agent")
     parser.add_argument(
         "--naive", dest="kind", action="store_const", const=NaiveAgent, default=Agent,
         help="sell on a scan alone",

@@ -1,4 +1,4 @@
-"""What the example agent believes of the other sites."""
+"""What the example agent believes of the other sites, and when it stops."""
 
 import asyncio
 import time
@@ -8,6 +8,8 @@ import pytest
 from agent import Agent
 from fleet import SILENT_SECONDS, Fleet
 from harness import PATIENCE, Cluster
+from test_order import restart
+from writer import Displaced, Replaced, Writer
 
 from stillframe import AsyncClient, Slot, View
 
@@ -61,3 +63,82 @@ def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
     assert fleet.state(slot) == "lying"
     fleet.view = msgspec.structs.replace(fleet.view, retired=(0,))
     assert fleet.state(slot) == "retired"
+
+
+async def writing(node: AsyncClient, value: bytes) -> Writer:
+    writer = Writer(node)
+    await writer.open(value)
+    await writer.update(value)
+    return writer
+
+
+async def open_again(writer: Writer) -> None:
+    with pytest.raises(Displaced):
+        await writer.update(b"refused")
+    await writer.open(b"opens again")
+    await writer.update(b"goes on")
+
+
+@pytest.mark.parametrize("wipe", [False, True])
+async def test_only_the_latest_agent_goes_on_after_a_restart(cluster: Cluster, wipe: bool) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        old, new = await writing(node, b"old"), await writing(node, b"new")
+        await asyncio.to_thread(restart, cluster, wipe)
+        with pytest.raises(Replaced):
+            await open_again(old)
+        assert (await node.scan()).slots[0].value == b"new"
+        await open_again(new)
+
+
+async def test_an_agent_stops_only_for_a_successor_that_writes(cluster: Cluster) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        old = await writing(node, b"old")
+        await Writer(node).open(b"dies at once")
+        await open_again(old)
+        await writing(node, b"new")
+        with pytest.raises(Replaced):
+            await open_again(old)
+
+
+async def test_an_agent_that_opens_again_gives_way_to_one_that_wrote_meanwhile(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        old, new = await writing(node, b"old"), Writer(node)
+        await new.open(b"new")
+
+        async def slow_scan() -> View:
+            patch.undo()
+            view = await node.scan()
+            await new.update(b"new")
+            return view
+
+        with monkeypatch.context() as patch:
+            patch.setattr(node, "scan", slow_scan)
+            with pytest.raises(Replaced):
+                await open_again(old)
+        await open_again(new)
+
+
+async def test_an_agent_goes_on_although_a_disaster_set_its_slot_back(cluster: Cluster) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        await writing(node, b"old")
+        saved = await node.scan(proof=True)
+        new = await writing(node, b"new")
+        await asyncio.to_thread(cluster.restart, saved)
+        assert (await node.scan()).slots[0].value == b"old"
+        await open_again(new)
+
+
+async def test_of_two_agents_that_start_at_once_one_stops(cluster: Cluster) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        agents = [Agent(node, lambda: b"%d" % time.monotonic_ns()) for _ in range(2)]
+        pair = {asyncio.create_task(agent.run()): agent for agent in agents}
+        async with asyncio.timeout(PATIENCE):
+            [ended], [running] = await asyncio.wait(pair, return_when=asyncio.FIRST_COMPLETED)
+            assert "another program" in repr(ended.exception())
+            (tally := pair[running].tally).clear()
+            while tally["publish"] < 20:
+                await node.scan()
+        assert running.cancel()
+        await asyncio.wait([running])

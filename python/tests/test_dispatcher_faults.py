@@ -15,7 +15,16 @@ from pathlib import Path
 
 import dispatcher
 import pytest
-from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster, Processes, wait_for, wait_until_ready
+from harness import (
+    LINE_KW,
+    PATIENCE,
+    SITE_KW,
+    WITH_POOL,
+    Cluster,
+    Processes,
+    wait_for,
+    wait_until_ready,
+)
 
 import stillframe
 
@@ -211,7 +220,7 @@ def test_a_proven_liar_is_noticed_and_sells_again_with_a_new_key(tmp_path: Path)
 
 def test_two_agents_at_each_node_share_its_rating(tmp_path: Path) -> None:
     with trading(tmp_path, sites=4) as (cluster, market):
-        second = Market(cluster, tmp_path, [])
+        second = Market(cluster, tmp_path, ["--only-sell"])
         try:
             second.start(*cluster.nodes)
             for _ in range(5):
@@ -223,6 +232,32 @@ def test_two_agents_at_each_node_share_its_rating(tmp_path: Path) -> None:
     assert max(market.kw_by_period().values()) <= LINE_KW
     by_site = (Counter({(it["site"], it["period"]): it["kw"]}) for it in market.sales())
     assert max(sum(by_site, Counter[tuple[int, int]]()).values()) <= SITE_KW
+
+
+def test_an_agent_that_has_been_replaced_stops(market: Cluster) -> None:
+    command = [*EXAMPLE, market.urls[0], "--seconds=inf"]
+    old = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def takes_over(new: stillframe.Client) -> bool:
+        """An opening that one of the agent's updates overtakes has no effect, and begins again."""
+        try:
+            new.update("", stamp=(new.scan().slots[0].seq, 0))
+        except stillframe.Unavailable as error:
+            if error.code != "stale_ticket":
+                raise
+            return False
+        return True
+
+    with old, market.client(0) as new:
+        try:
+            assert old.stdout
+            assert old.stdout.readline()
+            wait_for("the takeover", lambda: takes_over(new))
+            log = old.communicate(timeout=PATIENCE)[1]
+        finally:
+            old.kill()
+    assert old.returncode == 1
+    assert log.splitlines()[-1].endswith("another program writes this slot")
 
 
 def test_the_naive_dispatcher_oversells(tmp_path: Path) -> None:

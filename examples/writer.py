@@ -1,0 +1,68 @@
+"""Writes a site's slot until another program takes over. docs/api.md describes stamps."""
+
+import itertools
+
+import stillframe
+
+
+class Displaced(Exception):
+    """The node has restarted, or another program has opened. Call `Writer.open` again."""
+
+
+class Replaced(Exception):
+    """Another program has opened the slot and written to it."""
+
+
+class Writer:
+    """Until `open` is called, its updates have no stamp, and nothing shuts them out."""
+
+    def __init__(self, node: stillframe.AsyncClient) -> None:
+        self.node = node
+        self._number: int | None = None
+        self._steps = itertools.count(1)
+        self._sent: dict[int, int] = {}
+        """By step, the hash of each of its values that the slot may hold."""
+        self._has_written = False
+        self._restarted: int | None = None
+
+    async def open(self, value: bytes) -> None:
+        """Takes the slot over. No update may be under way."""
+        slot = (await self.node.status()).slot
+        seq = await self._look(slot)
+        self._sent[next(self._steps)] = hash(value)
+        # With `keep`, an opening that arrives after its program has died replaces no one.
+        self._number = (await self._send(value, (seq, 0), keep=True)).seq
+        if self._has_written:
+            # A successor may have written since the first look.
+            await self._look(slot)
+
+    async def update(self, value: bytes) -> None:
+        step = next(self._steps)
+        self._sent[step] = hash(value)
+        await self._send(value, None if self._number is None else (self._number, step))
+        self._sent = {later: it for later, it in self._sent.items() if later >= step}
+        self._has_written = True
+
+    async def _look(self, slot: int) -> int:
+        """The slot's seq, unless another program has overwritten this one's value."""
+        view = await self.node.scan()
+        # A restart after a disaster can bring back any earlier value.
+        self._has_written &= view.restarted == self._restarted
+        self._restarted, own = view.restarted, view.slots[slot]
+        if (
+            self._has_written
+            and own.value is not None
+            and hash(own.value) not in self._sent.values()
+        ):
+            raise Replaced("another program writes this slot")
+        return own.seq
+
+    async def _send(
+        self, value: bytes, stamp: tuple[int, int] | None, keep: bool = False
+    ) -> stillframe.Ack:
+        try:
+            return await self.node.update(value, stamp=stamp, keep=keep)
+        except stillframe.Refused as refusal:
+            if refusal.code in ("fenced", "writer_forgotten"):
+                raise Displaced from refusal
+            raise
