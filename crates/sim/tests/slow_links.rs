@@ -159,20 +159,28 @@ fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
 /// They might as well be liars. Every wait of a node follows the round trip that it has found.
 #[test]
 fn a_node_does_not_find_the_quorum_slow_while_it_can_do_without_the_slow_members() {
-    recipients_of_an_impatient_owner(true);
+    recipients_of_an_impatient_owner(0, true);
 }
 
 /// Each member that lacks its entries tries it as a source in the end. So for this count, none may.
 #[test]
 fn nor_does_it_send_its_entries_to_all() {
-    assert!(recipients_of_an_impatient_owner(false).len() < 15);
+    assert!(recipients_of_an_impatient_owner(0, false).len() < 15);
 }
 
-fn recipients_of_an_impatient_owner(may_subscribe: bool) -> Members {
+/// With seed 0, all of its row mates are slow. Where one is not, the bound needs no help.
+#[test]
+fn nor_does_it_with_other_slow_members_though_all_may_subscribe() {
+    (1..16).into_par_iter().for_each(|seed| {
+        assert!(recipients_of_an_impatient_owner(seed, true).len() < 15, "seed {seed}");
+    });
+}
+
+fn recipients_of_an_impatient_owner(seed: u64, may_subscribe: bool) -> Members {
     // Whether each member wants each other's bundles, by its last word.
     let wishes = Rc::<RefCell<BTreeMap<(NodeId, NodeId), bool>>>::default();
     let (caller, supplied) = (Rc::new(Cell::new(None)), Rc::<RefCell<Members>>::default());
-    let (mut world, pids) = with_a_slow_third_after(0, |world| {
+    let (mut world, pids) = with_a_slow_third_after(seed, |world| {
         let (wishes, caller, seen) = (wishes.clone(), caller.clone(), supplied.clone());
         world.filter(move |parcel, to| match &parcel.message {
             Message::Subscribe { on: true } if !may_subscribe && Some(to) == caller.get() => {
