@@ -242,8 +242,8 @@ def test_an_agent_that_has_been_replaced_stops(market: Cluster) -> None:
         """An opening that one of the agent's updates overtakes has no effect, and begins again."""
         try:
             new.update("", stamp=(new.scan().slots[0].seq, 0))
-        except stillframe.Unavailable as error:
-            if error.code != "stale_ticket":
+        except (stillframe.Unavailable, stillframe.Refused) as error:
+            if error.code not in ("stale_ticket", "fenced"):
                 raise
             return False
         return True
@@ -252,6 +252,9 @@ def test_an_agent_that_has_been_replaced_stops(market: Cluster) -> None:
         try:
             assert old.stdout
             assert old.stdout.readline()
+            # An agent gives way only once it has written, which its tallies show.
+            assert old.stderr
+            assert any('"publish":' in line for line in old.stderr)
             wait_for("the takeover", lambda: takes_over(new))
             log = old.communicate(timeout=PATIENCE)[1]
         finally:
