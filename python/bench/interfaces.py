@@ -3,14 +3,16 @@
 The server is the node's own, with no protocol behind it, so only the interface's share is left.
 The table has median milliseconds. `raw CBOR` is the least that a client can do: it takes no ticket,
 reads into a buffer that it keeps, and decodes nothing. curl and the commands write JSON to a pipe,
-and the time that their processes take to start and end is subtracted. A watch asks for changes
-only, and is timed from the start of an empty update until its view has come.
+and the time that their processes take to start and end is subtracted. `table` is a command without
+`--json`. A watch asks for changes only, and is timed from the start of an empty update until its
+view has come.
 """
 
 import argparse
 import asyncio
 import itertools
 import json
+import math
 import os
 import socket
 import statistics
@@ -170,14 +172,14 @@ def curl(case: Case) -> float:
     return case.time_process(lambda: words, idle=["curl", "-s", "file:///dev/null"])
 
 
-def commands(case: Case) -> float:
+def commands(case: Case, flags: tuple[str, ...] = ("--json",)) -> float:
     def words() -> list[str]:
         special = {
             "update-then-scan": ["update", "--scan"],
             "watch": ["watch", "--changes"],
             "reserve": ["reserve", f"--pool={POOL}", f"--period={period()}", "--amount=1"],
         }
-        return [case.program, *special.get(case.call, [case.call]), "--json", "--node", case.url]
+        return [case.program, *special.get(case.call, [case.call]), *flags, "--node", case.url]
 
     return case.time_process(words, idle=[case.program, "--version"])
 
@@ -224,6 +226,8 @@ INTERFACES: dict[str, Callable[[Case], float]] = {
     "raw CBOR": raw_cbor,
     "curl": curl,
     "commands": commands,
+    # Nothing in a watch's tables marks the end of a view.
+    "table": lambda case: math.nan if case.call == "watch" else commands(case, ()),
     "Rust": rust,
     "Python": python,
     "asyncio": lambda case: asyncio.run(python_asyncio(case)),
@@ -236,6 +240,7 @@ def main() -> None:
     parser.add_argument("server", help="the program of crates/api/benches/clients.rs")
     parser.add_argument("--slots", type=int, nargs="+", default=[4, 100, 600])
     parser.add_argument("--bytes", type=int, nargs="+", default=[100, 2048, 65536])
+    parser.add_argument("--values", choices=["binary", "text"], default="binary")
     parser.add_argument("--calls", choices=ROUTES, nargs="+", default=list(ROUTES))
     parser.add_argument("--count", type=int, default=25, help="calls for each figure")
     parser.add_argument("--one-in", type=int, default=1, help="one slot in so many changes")
@@ -243,7 +248,7 @@ def main() -> None:
     flags = parser.parse_args()
     print(f"{'':16} slots  bytes", *(f"{name:>8}" for name in INTERFACES))
     for slots, size in itertools.product(flags.slots, flags.bytes):
-        shape = map(str, [slots, size, flags.one_in, flags.wait_ms])
+        shape = map(str, [slots, size, flags.one_in, flags.wait_ms, flags.values])
         with running([flags.server, "serve", *shape]) as output:
             url, count = output.readline().decode().strip(), flags.count + WARM_UP_CALLS
             last, value = range(0, slots, flags.one_in)[-1], os.urandom(size)

@@ -1,8 +1,9 @@
 //! Times a scan's way from the driver to a client that has every value, without the protocol.
 //!
-//! `cargo bench -p stillframe-api` prints a table. With `-- serve SLOTS BYTES ONE_IN WAIT_MS` it
-//! serves such scans instead, so that other clients can be timed. With `-- URL CALL BYTES COUNT` it prints
-//! how many seconds each of the Rust client's calls took there. `scripts/bench/interfaces` uses both.
+//! `cargo bench -p stillframe-api` prints a table. With `-- serve SLOTS BYTES ONE_IN WAIT_MS KIND` it
+//! serves such scans instead, of `text` or `binary` values, so that other clients can be timed. With
+//! `-- URL CALL BYTES COUNT` it prints how many seconds each of the Rust client's calls took there.
+//! `scripts/bench/interfaces` uses both.
 
 #[path = "../tests/api/snapshots.rs"]
 mod snapshots;
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use snapshots::{after, in_second_roster, random, refilled};
 use stillframe_api::{Command, Settings, channel, serve};
@@ -58,13 +60,27 @@ fn roster(slots: usize) -> Arc<Roster> {
     Arc::new(first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap())
 }
 
+/// A line of JSON that is not all ASCII, cut short if `length` is under 24.
+fn text(length: usize) -> Bytes {
+    let reading = String::from_iter((24..length).map(|_| fastrand::alphanumeric()));
+    Bytes::from(format!("{{\"unit\":\"°C\",\"log\":\"{reading}\"}}\n")).split_to(length)
+}
+
 /// Serves views in which one slot in `one_in` changes from each scan to the next.
 #[tokio::main(flavor = "current_thread")]
-async fn node(listener: TcpListener, slots: usize, bytes: usize, one_in: usize, wait: Duration) {
+async fn node(
+    listener: TcpListener,
+    slots: usize,
+    bytes: usize,
+    one_in: usize,
+    wait: Duration,
+    value: fn(usize) -> Bytes,
+) {
     let roster = roster(slots);
     let genesis = in_second_roster(&Snapshot::genesis(&roster));
     let count = VIEWS.min(VIEWS_BYTES_MAX.div_ceil(slots * bytes.max(1)));
-    let sets = Vec::from_iter((0..count).map(|_| refilled(&genesis, bytes)));
+    let set = |_| after(&genesis, (0..slots).map(|slot| (slot, value(bytes))));
+    let sets = Vec::from_iter((0..count).map(set));
     let mut sets = sets.iter().cycle();
     // Rounds must rise, or clients refuse them. The values' digests are reused, since they are slow.
     let mut following = |last: &Snapshot, draft: &mut Draft| {
@@ -143,7 +159,7 @@ async fn compare() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let cbor = Client::new(&address.to_string()).unwrap();
-        std::thread::spawn(move || node(listener, slots, VALUE_BYTES, one_in, QUORUM_WAIT));
+        std::thread::spawn(move || node(listener, slots, VALUE_BYTES, one_in, QUORUM_WAIT, random));
         let (json, scanner) = (cbor.clone().with_format(Format::Json), cbor.scanner());
         let name = |call| format!("{slots} slots, 1 in {one_in} changed: {call}");
         if one_in == 1 {
@@ -196,11 +212,12 @@ fn main() {
     let number = |word: &String| word.parse::<usize>().unwrap();
     match &words[..] {
         [url, call, bytes, count] => print_waits(url, call, number(bytes), number(count)),
-        [_serve, slots, bytes, one_in, wait_ms] => {
+        [_serve, slots, bytes, one_in, wait_ms, kind] => {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             println!("http://{}", listener.local_addr().unwrap());
             let wait = Duration::from_millis(number(wait_ms) as u64);
-            node(listener, number(slots), number(bytes), number(one_in), wait);
+            let value = if kind == "text" { text } else { random };
+            node(listener, number(slots), number(bytes), number(one_in), wait, value);
         }
         _ => compare(),
     }
