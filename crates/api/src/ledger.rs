@@ -243,8 +243,14 @@ impl Ledger {
         self.held > HELD_BYTES_SOFT / 2 && self.balances.get(&id).is_some_and(|it| it.backlog > 0)
     }
 
+    /// One large view is no shortage, or it would always be sent in the smallest chunks.
     pub fn is_short(&self) -> bool {
-        self.held > HELD_BYTES_SOFT
+        self.held.checked_sub(HELD_BYTES_SOFT).is_some_and(|over| over > self.unusual_bytes())
+    }
+
+    /// How much larger than usual the largest view is.
+    fn unusual_bytes(&self) -> usize {
+        self.views.keys().map(|(_, size)| size.saturating_sub(VIEW_BYTES_USUAL)).max().unwrap_or(0)
     }
 
     pub fn add(&mut self, id: u64, item: Item) {
@@ -353,8 +359,7 @@ impl Ledger {
             self.close_costliest(|balance| balance.rights() == Rights::None);
         }
         while self.is_short() {
-            let largest = self.views.keys().map(|(_, size)| *size).max().unwrap_or(0);
-            let held = self.held.saturating_sub(2 * largest.saturating_sub(VIEW_BYTES_USUAL));
+            let held = self.held.saturating_sub(2 * self.unusual_bytes());
             let now = Instant::now();
             let is_stuck = |balance: &Balance| {
                 balance.stuck_for(now) >= STUCK && balance.rights() > Rights::None
@@ -423,6 +428,15 @@ mod tests {
         ledger.show(id, Rights::Write);
         ledger.add(id, item);
         id
+    }
+
+    #[test]
+    fn one_large_view_is_no_shortage_but_a_crowd_that_reads_it_is() {
+        let mut ledger = Ledger::default();
+        connect(&mut ledger, Item::View((1, 40 << 20)));
+        assert!(!ledger.is_short());
+        (0..100).for_each(|_| _ = connect(&mut ledger, Item::Chunk(192 << 10)));
+        assert!(ledger.is_short());
     }
 
     #[tokio::test(start_paused = true)]
