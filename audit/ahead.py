@@ -6,6 +6,12 @@ from typing import Any
 from .wire import cbor
 
 
+def names(item: Any) -> list[tuple[int, int, bytes]]:
+    if "round" in item and "held" not in item:
+        return []  # A small view comes whole.
+    return list(zip(item["numbers"], item["seqs"], item["digests"], strict=True))
+
+
 @dataclass(frozen=True)
 class Stock:
     """What a client keeps between scans. It never changes, so scans that overlap can each build on one."""
@@ -20,14 +26,16 @@ class Stock:
         """
         values, (item, at) = dict(self.values), cbor(body)
         while at < len(body):
-            values |= {(it["slot"], it["seq"], it["digest"]): it["value"] for it in item["slots"]}
+            values |= zip(names(item), item["values"], strict=True)
             item, at = cbor(body, at)
         if "error" in item:
             return item, self
         by_name = {(slot, digest): value for (slot, _, digest), value in values.items()}
-        for it in item["slots"]:
-            if "digest" in it:
-                it["value"] = by_name[it["slot"], it["digest"]]
+        for slot, seq, digest in names(item):
+            mark = {"equivocated": True} if slot in item["equivocated"] else {}
+            value = by_name[slot, digest]
+            item["slots"].append({"slot": slot, "seq": seq, "digest": digest, "value": value} | mark)
+        item["slots"].sort(key=lambda it: it["slot"])
         shown = {it["slot"]: it for it in item["slots"]}
         kept = {
             (slot, seq, digest): value

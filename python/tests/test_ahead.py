@@ -111,13 +111,17 @@ def test_a_watch_is_sent_only_changes_and_yields_whole_views(
         assert sum(received) < VALUE_BYTES_MAX
 
 
+def named(value: bytes, seq: int) -> Item:
+    return {"numbers": [0], "seqs": [seq], "digests": [value.ljust(32)]}
+
+
 def handed(value: bytes, seq: int = 2) -> Item:
-    return {"slots": [{"slot": 0, "seq": seq, "digest": value.ljust(32), "value": value}]}
+    return named(value, seq) | {"values": [value]}
 
 
-def end(value: bytes, seq: int = 2, round_: int = 9, **marks: bool) -> Item:
-    slot = {"slot": 0, "seq": seq, "digest": value.ljust(32), **marks}
-    return {"round": round_, "id": "ab", "held": "cd", "slots": [slot]}
+def end(value: bytes, seq: int = 2, round_: int = 9, equivocated: bool = False) -> Item:
+    view = {"round": round_, "id": "ab", "held": "cd", "slots": []}
+    return view | named(value, seq) | {"equivocated": [0] * equivocated}
 
 
 @contextmanager
@@ -160,6 +164,8 @@ def test_a_value_that_was_not_kept_is_fetched_by_a_plain_scan() -> None:
         ([*[handed(b"new")] * 9, end(b"new", round_=11)], "too many values"),
         ([end(b"old", round_=10)], "has shown round 11"),
         ([end(b"old", round_=11) | {"held": "cd\r\nX: y"}], "held"),
+        ([end(b"old", round_=11) | {"seqs": []}], "differ in length"),
+        ([handed(b"new") | {"values": [b"a", b"b"]}], "differ in length"),
     ],
 )
 def test_a_scan_with_no_good_end_fails(items: list[Item], cause: str) -> None:

@@ -11,6 +11,8 @@ use serde::Deserialize;
 use crate::wire::Answer;
 use crate::{Ack, Choice, Error, Proof, Slot, View};
 
+pub(crate) const UNEVEN: &str = "its lists differ in length";
+
 /// A view if it has a round, a failure if it has a status, and otherwise values that come ahead.
 #[derive(Default)]
 pub(crate) struct Item<'a> {
@@ -25,6 +27,13 @@ pub(crate) struct Item<'a> {
     pub retired: Vec<u16>,
     pub restarted: Option<u32>,
     pub slots: Option<Vec<ItemSlot<'a>>>,
+    /// The slots whose values it hands over or names. `seqs` and `digests` have as many members.
+    pub numbers: Vec<u16>,
+    pub seqs: Vec<u64>,
+    pub digests: Vec<&'a [u8; 32]>,
+    pub values: Vec<&'a ByteSlice>,
+    /// Those of `numbers` that have this mark.
+    pub equivocated: Vec<u16>,
 }
 
 #[derive(Default)]
@@ -32,7 +41,6 @@ pub(crate) struct ItemSlot<'a> {
     pub slot: u16,
     pub seq: u64,
     pub value: Option<&'a [u8]>,
-    pub digest: Option<&'a [u8]>,
     pub equivocated: bool,
     pub void: bool,
 }
@@ -85,7 +93,6 @@ impl<'a> ItemSlot<'a> {
                 b"slot" => slot = Some(from.u16()?),
                 b"seq" => seq = Some(from.u64()?),
                 b"value" => rest.value = bytes_or_null(from)?,
-                b"digest" => rest.digest = bytes_or_null(from)?,
                 b"equivocated" => rest.equivocated = from.bool()?,
                 b"void" => rest.void = from.bool()?,
                 _ => from.skip()?,
@@ -139,11 +146,28 @@ impl<'a> Item<'a> {
                         ItemSlot::read(from).map(|it| slots.push(it))
                     })?;
                 }
+                b"numbers" => item.numbers = from.decode()?,
+                b"seqs" => item.seqs = from.decode()?,
+                b"digests" => each(from, Decoder::array, |from| {
+                    let digest = from.bytes()?.try_into().map_err(minicbor::decode::Error::message);
+                    digest.map(|it| item.digests.push(it))
+                })?,
+                b"values" => item.values = from.decode()?,
+                b"equivocated" => item.equivocated = from.decode()?,
                 _ => from.skip()?,
             }
             Ok(())
         })?;
+        if [item.seqs.len(), item.digests.len()] != [item.numbers.len(); 2] {
+            return Err(minicbor::decode::Error::message(UNEVEN));
+        }
         Ok(item)
+    }
+
+    /// The slot, seq and digest of each value that it hands over or names.
+    pub fn names(&self) -> impl Iterator<Item = (u16, u64, &'a [u8; 32])> {
+        let names = self.numbers.iter().zip(&self.seqs).zip(&self.digests);
+        names.map(|((slot, seq), digest)| (*slot, *seq, *digest))
     }
 
     /// The values share the memory of `bytes`, from which the item was read.
@@ -151,7 +175,7 @@ impl<'a> Item<'a> {
         let (Some(round), Some(id), Some(slots)) = (self.round, self.id, &self.slots) else {
             return Err(Error::garbled("it lacks its `round`, `id` or `slots`"));
         };
-        let share = |&ItemSlot { slot, seq, value, equivocated, void, .. }| {
+        let share = |&ItemSlot { slot, seq, value, equivocated, void }| {
             let value = value.map(|value| bytes.slice_ref(value));
             Slot { slot, seq, value, equivocated, void }
         };

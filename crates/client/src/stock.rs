@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::HeaderValue;
 
-use crate::cbor::Item;
+use crate::cbor::{Item, UNEVEN};
 use crate::changes::{Held, aged};
 use crate::wire::HOLDS_NOTHING;
-use crate::{Error, View};
+use crate::{Error, Slot, View};
 
 /// A larger stock is dropped when its scan ends, and the next scan is sent every value.
 const KEPT_BYTES_MAX: usize = 64 << 20;
@@ -67,18 +67,21 @@ impl<'a> Intake<'a> {
 
     /// Takes the values of `item`, which was read from `bytes`.
     pub fn add(&mut self, item: Item, bytes: &Bytes) -> Result<(), Error> {
-        for handed in item.slots.unwrap_or_default() {
-            let digest = handed.digest.and_then(|digest| digest.try_into().ok());
-            let (digest, value) =
-                digest.zip(handed.value).ok_or_else(|| Error::garbled("it has no round"))?;
-            let (slot, place) = (handed.slot, usize::from(handed.slot));
+        if item.slots.is_some() {
+            return Err(Error::garbled("it has no round"));
+        }
+        if item.values.len() != item.numbers.len() {
+            return Err(Error::garbled(UNEVEN));
+        }
+        for ((slot, seq, &digest), value) in item.names().zip(&item.values) {
+            let place = usize::from(slot);
             self.counts.resize(self.counts.len().max(place + 1), 0);
             self.counts[place] += 1;
             if self.counts[place] > PER_SLOT_MAX {
                 return Err(Error::garbled(format_args!("it has too many values of slot {slot}")));
             }
             let value = bytes.slice_ref(value);
-            self.values.push(Kept { slot, seq: handed.seq, digest, value, scans: 0 });
+            self.values.push(Kept { slot, seq, digest, value, scans: 0 });
         }
         Ok(())
     }
@@ -90,23 +93,27 @@ impl<'a> Intake<'a> {
         bytes: &Bytes,
     ) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut answer = end.answer(bytes)?;
-        let names = end.slots.unwrap_or_default();
         self.values.sort_by_key(|kept| kept.slot);
+        let (slots, mut are_named) = (&mut answer.view.slots, vec![false; self.values.len()]);
+        slots.reserve(end.numbers.len());
         let mut place = 0;
-        let fill = |kept: &Kept| {
-            place += names[place..].iter().take_while(|name| name.slot < kept.slot).count();
-            let name = names.get(place).filter(|name| name.slot == kept.slot);
-            let is_named = name.is_some_and(|name| name.digest == Some(&kept.digest));
-            if is_named {
-                answer.view.slots[place].value = Some(kept.value.clone());
+        for (slot, seq, digest) in end.names() {
+            place += self.values[place..].iter().take_while(|kept| kept.slot < slot).count();
+            let own = self.values[place..].iter().take_while(|kept| kept.slot == slot);
+            let mut value = None;
+            for (kept, is_named) in own.zip(&mut are_named[place..]) {
+                if kept.digest == *digest {
+                    (value, *is_named) = (Some(kept.value.clone()), true);
+                }
             }
-            is_named
-        };
-        let mut are_named = Vec::from_iter(self.values.iter().map(fill)).into_iter();
-        let mut slots = names.iter().zip(&answer.view.slots);
-        if slots.any(|(name, slot)| name.digest.is_some() && slot.value.is_none()) {
-            return Ok(None);
+            if value.is_none() {
+                return Ok(None);
+            }
+            let equivocated = end.equivocated.contains(&slot);
+            slots.push(Slot { slot, seq, value, equivocated, void: false });
         }
+        slots.sort_by_key(|it| it.slot);
+        let mut are_named = are_named.into_iter();
 
         let (view, held) = Held::complete(self.base, answer)?;
         let (mut values, mut size) = (std::mem::take(&mut self.values), held.bytes());
@@ -125,13 +132,20 @@ impl<'a> Intake<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cbor::ItemSlot;
 
     /// An item about slot 0, whose digest and value are both `bytes`.
     fn item(bytes: &Bytes, round: Option<u64>) -> Item<'_> {
-        let value = round.is_none().then_some(&bytes[..]);
-        let slot = ItemSlot { seq: 2, digest: Some(bytes), value, ..ItemSlot::default() };
-        Item { round, id: Some("ab"), held: Some("cd"), slots: Some(vec![slot]), ..Item::default() }
+        Item {
+            round,
+            id: Some("ab"),
+            held: Some("cd"),
+            slots: round.map(|_| Vec::new()),
+            numbers: vec![0],
+            seqs: vec![2],
+            digests: vec![bytes[..].try_into().unwrap()],
+            values: Vec::from_iter(round.is_none().then_some(bytes[..].into())),
+            ..Item::default()
+        }
     }
 
     #[test]

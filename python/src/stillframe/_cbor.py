@@ -1,48 +1,58 @@
 """Decodes views from CBOR while their bytes arrive.
 
 cbor2 can only decode an item that has arrived whole. Waiting for a whole view would hold it twice,
-and a stream does not say where one ends. So this opens a view's map and its list of slots, and
-gives cbor2 the items in them that have arrived.
+and a stream does not say where one ends. So this opens a view's map and its lists, and gives cbor2
+the members that have arrived.
 """
 
 import io
 import struct
+from functools import partial
+from types import GenericAlias
 from typing import Any
 
 import cbor2
 import msgspec
 
+from ._types import Slot
+
 _ARRAY, _MAP = 4, 5
 _HEARTBEAT = b"\xf6"
 _ARRAY_HEAD = struct.Struct(">BI")
 _LONG_ARRAY = 0x9A
+# The keys whose lists can be long.
+_LISTS = "slots", "numbers", "seqs", "digests", "values"
 
 
 class Views:
-    def __init__(self) -> None:
+    def __init__(self, slot: type = Slot) -> None:
+        """Each of a view's slots becomes a `slot` at once, while it is in the cache."""
+        self._as_slots = partial(msgspec.convert, type=GenericAlias(list, slot))
         self._unread = b""
         self._view: dict[str, Any] = {}
-        self._fields_left = self._slots_left = 0
-        self._slot_bytes = 1 << 16
-        """The mean size of the last slots."""
+        self._fields_left = self._members_left = 0
+        self._list = ""
+        """The key of the list that is open."""
+        self._member_bytes: dict[str, float] = dict.fromkeys(_LISTS, 1 << 16)
+        """The mean size of the last members of each list."""
 
     def feed(self, chunk: bytes) -> list[dict[str, Any]]:
         """The views that end in this next part of the stream."""
-        # `_read_slots` needs room before the first item.
+        # `_read_members` needs room before the first item.
         done = _ARRAY_HEAD.size
         file, views = io.BytesIO(b"".join([bytes(done), self._unread, chunk])), []
         end = file.seek(done) + len(self._unread) + len(chunk)
         try:
             while done < end:
-                if self._slots_left:
-                    self._read_slots(file, end)
+                if self._members_left:
+                    self._read_members(file, end)
                 elif self._fields_left:
                     self._read_field(file)
                 elif file.read(1) != _HEARTBEAT:
                     file.seek(done)
                     self._fields_left = _length(file, _MAP)
                 done = file.tell()
-                if not (self._slots_left or self._fields_left) and self._view:
+                if not (self._members_left or self._fields_left) and self._view:
                     views.append(self._view)
                     self._view = {}
         except (cbor2.CBORDecodeEOF, EOFError):
@@ -53,35 +63,37 @@ class Views:
         return views
 
     def is_within_view(self) -> bool:
-        return bool(self._unread or self._fields_left or self._slots_left)
+        return bool(self._unread or self._fields_left or self._members_left)
 
     def _read_field(self, file: io.BytesIO) -> None:
-        if (name := str(cbor2.load(file))) == "slots":
-            self._slots_left, self._view[name] = _length(file, _ARRAY), []
+        if (name := str(cbor2.load(file))) in _LISTS:
+            self._members_left, self._list, self._view[name] = _length(file, _ARRAY), name, []
         else:
             self._view[name] = cbor2.load(file)
         self._fields_left -= 1
 
-    def _read_slots(self, file: io.BytesIO, end: int) -> None:
+    def _read_members(self, file: io.BytesIO, end: int) -> None:
         """Reads as many as have likely arrived: a call of cbor2 costs more than a small slot.
 
         They become one item when an array's head is written over the bytes before them.
         """
-        start = file.tell() - _ARRAY_HEAD.size
-        count = min(self._slots_left, max(1, int(0.9 * (end - start) / self._slot_bytes)))
+        start, size = file.tell() - _ARRAY_HEAD.size, self._member_bytes[self._list]
+        likely = (end - start) / size
+        count = self._members_left if likely >= self._members_left else max(1, int(0.9 * likely))
         while True:
             file.seek(start)
             file.write(_ARRAY_HEAD.pack(_LONG_ARRAY, count))
             file.seek(start)
             try:
                 # By default cbor2 reads 4 KiB at a time, and copies a larger value piece by piece.
-                self._view["slots"] += cbor2.load(file, read_size=end - start)
+                members = cbor2.load(file, read_size=int((1.1 * count + 1) * size))
                 break
             except cbor2.CBORDecodeEOF:
                 if not (count := count // 2):
                     raise
-        self._slots_left -= count
-        self._slot_bytes = (file.tell() - start) // count
+        self._members_left -= count
+        self._member_bytes[self._list] = (file.tell() - start) / count
+        self._view[self._list] += self._as_slots(members) if self._list == "slots" else members
 
 
 def _length(file: io.BytesIO, major_type: int) -> int:

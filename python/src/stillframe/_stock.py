@@ -4,7 +4,9 @@ Such a value may never be saved. It leaves this module only when the end of a sc
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import compress
+from operator import attrgetter, gt
 from typing import Annotated, Any
 
 import msgspec
@@ -18,25 +20,42 @@ _PER_SLOT_MAX = 8
 # A node sends a smaller view whole.
 _VIEW_BYTES_MIN = 48 << 10
 
+_UNEVEN = "its lists differ in length"
 _Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
 
-class _Handed(msgspec.Struct, gc=False):
-    slot: Annotated[int, msgspec.Meta(ge=0, le=65535)]
-    seq: int
-    digest: _Digest
-    value: bytes
+class _Names(msgspec.Struct):
+    """Lists side by side, with a member for each value."""
+
+    numbers: list[Annotated[int, msgspec.Meta(ge=0, le=65535)]]
+    seqs: list[int]
+    digests: list[_Digest]
+
+    def __post_init__(self) -> None:
+        if not len(self.numbers) == len(self.seqs) == len(self.digests):
+            raise ValueError(_UNEVEN)
 
 
-class _Named(msgspec.Struct, gc=False):
-    """A slot in a scan's end. A digest stands for a value that was handed over."""
+class _Handed(_Names):
+    values: Annotated[list[bytes], msgspec.Meta(min_length=1)]
 
-    slot: int
-    seq: int
-    value: bytes | None = None
-    digest: bytes | None = None
-    equivocated: bool = False
-    void: bool = False
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if len(self.values) != len(self.numbers):
+            raise ValueError(_UNEVEN)
+
+    def above(self, seqs: Mapping[int, int]) -> "_Handed | None":
+        """The values whose seqs are above those that their slots have in `seqs`, if any are."""
+        are_later = list(map(gt, self.seqs, map(seqs.get, self.numbers, self.seqs)))
+        if not any(are_later):
+            return None
+        return _Handed(*(list(compress(it, are_later)) for it in msgspec.structs.astuple(self)))
+
+
+class _Named(_Names):
+    """The slots of a scan's end whose values were handed over."""
+
+    equivocated: set[int]
 
 
 class _End(Answer, frozen=True):
@@ -67,43 +86,41 @@ class Intake:
         self._counts: Counter[int] = Counter()
 
     def add(self, item: dict[str, Any]) -> None:
-        handed = msgspec.convert(item.get("slots"), list[_Handed])
-        self._handed += handed
-        self._values |= {it.digest: it.value for it in handed}
-        self._counts.update(slots := [it.slot for it in handed])
-        if (
-            self._counts[most := max(slots, key=self._counts.__getitem__, default=0)]
-            > _PER_SLOT_MAX
-        ):
+        handed = msgspec.convert(item, _Handed)
+        self._handed.append(handed)
+        self._values.update(zip(handed.digests, handed.values, strict=True))
+        self._counts.update(handed.numbers)
+        if max(map(self._counts.__getitem__, handed.numbers), default=0) > _PER_SLOT_MAX:
+            [(most, _)] = self._counts.most_common(1)
             raise msgspec.ValidationError(f"it has too many values of slot {most}")
 
     def finish(self, item: dict[str, Any]) -> tuple[View | None, Stock]:
         """The view that this end names, unless a value is lacking, and the next scan's stock."""
-        end = msgspec.convert(item | {"slots": ()}, _End)
-        names = msgspec.convert(item.get("slots"), list[_Named])
+        end, names = msgspec.convert(item, _End), msgspec.convert(item, _Named)
         try:
-            kept = {it.digest: self._values[it.digest] for it in names if it.digest is not None}
+            values = list(map(self._values.__getitem__, names.digests))
         except KeyError:
             return None, Stock()
-        slots = [
-            Slot(
-                it.slot, it.seq, kept[it.digest] if it.digest else it.value, it.equivocated, it.void
-            )
-            for it in names
-        ]
-        view = msgspec.structs.replace(end, slots=tuple(slots)).whole(self._base)
+        marks = map(names.equivocated.__contains__, names.numbers)
+        slots = tuple(map(Slot, names.numbers, names.seqs, values, marks))
+        if end.slots:
+            slots = tuple(sorted(slots + end.slots, key=attrgetter("slot")))
+        view = msgspec.structs.replace(end, slots=slots).whole(self._base)
         seqs = {slot.slot: slot.seq for slot in view.slots}
-        later = [it for it in self._handed if it.seq > seqs.get(it.slot, it.seq)]
-        if not end.held or _size(view.slots) + _size(later) > _KEPT_BYTES_MAX:
+        later = [above for handed in self._handed if (above := handed.above(seqs))]
+        size = _size([it.value for it in view.slots]) + sum(_size(it.values) for it in later)
+        if not end.held or size > _KEPT_BYTES_MAX:
             return view, Stock()
-        kept |= {it.digest: it.value for it in later}
+        kept = dict(zip(names.digests, values, strict=True))
+        for handed in later:
+            kept.update(zip(handed.digests, handed.values, strict=True))
         return view, Stock(end.held, kept, later, view)
 
 
 def is_large(view: View) -> bool:
     """Whether a node is likely to hand over the values of such a view."""
-    return _size(view.slots) >= _VIEW_BYTES_MIN
+    return _size([slot.value for slot in view.slots]) >= _VIEW_BYTES_MIN
 
 
-def _size(slots: Sequence[Slot | _Handed]) -> int:
-    return sum([len(slot.value or b"") for slot in slots])
+def _size(values: Iterable[bytes | None]) -> int:
+    return sum(map(len, filter(None, values)))

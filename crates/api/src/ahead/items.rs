@@ -1,6 +1,10 @@
 //! The three kinds of CBOR item in an answer whose values come ahead.
+//!
+//! Values and their names go in lists side by side. A map for each would take Python several times as
+//! long to decode (journal/interfaces.md).
 
-use minicbor::Encoder;
+use minicbor::bytes::ByteSlice;
+use minicbor::{Encode, Encoder};
 use stillframe_client::Format;
 use stillframe_core::lattice::Entry;
 
@@ -10,33 +14,36 @@ use crate::failure::Failure;
 use crate::shown::Row;
 
 /// The most that an item has for one value, besides the value.
-pub(super) const VALUE_HEAD_BYTES_MAX: usize = 88;
+pub(super) const VALUE_HEAD_BYTES_MAX: usize = 52;
+/// The most that it has for the keys and heads of its lists.
+const LISTS_BYTES_MAX: usize = 48;
 
 /// Values for the client to keep. The item has no `round`, since it is no view.
 pub(super) fn values(values: &[(Entry, &[u8])]) -> Vec<u8> {
-    let size = values.iter().map(|(_, value)| VALUE_HEAD_BYTES_MAX + value.len()).sum();
-    let mut item = Vec::with_capacity(size);
-    let mut encoder = Encoder::new(&mut item);
-    encoder.map(1).and_then(|map| map.str("slots")?.array(values.len() as u64)).expect(IN_MEMORY);
-    for (entry, value) in values {
-        name(&mut item, entry, 1).str("value").and_then(|map| map.bytes(value)).expect(IN_MEMORY);
-    }
+    let size: usize = values.iter().map(|(_, value)| VALUE_HEAD_BYTES_MAX + value.len()).sum();
+    let mut item = Vec::with_capacity(LISTS_BYTES_MAX + size);
+    Encoder::new(&mut item).map(4).expect(IN_MEMORY);
+    list(&mut item, "numbers", values.iter().map(|(entry, _)| entry.slot));
+    list(&mut item, "seqs", values.iter().map(|(entry, _)| entry.seq));
+    list(&mut item, "digests", values.iter().map(|(entry, _)| bytes(&entry.digest.0)));
+    list(&mut item, "values", values.iter().map(|(_, value)| bytes(value)));
     item
 }
 
-/// The usual answer, but with digests in place of the values that were handed over.
+/// The usual answer, but the slots whose values were handed over are named in lists of their own.
 pub(super) fn end(preamble: &Preamble, rows: &[Row]) -> Vec<u8> {
-    let mut item = opening(Format::Cbor, preamble, rows.len());
-    item.reserve(rows.len() * VALUE_HEAD_BYTES_MAX);
-    for &row in rows {
-        if row.value.is_some_and(is_named) {
-            let entry = Entry { slot: row.slot, seq: row.seq, digest: *row.digest };
-            let mut map = name(&mut item, &entry, row.marks().count());
-            row.marks().try_fold(&mut map, |map, mark| map.str(mark)?.bool(true)).expect(IN_MEMORY);
-        } else {
-            write_slot(Format::Cbor, &mut item, row);
-        }
-    }
+    let (named, others): (Vec<&Row>, Vec<_>) =
+        rows.iter().partition(|row| row.value.is_some_and(is_named));
+    let mut item = opening(Format::Cbor, preamble, others.len());
+    item.reserve(LISTS_BYTES_MAX + rows.len() * VALUE_HEAD_BYTES_MAX);
+    others.into_iter().for_each(|&row| write_slot(Format::Cbor, &mut item, row));
+    // The first byte of a map with under 24 keys counts them.
+    item[0] += 4;
+    list(&mut item, "numbers", named.iter().map(|row| row.slot));
+    list(&mut item, "seqs", named.iter().map(|row| row.seq));
+    list(&mut item, "digests", named.iter().map(|row| bytes(&row.digest.0)));
+    let marked = Vec::from_iter(named.iter().filter(|row| row.equivocated).map(|row| row.slot));
+    list(&mut item, "equivocated", marked.into_iter());
     item
 }
 
@@ -45,14 +52,13 @@ pub(super) fn failure(failure: Failure) -> Vec<u8> {
     minicbor_serde::to_vec(failure.belated()).expect(IN_MEMORY)
 }
 
-/// Begins the map of a slot that has `more` keys to come.
-fn name<'a>(item: &'a mut Vec<u8>, entry: &Entry, more: usize) -> Encoder<&'a mut Vec<u8>> {
-    // The keys are written as they are encoded, since this runs twice for each slot of each scan.
-    item.extend([0xa3 + more as u8, 0x64, b's', b'l', b'o', b't']);
-    Encoder::new(&mut *item).u16(entry.slot).expect(IN_MEMORY);
-    item.extend(b"\x63seq");
-    Encoder::new(&mut *item).u64(entry.seq).expect(IN_MEMORY);
-    item.extend(b"\x66digest\x58\x20");
-    item.extend(&entry.digest.0);
-    Encoder::new(item)
+fn list(item: &mut Vec<u8>, key: &str, mut members: impl ExactSizeIterator<Item: Encode<()>>) {
+    (Encoder::new(item).str(key))
+        .and_then(|map| map.array(members.len() as u64))
+        .and_then(|list| members.try_fold(list, Encoder::encode))
+        .expect(IN_MEMORY);
+}
+
+fn bytes(bytes: &[u8]) -> &ByteSlice {
+    bytes.into()
 }

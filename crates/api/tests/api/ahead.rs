@@ -61,7 +61,7 @@ impl Metered {
     /// Waits until the values of so many views have come.
     async fn receive(&self, views: usize) {
         let arrival = async {
-            while self.received.load(Ordering::SeqCst) < views * (VIEW_BYTES + 60 * SLOTS) {
+            while self.received.load(Ordering::SeqCst) < views * (VIEW_BYTES + 39 * SLOTS) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };
