@@ -6,6 +6,7 @@
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use serde::Serialize;
+use stillframe_client::wire::write_json_slot;
 use stillframe_client::{Ack, Choice, Format, Proof};
 use stillframe_core::roster::number_at;
 use stillframe_core::{NodeId, Roster};
@@ -169,22 +170,7 @@ fn slot_length(format: Format, row: Row) -> usize {
 pub(crate) fn write_slot(format: Format, out: &mut Vec<u8>, row: Row) {
     let Row { slot, seq, value, .. } = row;
     match format {
-        Format::Json => {
-            out.extend_from_slice(br#"{"slot":"#);
-            out.extend_from_slice(itoa::Buffer::new().format(slot).as_bytes());
-            out.extend_from_slice(br#","seq":"#);
-            out.extend_from_slice(itoa::Buffer::new().format(seq).as_bytes());
-            match value {
-                Some(value) => {
-                    out.extend_from_slice(br#","value":""#);
-                    BASE64.encode_append(value, out);
-                    out.push(b'"');
-                }
-                None => out.extend_from_slice(br#","value":null"#),
-            }
-            row.marks().for_each(|mark| out.extend(format!(r#","{mark}":true"#).bytes()));
-            out.push(b'}');
-        }
+        Format::Json => write_json_slot(out, slot, seq, value, row.marks()),
         Format::Cbor => {
             let value = value.map(<&minicbor::bytes::ByteSlice>::from);
             let mut encoder = minicbor::Encoder::new(out);

@@ -1,6 +1,8 @@
 //! Views and status as text for people. Values are untrusted: none may steer a terminal.
 
-use std::fmt::Write;
+use std::borrow::Cow;
+use std::fmt::Write as _;
+use std::io::{self, Write};
 
 use stillframe_client::wire::Kind;
 use stillframe_client::{Latency, Slot, Status, View};
@@ -25,19 +27,24 @@ pub fn screen() -> Option<Screen> {
     std::io::IsTerminal::is_terminal(&stdout).then_some(screen)
 }
 
-/// A line for each slot, cut to the screen's width if there is one.
-pub fn view(view: &View, screen: Option<Screen>) -> String {
-    table(view, &view.slots, screen)
+/// Writes a line for each slot, cut to the screen's width if there is one.
+pub fn view(out: &mut impl Write, view: &View, screen: Option<Screen>) -> io::Result<()> {
+    table(out, view, &view.slots, screen)
 }
 
-/// As much of a view as fits on the screen.
-pub fn screenful(view: &View, screen: Screen) -> String {
+/// Writes as much of a view as fits on the screen.
+pub fn screenful(out: &mut impl Write, view: &View, screen: Screen) -> io::Result<()> {
     let (shown, rest) = view.slots.split_at(screen.rows.saturating_sub(4).min(view.slots.len()));
-    let more = if rest.is_empty() { String::new() } else { format!("and {} more\n", rest.len()) };
-    table(view, shown, Some(screen)) + &more
+    table(out, view, shown, Some(screen))?;
+    if rest.is_empty() { Ok(()) } else { writeln!(out, "and {} more", rest.len()) }
 }
 
-fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
+fn table(
+    out: &mut impl Write,
+    view: &View,
+    slots: &[Slot],
+    screen: Option<Screen>,
+) -> io::Result<()> {
     let written = view.slots.iter().filter(|slot| slot.seq > 0).count();
     let highest = view.slots.iter().map(|slot| slot.seq).max().unwrap_or(0);
     let width = highest.to_string().len().max("SEQ".len());
@@ -46,26 +53,28 @@ fn table(view: &View, slots: &[Slot], screen: Option<Screen>) -> String {
     let column = |word| if has_marks { format!("{word:<9}") } else { String::new() };
     let (heading, count) = (column("SITE"), view.retired.len());
     let retired = if count == 0 { String::new() } else { format!(", {count} retired") };
-    let mut text = format!(
-        "Round {}: {written} of {} slots written{retired}\n SLOT  {heading}{:>width$}  VALUE\n",
+    writeln!(
+        out,
+        "Round {}: {written} of {} slots written{retired}",
         view.round,
-        view.slots.len(),
-        "SEQ"
-    );
+        view.slots.len()
+    )?;
+    writeln!(out, " SLOT  {heading}{:>width$}  VALUE", "SEQ")?;
+    let mut line = String::new();
     for slot in slots {
         let lacking = if slot.void { "(void)" } else { "(never written)" };
         let shown = slot.value.as_deref().map_or(lacking.into(), value);
         let site = column(site(view, slot));
-        let mut line = format!("{:>5}  {site}{:>width$}  {shown}", slot.slot, slot.seq);
+        line.clear();
+        write!(line, "{:>5}  {site}{:>width$}  {shown}", slot.slot, slot.seq).ok();
         if let Some(Screen { columns, .. }) = screen
             && line.chars().nth(columns).is_some()
         {
             line = line.chars().take(columns.saturating_sub(1)).chain(['…']).collect();
         }
-        text += &line;
-        text.push('\n');
+        writeln!(out, "{line}")?;
     }
-    text
+    Ok(())
 }
 
 const MEMBER: &str = "member";
@@ -79,34 +88,50 @@ fn site(view: &View, slot: &Slot) -> &'static str {
 }
 
 /// A value on one line: JSON and text as they are, anything else in hex.
-pub fn value(value: &[u8]) -> String {
+pub fn value(value: &[u8]) -> Cow<'_, str> {
     match str::from_utf8(value) {
         Ok("") => "(empty)".into(),
-        Ok(text) if text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) => {
-            text.into()
-        }
+        Ok(text) if plain_length(text) == text.len() => text.into(),
         Ok(text) if serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok() => {
-            escape(&text.lines().map(str::trim_ascii).collect::<Vec<_>>().join(" "))
+            escape(&text.lines().map(str::trim_ascii).collect::<Vec<_>>().join(" ")).into()
         }
-        Ok(text) => escape(text),
+        Ok(text) => escape(text).into(),
         Err(_) => {
             let (shown, rest) = value.split_at(value.len().min(BINARY_BYTES_SHOWN));
             let more = if rest.is_empty() { "" } else { "…" };
-            format!("({} bytes) {}{more}", value.len(), hex::encode(shown))
+            // `hex::encode` goes a character at a time, which took a tenth of a table's time.
+            let digits = &mut [0; 2 * BINARY_BYTES_SHOWN][..2 * shown.len()];
+            hex::encode_to_slice(shown, digits).expect("each byte has two digits");
+            format!("({} bytes) {}{more}", value.len(), String::from_utf8_lossy(digits)).into()
         }
     }
 }
 
 /// Spells out control characters, and those that are invisible or reorder text.
-pub fn escape(text: &str) -> String {
-    const KEPT: [char; 3] = ['"', '\'', '\\'];
+pub fn escape(mut text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
-    for piece in text.split_inclusive(KEPT) {
-        let body = piece.strip_suffix(KEPT).unwrap_or(piece);
-        escaped.extend(body.escape_debug());
-        escaped += &piece[body.len()..];
+    while !text.is_empty() {
+        let length = plain_length(text);
+        let end = length + text[length..].bytes().take_while(|byte| !is_plain(*byte)).count();
+        // `escape_debug` spells out an accent that follows no letter, so it is given the last one too.
+        let plain = &text[..length];
+        let plain = plain.strip_suffix(|last| !matches!(last, '"' | '\'' | '\\')).unwrap_or(plain);
+        escaped += plain;
+        escaped.extend(text[plain.len()..end].escape_debug());
+        text = &text[end..];
     }
     escaped
+}
+
+fn is_plain(byte: u8) -> bool {
+    matches!(byte, b' '..=b'~')
+}
+
+/// How many plain bytes `text` begins with. A block with no early exit compiles to vector instructions.
+fn plain_length(text: &str) -> usize {
+    let is_all_plain = |block: &&[u8; 32]| block.iter().fold(true, |all, it| all & is_plain(*it));
+    let length = 32 * text.as_bytes().as_chunks().0.iter().take_while(is_all_plain).count();
+    length + text[length..].bytes().take_while(|byte| is_plain(*byte)).count()
 }
 
 pub fn status(status: &Status) -> String {
@@ -157,6 +182,20 @@ pub fn status(status: &Status) -> String {
 mod tests {
     use super::*;
 
+    fn written(write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> String {
+        let mut text = Vec::new();
+        write(&mut text).unwrap();
+        text.try_into().unwrap()
+    }
+
+    #[test]
+    fn an_odd_character_is_found_at_any_place_and_an_accent_needs_its_letter() {
+        for plain in (0..100).map(|length| "'".repeat(length)) {
+            let shown = escape(&format!("{plain}\x1b{plain}e\u{301}{plain}\"\u{301}"));
+            assert_eq!(shown, format!("{plain}\\u{{1b}}{plain}e\u{301}{plain}\"\\u{{301}}"));
+        }
+    }
+
     #[test]
     fn text_and_json_are_readable() {
         assert_eq!(value("Zürich \"東\" \\ it's".as_bytes()), "Zürich \"東\" \\ it's");
@@ -186,7 +225,7 @@ mod tests {
             "    1  lying       9  (void)",
             "    2  lying       0  (never written)",
         ];
-        let text = view(&View { round: 499, slots, ..View::default() }, None);
+        let text = written(|out| view(out, &View { round: 499, slots, ..View::default() }, None));
         assert_eq!(Vec::from_iter(text.lines()), lines);
     }
 
@@ -195,7 +234,7 @@ mod tests {
         let slot =
             |slot| Slot { slot, seq: 7, value: Some("é".repeat(99).into()), ..Slot::default() };
         let view = View { round: 9, slots: (0..50).map(slot).collect(), ..View::default() };
-        let text = screenful(&view, Screen { columns: 40, rows: 10 });
+        let text = written(|out| screenful(out, &view, Screen { columns: 40, rows: 10 }));
         assert_eq!(text.lines().map(|line| line.chars().count()).max(), Some(40));
         assert_eq!(text.lines().count(), 9);
         assert!(text.ends_with("and 44 more\n"));

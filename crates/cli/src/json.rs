@@ -3,28 +3,21 @@
 //! A short process pays a page fault for all memory that it touches. For a large view, that costs
 //! more than receiving it (journal/interfaces.md).
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use stillframe_client::wire::Answer;
+use stillframe_client::wire::{Answer, write_json_slot};
 use stillframe_client::{Error, Slot};
 
-/// A write of this size stays in the cache, and wakes the reader seldom.
-const WRITE_BYTES: usize = 128 << 10;
+use crate::output;
+
 /// The most that Linux lets a pipe hold by default.
 pub const PIPE_BYTES: usize = 1 << 20;
 /// So many parts of an answer may wait to be printed before the call does.
 const UNPRINTED_MAX: usize = 4;
-
-/// Standard output, without the search for line ends that `io::stdout` makes.
-pub fn output() -> io::Result<File> {
-    Ok(File::from(io::stdout().as_fd().try_clone_to_owned()?))
-}
 
 /// Through a pipe of the usual 64 KiB, the writer and the reader take turns. This does nothing if
 /// the output is no pipe.
@@ -53,7 +46,8 @@ async fn relay_to(
     let ((sender, parts), (receipt, printed)) = (mpsc::channel::<Bytes>(), mpsc::channel());
     let printer = std::thread::spawn(move || {
         let mut output = output?;
-        parts.iter().try_for_each(|part| output.write_all(&part).map(|()| _ = receipt.send(())))
+        parts.iter().try_for_each(|part| output.write_all(&part).map(|()| _ = receipt.send(())))?;
+        output.flush()
     });
     let mut count = 0;
     let print = move |part| {
@@ -70,33 +64,21 @@ async fn relay_to(
     Ok(printer.join().expect("the printer does not panic").map_err(Into::into))
 }
 
-/// Writes what serde would, and a line end. serde would search the base64 for characters to escape,
-/// which takes longer than all the rest.
+/// Writes what serde would, but sooner, and a line end.
 pub fn write_answer(output: &mut impl Write, mut answer: Answer) -> Result<()> {
     let slots = std::mem::take(&mut answer.view.slots);
     let frame = serde_json::to_string(&answer)?;
-    let (opening, closing) = split_after(&frame, r#""slots":["#);
-    let mut text = Vec::from(opening);
-    for (index, slot) in slots.into_iter().enumerate() {
-        text.extend((index > 0).then_some(b','));
-        let emptied = Slot { value: slot.value.as_ref().map(|_| Bytes::new()), ..slot };
-        let fields = serde_json::to_string(&emptied)?;
-        let (before, after) = split_after(&fields, r#""value":""#);
-        text.extend_from_slice(before.as_bytes());
-        base64_simd::STANDARD.encode_append(slot.value.unwrap_or_default(), &mut text);
-        text.extend_from_slice(after.as_bytes());
-        if text.len() >= WRITE_BYTES {
-            output.write_all(&text)?;
-            text.clear();
-        }
+    let (opening, closing) = frame.split_once(r#""slots":["#).expect("a view has slots");
+    write!(output, r#"{opening}"slots":["#)?;
+    let mut text = Vec::new();
+    for Slot { slot, seq, value, equivocated, void } in slots {
+        let marks = equivocated.then_some("equivocated").into_iter().chain(void.then_some("void"));
+        write_json_slot(&mut text, slot, seq, value.as_deref(), marks);
+        output.write_all(&text)?;
+        text.clear();
+        text.push(b',');
     }
-    writeln!(text, "{closing}")?;
-    Ok(output.write_all(&text)?)
-}
-
-/// The second part is empty if `text` lacks `mark`.
-fn split_after<'a>(text: &'a str, mark: &str) -> (&'a str, &'a str) {
-    text.split_at(text.find(mark).map_or(text.len(), |start| start + mark.len()))
+    Ok(writeln!(output, "{closing}")?)
 }
 
 #[cfg(test)]

@@ -14,7 +14,9 @@ mod saved;
 mod update;
 mod verify;
 
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -105,6 +107,19 @@ fn print(output: impl AsRef<[u8]>) -> Result<()> {
     let mut stdout = io::stdout().lock();
     stdout.write_all(output.as_ref())?;
     Ok(stdout.flush()?)
+}
+
+/// Standard output, without the search for line ends that `io::stdout` makes. Its buffer stays in the
+/// cache, and wakes the reader seldom.
+fn output() -> io::Result<BufWriter<File>> {
+    Ok(BufWriter::with_capacity(48 << 10, io::stdout().as_fd().try_clone_to_owned()?.into()))
+}
+
+fn print_table(view: &stillframe_client::View) -> Result<()> {
+    json::widen_pipe();
+    let mut output = output()?;
+    display::view(&mut output, view, display::screen())?;
+    Ok(output.flush()?)
 }
 
 fn print_json(item: &impl serde::Serialize) -> Result<()> {

@@ -1,5 +1,6 @@
 //! `stillframe scan`, `watch` and `status`.
 
+use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +8,7 @@ use stillframe_client::wire::Answer;
 use stillframe_client::{Choice, Format, View};
 
 use crate::connection::Connection;
-use crate::{display, json, note, print, print_json};
+use crate::{display, json, note, output, print, print_json, print_table};
 
 /// Moves to the top of a terminal and clears it.
 const CLEAR: &str = "\x1b[H\x1b[J";
@@ -37,7 +38,7 @@ impl Scan {
             return json::relay(timeout, async |parts| client.scan_into(parts).await).await?;
         }
         let view = client.scan().await?;
-        let Some(number) = self.slot else { return print(display::view(&view, display::screen())) };
+        let Some(number) = self.slot else { return print_table(&view) };
         let slot = view.slot(number).context("the node's answer lacks that slot")?;
         ensure!(!slot.void, "slot {number} is void: its key signed two values for one seq");
         let value =
@@ -49,7 +50,7 @@ impl Scan {
             note!("note: the key of slot {number} has signed two values for one seq");
         }
         match display::screen() {
-            Some(_) => print(display::value(value) + "\n"),
+            Some(_) => print(format!("{}\n", display::value(value))),
             None => print(value),
         }
     }
@@ -78,7 +79,7 @@ impl Watch {
         let interval = self.interval_ms.unwrap_or(if self.connection.json { 0 } else { 250 });
         let mut views =
             self.connection.reader(self.slots)?.watch(Duration::from_millis(interval)).await?;
-        let (mut output, mut last) = (json::output()?, None);
+        let (mut output, mut last) = (output()?, None);
         for _ in 0..self.count.unwrap_or(u64::MAX) {
             let view = views.next().await?;
             match display::screen() {
@@ -92,9 +93,16 @@ impl Watch {
                     }
                     json::write_answer(&mut output, answer)?;
                 }
-                Some(screen) => print(CLEAR.to_owned() + &display::screenful(&view, screen))?,
-                None => print(display::view(&view, None) + "\n")?,
+                Some(screen) => {
+                    write!(output, "{CLEAR}")?;
+                    display::screenful(&mut output, &view, screen)?;
+                }
+                None => {
+                    display::view(&mut output, &view, None)?;
+                    writeln!(output)?;
+                }
             }
+            output.flush()?;
         }
         Ok(())
     }

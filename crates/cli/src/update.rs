@@ -13,7 +13,7 @@ use stillframe_client::{Ack, Choice, Client, Error, Format, View};
 use tokio::sync::mpsc;
 
 use crate::connection::Connection;
-use crate::{display, json, note, print, print_json, until_output_closes};
+use crate::{json, note, print, print_json, print_table, until_output_closes};
 
 /// With this many lines unacknowledged, the input waits.
 const LINES_IN_FLIGHT_MAX: usize = 512;
@@ -78,7 +78,7 @@ impl Update {
 
     fn report_with_view(&self, (ack, view): (Ack, View)) -> Result<()> {
         self.report(ack)?;
-        print(display::view(&view, display::screen()))
+        print_table(&view)
     }
 
     fn report(&self, ack: Ack) -> Result<()> {

@@ -84,6 +84,31 @@ pub fn token_in(text: &str) -> &str {
     text.trim_start_matches('\u{feff}').trim()
 }
 
+/// Appends a [`Slot`] as serde would write it in JSON. serde would search the base64 for characters to
+/// escape, which takes longer than all the rest.
+pub fn write_json_slot(
+    out: &mut Vec<u8>,
+    slot: u16,
+    seq: u64,
+    value: Option<&[u8]>,
+    marks: impl Iterator<Item = &'static str>,
+) {
+    out.extend_from_slice(br#"{"slot":"#);
+    out.extend_from_slice(itoa::Buffer::new().format(slot).as_bytes());
+    out.extend_from_slice(br#","seq":"#);
+    out.extend_from_slice(itoa::Buffer::new().format(seq).as_bytes());
+    match value {
+        Some(value) => {
+            out.extend_from_slice(br#","value":""#);
+            base64_simd::STANDARD.encode_append(value, out);
+            out.push(b'"');
+        }
+        None => out.extend_from_slice(br#","value":null"#),
+    }
+    marks.for_each(|mark| out.extend(format!(r#","{mark}":true"#).bytes()));
+    out.push(b'}');
+}
+
 /// A PEM file as plain ASCII, without the byte-order marks or the UTF-16 that editors can give it.
 pub fn pem_in(file: &[u8]) -> Vec<u8> {
     file.iter().copied().filter(|byte| (1..0x80).contains(byte)).collect()
