@@ -122,7 +122,7 @@ pub(crate) async fn overview(
     let rows = (0..shown.snapshot.view.slots() as u16).map(|slot| shown.slot(slot));
     let members = rows.zip(&roster.listing().members);
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
-        let [least, most] = newest.ages.bounds(slot);
+        let [least, most] = newest.ages.bounds(slot, seq);
         Outline {
             seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),
             bytes: value.map_or(0, |value| value.len()),

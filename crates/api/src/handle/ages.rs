@@ -68,10 +68,29 @@ impl Ages {
         self.changes.is_empty()
     }
 
-    /// The least and the most that the age of the slot's newest value can be, as far as known.
-    pub fn bounds(&self, slot: u16) -> [Option<Duration>; 2] {
-        let change = self.changes.get(usize::from(slot)).filter(|change| change.seq > 0);
+    /// The least and the most that the age of the slot's value at `seq` can be, as far as known. An
+    /// observer's scan can show another seq than its newest view does, and nothing is known of that.
+    pub fn bounds(&self, slot: u16, seq: u64) -> [Option<Duration>; 2] {
+        let change = self.changes.get(usize::from(slot)).filter(|it| it.seq == seq && seq > 0);
         [change.map(|it| it.seen_at), change.and_then(|it| it.absent_at)]
             .map(|at| Some(since_boot() - at?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::Roster;
+
+    use super::*;
+
+    #[test]
+    fn a_value_is_never_given_the_age_of_another() {
+        let mut view = Snapshot::genesis(&Roster::stand_in(4, 1).0);
+        let (mut ages, fresh) = (Ages::default(), Fresh::default());
+        fresh.note(since_boot(), &view.clone().into());
+        view.view.0[1].seq = 5;
+        ages.note_newest(&view, &fresh);
+        let known = [4, 5, 6].map(|seq| ages.bounds(1, seq).iter().flatten().count());
+        assert_eq!(known, [0, 2, 0]);
     }
 }
