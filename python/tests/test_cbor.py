@@ -25,7 +25,7 @@ def test_views_come_whole_wherever_the_chunks_end(chunk_bytes: int) -> None:
         for count in (0, 1, 23, 24, 256)
         for more in ({}, {"retired": [1, 2], "id": "✓"})
     ]
-    stream, views = HEARTBEAT.join(map(cbor2.dumps, sent)) + HEARTBEAT, Views(dict)
+    stream, views = HEARTBEAT.join(map(cbor2.dumps, sent)) + HEARTBEAT, Views()
     chunks = [stream[start : start + chunk_bytes] for start in range(0, len(stream), chunk_bytes)]
     assert [view for chunk in chunks for view in views.feed(chunk)] == sent
     assert not views.is_within_view()

@@ -7,14 +7,10 @@ the members that have arrived.
 
 import io
 import struct
-from functools import partial
-from types import GenericAlias
 from typing import Any
 
 import cbor2
 import msgspec
-
-from ._types import Slot
 
 _ARRAY, _MAP = 4, 5
 _HEARTBEAT = b"\xf6"
@@ -25,9 +21,7 @@ _LISTS = "slots", "numbers", "seqs", "digests", "values"
 
 
 class Views:
-    def __init__(self, slot: type = Slot) -> None:
-        """Each of a view's slots becomes a `slot` at once, while it is in the cache."""
-        self._as_slots = partial(msgspec.convert, type=GenericAlias(list, slot))
+    def __init__(self) -> None:
         self._unread = b""
         self._view: dict[str, Any] = {}
         self._fields_left = self._members_left = 0
@@ -93,7 +87,7 @@ class Views:
                     raise
         self._members_left -= count
         self._member_bytes[self._list] = (file.tell() - start) / count
-        self._view[self._list] += self._as_slots(members) if self._list == "slots" else members
+        self._view[self._list] += members
 
 
 def _length(file: io.BytesIO, major_type: int) -> int:
