@@ -22,6 +22,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
+from tempfile import TemporaryDirectory
 from typing import IO
 
 import cbor2
@@ -249,7 +250,9 @@ def main() -> None:
     print(f"{'':16} slots  bytes", *(f"{name:>8}" for name in INTERFACES))
     for slots, size in itertools.product(flags.slots, flags.bytes):
         shape = map(str, [slots, size, flags.one_in, flags.wait_ms, flags.values])
-        with running([flags.server, "serve", *shape]) as output:
+        with running([flags.server, "serve", *shape]) as output, TemporaryDirectory() as state:
+            # Each server is the same cluster begun again, so an earlier floor would refuse it.
+            os.environ["XDG_STATE_HOME"] = state
             url, count = output.readline().decode().strip(), flags.count + WARM_UP_CALLS
             last, value = range(0, slots, flags.one_in)[-1], os.urandom(size)
             for call in flags.calls:
