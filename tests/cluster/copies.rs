@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::common::{Cluster, succeed};
+use crate::common::{Cluster, side_by_side, succeed};
 use crate::formats::restore;
 use crate::rosters::assert_says;
 
@@ -28,8 +28,8 @@ impl Cluster {
     }
 }
 
-#[tokio::test]
-async fn a_founders_backup_does_not_serve_its_first_roster() {
+#[test]
+fn a_founders_backup_does_not_serve_its_first_roster() {
     let restored_by = async |restore: &str| {
         let mut cluster = Cluster::running(1).await;
         cluster.kill(0);
@@ -39,6 +39,7 @@ async fn a_founders_backup_does_not_serve_its_first_roster() {
         cluster.operate(&format!("roster add {site}")).unwrap();
         cluster.copy("roster.toml", "node-1/roster.toml");
         cluster.start(second);
+        cluster.ready_to_listen(second).await;
         cluster.submit(0, "roster.toml").unwrap();
         cluster.ready(second).await;
         cluster.grow().await;
@@ -56,11 +57,12 @@ async fn a_founders_backup_does_not_serve_its_first_roster() {
         cluster.start_all().await;
         assert_eq!(cluster.scan(0).await[0], "saved");
     };
-    tokio::join!(
-        restored_by("rm -r node-0; cp -a backup node-0"),
-        restored_by("rm -r node-0; mv backup node-0"),
-        restored_by("rm node-0/roster.*; cp -a backup/. node-0"),
-    );
+    let restores = [
+        "rm -r node-0; cp -a backup node-0",
+        "rm -r node-0; mv backup node-0",
+        "rm node-0/roster.*; cp -a backup/. node-0",
+    ];
+    side_by_side(restores, restored_by);
 }
 
 #[tokio::test]

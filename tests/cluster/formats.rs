@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use stillframe_store::format::{VERSION, recover};
 
-use crate::common::{Cluster, Process, stillframe, succeed};
+use crate::common::{Cluster, Process, side_by_side, stillframe, succeed};
 use crate::rosters::assert_says;
 
 const NODES: usize = 4;
@@ -106,8 +106,8 @@ pub fn restore(name: &str) -> Cluster {
     cluster
 }
 
-#[tokio::test]
-async fn any_quorum_of_the_fixture_has_every_value() {
+#[test]
+fn any_quorum_of_the_fixture_has_every_value() {
     let without = async |name: &str, absent: usize| {
         let mut cluster = restore(name);
         let present = || (0..NODES).filter(move |node| *node != absent);
@@ -126,7 +126,7 @@ async fn any_quorum_of_the_fixture_has_every_value() {
         cluster.update((absent + 1) % NODES, "it carries on").await;
     };
     for name in FIXTURES {
-        tokio::join!(without(name, 0), without(name, 1), without(name, 2), without(name, 3));
+        side_by_side(0..NODES, async |absent| without(name, absent).await);
     }
 }
 

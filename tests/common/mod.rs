@@ -17,6 +17,17 @@ pub async fn until(what: &str, holds: impl AsyncFnMut() -> bool) {
     stillframe_rig::until(what, holds).await.unwrap();
 }
 
+/// Runs each case on a thread of its own. On a shared one, the commands of one case would block the
+/// others, and use up their patience.
+pub fn side_by_side<T: Send>(cases: impl IntoIterator<Item = T>, run: impl AsyncFn(T) + Sync) {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::scope(|scope| {
+        for case in cases {
+            scope.spawn(|| runtime().block_on(run(case)));
+        }
+    });
+}
+
 /// `stillframe`, run in `dir`, where it also keeps its floors.
 ///
 /// Floors in the user's home would outlive the test. A fixture is the same cluster each time that it
