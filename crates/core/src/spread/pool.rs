@@ -41,6 +41,7 @@ struct Item {
     sender: Option<NodeId>,
 }
 
+#[derive(Default)]
 pub(crate) struct Pool {
     /// In order of arrival.
     slots: Vec<Vec<Item>>,
@@ -58,6 +59,10 @@ pub(crate) struct Pool {
     pub changes: u64,
     /// The slots that may have items which are not ripe.
     unripe: Members,
+    /// For each source, one entry of its last bundle, picked at random and not checked yet.
+    samples: BTreeMap<NodeId, Arc<Held>>,
+    /// Rises whenever entries are dropped as forged, so that those who took them can drop them too.
+    pub purges: u64,
 }
 
 /// The bytes of all items and parked differences. It is counted afresh with each snapshot, and may be
@@ -98,9 +103,8 @@ fn is_of_use(base: &Base, pushed: &Pushed) -> bool {
 
 impl Pool {
     pub fn new(slots: usize) -> Self {
-        let (occupied, parked, total, packer, unpacked, ahead, unripe) = Default::default();
         let slots = (0..slots).map(|_| Vec::new()).collect();
-        Self { slots, occupied, parked, total, packer, unpacked, ahead, changes: 0, unripe }
+        Self { slots, ..Self::default() }
     }
 
     pub fn occupied(&self) -> &Members {
@@ -309,14 +313,41 @@ impl Pool {
         }
     }
 
-    /// Drops the slot's entries that have turned out to be forged. Correct relays check what they send.
+    pub(super) fn set_sample(&mut self, source: NodeId, held: Arc<Held>) {
+        self.samples.insert(source, held);
+    }
+
+    /// Checks one signature of each source's last bundle. That finds those which forge much, and so would cost most.
+    pub fn check_samples(&mut self, base: &mut Base) {
+        for (source, held) in std::mem::take(&mut self.samples) {
+            if !held.is_signed(&base.cx.roster) {
+                base.peers.strike(source, base.cx.now);
+                self.drop_forged(base, held.entry().slot);
+            }
+        }
+    }
+
+    /// Checks these entries' signatures, and drops the forged ones.
+    pub fn check(&mut self, base: &mut Base, entries: &[Arc<Held>]) {
+        Held::check_all(&base.cx.roster, entries, &mut base.cx.rng);
+        for forged in entries.iter().filter(|held| held.verdict() == Some(false)) {
+            self.drop_forged(base, forged.entry().slot);
+        }
+    }
+
+    /// Drops the slot's entries that have turned out to be forged. Correct relays check what they send, so
+    /// whatever else their senders brought goes too, unless it has been checked.
     pub fn drop_forged(&mut self, base: &mut Base, slot: NodeId) {
-        for item in
-            self.slots[usize::from(slot)].extract_if(.., |it| it.held.verdict() == Some(false))
-        {
+        let items = &mut self.slots[usize::from(slot)];
+        for forged in Vec::from_iter(items.extract_if(.., |it| it.held.verdict() == Some(false))) {
             base.pace.note_trouble(base.cx.now);
-            item.sender.into_iter().for_each(|sender| base.ban(sender));
-            self.changes += 1;
+            (self.changes, self.purges) = (self.changes + 1, self.purges + 1);
+            let Some(sender) = forged.sender else { continue };
+            base.ban(sender);
+            for slot in base.cx.grid.row_members(base.cx.grid.row_of(sender)) {
+                self.slots[usize::from(*slot)]
+                    .retain(|it| it.sender != Some(sender) || it.held.verdict() == Some(true));
+            }
         }
     }
 
@@ -328,6 +359,7 @@ impl Pool {
             items.retain(|item| item.held.entry().seq > view.seq(slot));
             self.occupied.extend((!items.is_empty()).then_some(slot));
         }
+        self.samples.retain(|_, held| view.is_raised_by(held.entry()));
         let items = self.occupied.iter().flat_map(|slot| &self.slots[usize::from(slot)]);
         let held = items.map(|item| item.held.value().len());
         let parked = self.parked.values().flatten().map(|(_, it)| it.bytes.len());

@@ -10,7 +10,7 @@ use super::delta::whole;
 use super::intake::{entries_max, may_push};
 use super::outbox::{Mail, Outbox};
 use super::wave::window;
-use super::{Pool, Wave};
+use super::{LARGE_BYTES_MIN, Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::doubled;
 use crate::lattice::{Round, Seq, seq_of};
@@ -43,6 +43,8 @@ pub(crate) struct Relay {
     bundles: (Round, u32),
     /// Each row mate's last entry that was, and how many were in which round.
     relayed: BTreeMap<NodeId, (Seq, Round, u32)>,
+    /// Those entries, until the snapshot has them.
+    uncovered: BTreeMap<NodeId, Pushed>,
 }
 
 impl Relay {
@@ -54,10 +56,23 @@ impl Relay {
         Self { defaults: cx.others().filter(is_default).collect(), ..Self::default() }
     }
 
-    pub fn handle_subscribe(&mut self, base: &Base, from: NodeId, on: bool) {
+    pub fn handle_subscribe(&mut self, base: &mut Base, from: NodeId, on: bool) {
         let (cx, row) = (&base.cx, base.cx.row());
-        if cx.grid.row_of(from) == row || base.sources(from, row).any(|id| id == cx.me) {
-            self.wishes.insert(from, (on, cx.now + LEASE));
+        if cx.grid.row_of(from) != row && base.sources(from, row).all(|id| id != cx.me) {
+            return;
+        }
+        let is_new = self.wish(base, from).is_none() && !self.defaults.contains(from);
+        self.wishes.insert(from, (on, cx.now + LEASE));
+        // Its last source has let it down, so it lacks this wave too. A wish lasts, so no one gets this often.
+        if is_new && self.serves(base, from) {
+            let small = self.uncovered.values().filter(|it| it.bytes.len() <= LARGE_BYTES_MIN);
+            let mut bytes = 0;
+            let fits = |pushed: &&Pushed| {
+                bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
+                bytes <= BUNDLE_BYTES_MAX
+            };
+            let bundle = Vec::from_iter(small.take_while(fits).cloned());
+            (!bundle.is_empty()).then(|| base.cx.send(from, Message::Bundle(bundle)));
         }
     }
 
@@ -135,15 +150,25 @@ impl Relay {
         bundle: Vec<Pushed>,
     ) {
         let is_mate = base.cx.grid.row_of(from) == base.cx.row();
+        let mut taken = Vec::new();
         for pushed in bundle.into_iter().take(entries_max(base, from)) {
             let Pushed { slot, seq, .. } = pushed;
             if may_push(base, wave, from, &pushed)
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
                 wave.note_entry(base, slot, seq);
-                if is_mate && self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
+                if !is_mate {
+                    taken.push(held);
+                } else if self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
                     self.pending.insert(slot, (pushed, held));
                 }
+            }
+        }
+        if !taken.is_empty() {
+            pool.set_sample(from, taken.swap_remove(base.cx.below(taken.len())));
+            // Every voter would fetch a forgery that the cutter took, and all in vain.
+            if base.pace.is_troubled(base.cx.now) || base.cutter_at(0).is_none() {
+                pool.check_samples(base);
             }
         }
     }
@@ -159,6 +184,7 @@ impl Relay {
         self.outbox.advance(&mut base.cx);
         pool.ripen(base);
         let (round, view) = (base.round(), &base.kernel.snapshot().view);
+        self.uncovered.retain(|slot, pushed| pushed.seq > view.seq(*slot));
         self.pending.retain(|slot, (pushed, _)| {
             let relayed = self.relayed.get(slot).map_or(0, |(seq, ..)| *seq);
             !base.cx.grid.is_flat() && pushed.seq > relayed.max(view.seq(*slot))
@@ -236,6 +262,7 @@ impl Relay {
             let (seq, at, count) = self.relayed.entry(pushed.slot).or_default();
             (*seq, *count, *at) = (pushed.seq, if *at == round { *count + 1 } else { 1 }, round);
             bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
+            self.uncovered.insert(pushed.slot, pushed.clone());
             bundle.push(pushed);
             if bytes >= BUNDLE_BYTES_MAX {
                 let message = Message::Bundle(std::mem::take(&mut bundle));
