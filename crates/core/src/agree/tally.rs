@@ -73,18 +73,27 @@ impl Tally {
     }
 
     /// Checks who put their names to their shares while the rest are on their way. A bad share with no name
-    /// convicts nobody, so it would otherwise spoil each new collector's first sum.
+    /// convicts nobody, so it would otherwise spoil each new collector's first sum. Those whose last shares were
+    /// good are spared, since checking all takes about as long as a quorum does to answer.
     pub fn check_ahead(&mut self, base: &mut Base) {
         // Liars alone must not cause this work.
         if self.is_done || self.voters.len() <= base.cx.roster.faults() {
             return;
         }
-        let is_new = |share: &&Share| !self.named.contains(share.voter);
+        let (round, seals) = (base.round(), base.kernel.seals().iter().map(|it| it.seal()));
+        let seals = seals.filter(|it| it.warrant.cut().is_some_and(|cut| cut.round + 1 >= round));
+        let votes = &base.kernel.snapshot().certificate.votes;
+        let sums = Vec::from_iter(seals.map(|seal| &seal.vouchers).chain([votes]));
+        let is_new = |Share { voter, .. }: &&Share| {
+            !self.named.contains(*voter) && sums.iter().all(|sum| !sum.signers.contains(*voter))
+        };
         let new = Vec::from_iter(self.unchecked.values().filter(is_new).cloned());
         // A few are cheaper to check together with those that follow.
         if new.len() >= 16 || self.may_have_quorum(base) {
             self.check_names(base, &new);
-            self.unchecked.retain(|voter, _| self.named.contains(*voter));
+            for nameless in new.iter().filter(|it| !self.named.contains(it.voter)) {
+                self.unchecked.remove(&nameless.voter);
+            }
         }
     }
 
