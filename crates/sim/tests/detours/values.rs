@@ -67,6 +67,32 @@ fn a_relay_that_forges_is_soon_left() {
 }
 
 #[test]
+fn a_third_of_the_relays_forging_is_found_out_with_no_lists() {
+    let mut fleet = Fleet::busy();
+    let liars = fleet.corrupt("corrupt").liars();
+    let log = fleet.watch(1000);
+    let wants_list = |it: &&Arc<Parcel>| {
+        !liars.contains(it.from) && matches!(it.message, Message::Want { want: Want::Batch, .. })
+    };
+    assert_eq!(log.iter().filter(wants_list).count(), 0);
+    fleet.finish();
+}
+
+#[test]
+fn a_new_subscriber_is_sent_the_wave_that_it_has_missed_but_only_once() {
+    let mut fleet = Fleet::busy();
+    let source = fleet.grid.sources(X, 0).nth(1).unwrap();
+    fleet.drop_if(|_, _, message| matches!(message, Message::Cut(_)));
+    fleet.hang(&[X]);
+    fleet.watch(150);
+    let mut subscribe = |on| {
+        fleet.world.send(X.into(), &[source], Message::Subscribe { on });
+        count(&fleet.watch(5), Some(source), "Bundle")
+    };
+    assert_eq!([true, false, true].map(&mut subscribe), [1, 0, 0]);
+}
+
+#[test]
 fn values_that_turn_large_together_do_not_share_a_wave() {
     let mut fleet = Fleet::busy();
     let liars = fleet.corrupt("bloat").liars();
