@@ -8,7 +8,7 @@ use stillframe_core::crypto::Digest;
 use stillframe_core::grid::Grid;
 use stillframe_core::kernel::{Answer, Kernel, Nonce, Storage};
 use stillframe_core::lattice::{Cut, Equivocation, Height, Places, Published, seq_of};
-use stillframe_core::message::{Proof, Proposal, Pushed};
+use stillframe_core::message::{Goods, Proof, Proposal, Pushed, Want, Wanted};
 use stillframe_core::{Message, NodeId, Roster, Tuning, VALUE_BYTES_MAX};
 use stillframe_liars::{Kind, Liar, Plot, Told};
 use stillframe_sim::load::{Load, ValueKind};
@@ -154,6 +154,45 @@ fn held_of(
     flooded - calm
 }
 
+/// How much more a member holds once one liar has offered it a cut of every slot, and has supplied the largest
+/// forged value for all but the last. No other member runs.
+fn held_of_a_forged_cut(members: usize) -> usize {
+    let [calm, flooded] = [0, VALUE_BYTES_MAX].map(|bytes| {
+        let mut setup = Setup { measuring: true, ..Setup::new(members) };
+        setup.tuning.leaderless = true;
+        let mut world = World::new(setup);
+        world.start(0);
+        let last = members as NodeId - 1;
+        let places = Places { common: vec![(seq_of(1), (1..=last).collect())], rare: Vec::new() };
+        let cut = Cut { round: 1, batch: Digest([1; 32]), root: None, renewed: false };
+        let offer = Proposal { cut, places, light_places: Default::default(), wave_in_micros: 0 };
+        world.send(1, &[0], Message::Cut(Box::new(offer)));
+        for _ in 0..3000 {
+            world.transport.log = Some(Vec::new());
+            world.run_for(ms(1)).unwrap();
+            for parcel in world.transport.log.take().unwrap() {
+                let Message::Want { job, want: Want::Entries { wanted, .. } } = &parcel.message
+                else {
+                    continue;
+                };
+                let forge = |&Wanted { slot, seq, .. }: &Wanted| Published {
+                    slot,
+                    seq,
+                    signature: [0; 64],
+                    value: vec![7; bytes].into(),
+                };
+                let entries = wanted.iter().filter(|it| it.slot < last).take(10).map(forge);
+                let goods = Goods::Entries(entries.collect());
+                world.send(1, &[0], Message::Supply { job: *job, goods });
+            }
+        }
+        let region = Region::new(ALLOCATOR);
+        world.crash(0);
+        region.change().bytes_deallocated - region.change().bytes_allocated
+    });
+    flooded - calm
+}
+
 /// Each liar has a bounded place for each of these, and their sum is bounded too.
 fn assert_sums_are_bounded(members: usize) {
     let liars = Vec::from_iter((1..members as NodeId).step_by(3));
@@ -229,6 +268,9 @@ fn no_lie_makes_a_node_grow_at_rest() {
 #[test]
 fn no_flood_makes_a_node_grow() {
     [600, 2000].into_iter().for_each(assert_sums_are_bounded);
+    let cuts = [600, 2000].map(held_of_a_forged_cut);
+    println!("a forged cut: {cuts:?} bytes");
+    assert!(cuts.iter().all(|it| (1 << 20..3 << 20).contains(it)), "a forged cut: {cuts:?} bytes");
     let bytes = held_of_large_entries();
     assert!((16 << 20..24 << 20).contains(&bytes), "large entries: {bytes} bytes");
     for has_quorum in [true, false] {
