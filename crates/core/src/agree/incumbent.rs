@@ -51,9 +51,6 @@ impl Incumbency {
             let cut = sealed.warrant().cut()?;
             Some((*cut, author(cut)?, sealed.filled().items().len()))
         }));
-        // The second in the order has passed over the first. While members differ so, each new draw costs two cuts.
-        let second = base.order(ended).members().get(1).and_then(|id| self.cuts.get(id));
-        let was_disputed = second.is_some_and(|(cut, _)| cut.round == ended);
         self.cuts.retain(|_, (cut, _)| {
             (cut.round > ended || cut.is_live_in(ended)) && sealed.iter().all(|it| it.0 != *cut)
         });
@@ -74,13 +71,10 @@ impl Incumbency {
             }
         }
         if let Some((_, cutter)) = served.into_iter().min() {
-            let is_quick = base.kernel.snapshot().certificate.votes.signers.contains(cutter);
             let stays = match incumbent == Some(cutter) {
                 true => !has_censored,
                 // Nodes differ over who is absent or late, and must still agree on this.
-                false => {
-                    was_stifled || (was_disputed && is_quick) || base.order(ended).drawn() != cutter
-                }
+                false => was_stifled || base.order(ended).drawn() != cutter,
             };
             incumbent = stays.then_some(cutter);
         } else if self.was_stifled {
