@@ -450,7 +450,13 @@ impl Cuts {
     ) {
         let Offer { proposal: Proposal { cut, places, .. }, .. } = &self.offers[&cutter];
         let (cut, holders) = (*cut, Members::from_iter([cutter]));
-        let need = Need { batch: cut.batch, places: Some(places), holders: &holders, is_sealed: false, beyond: None };
+        let need = Need {
+            batch: cut.batch,
+            places: Some(places),
+            holders: &holders,
+            is_sealed: false,
+            beyond: None,
+        };
         let Some(filled) = stock.batches.need(base, &mut stock.pool, &mut stock.fetcher, need)
         else {
             return;

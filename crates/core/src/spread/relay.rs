@@ -13,6 +13,7 @@ use super::wave::window;
 use super::{LARGE_BYTES_MIN, Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::doubled;
+use crate::crypto::{Digest, hash_of};
 use crate::lattice::{Round, Seq, seq_of};
 use crate::members::Members;
 use crate::message::Pushed;
@@ -45,6 +46,8 @@ pub(crate) struct Relay {
     relayed: BTreeMap<NodeId, (Seq, Round, u32)>,
     /// Those entries, until the snapshot has them.
     uncovered: BTreeMap<NodeId, Pushed>,
+    /// Keeps sources from knowing which of their entries will be checked.
+    salt: Digest,
 }
 
 impl Relay {
@@ -53,7 +56,8 @@ impl Relay {
         let is_default = |id: &NodeId| {
             cx.grid.row_of(*id) != row && cx.grid.sources(*id, row).next() == Some(cx.me)
         };
-        Self { defaults: cx.others().filter(is_default).collect(), ..Self::default() }
+        let salt = hash_of("samples", &cx.rng.get_seed());
+        Self { defaults: cx.others().filter(is_default).collect(), salt, ..Self::default() }
     }
 
     pub fn handle_subscribe(&mut self, base: &mut Base, from: NodeId, on: bool) {
@@ -164,8 +168,9 @@ impl Relay {
                 }
             }
         }
-        if !taken.is_empty() {
-            pool.set_sample(from, taken.swap_remove(base.cx.below(taken.len())));
+        if let Some(first) = taken.first() {
+            let draw = hash_of("sample", &(self.salt, first.entry())).0[0];
+            pool.set_sample(from, taken.swap_remove(usize::from(draw) % taken.len()));
             // Every voter would fetch a forgery that the cutter took, and all in vain.
             if base.pace.is_troubled(base.cx.now) || base.cutter_at(0).is_none() {
                 pool.check_samples(base);
