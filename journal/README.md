@@ -37,6 +37,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [pacing-waves](pacing-waves.md) | How waves of values are paced | Replaced by [beat-and-period](beat-and-period.md) and [stragglers](stragglers.md) |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once | Stands |
 | [stragglers](stragglers.md) | Where a round of 600 spends its time, and why the cut sets the beat | Stands |
+| [forging-relays](forging-relays.md) | A sample of signatures finds forging sources, and collectors trust recent signers | Stands |
 | [incumbent](incumbent.md) | Rounds among late and lying members: a stand-in keeps its turn | Stands |
 | [shards](shards.md) | A voter stores one shard of each wave | Stands |
 | [differences](differences.md) | Values travel as differences | Stands |

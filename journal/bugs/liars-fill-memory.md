@@ -28,6 +28,12 @@ One node that has just started is sent the most that f liars may, of one kind at
 
 Pinned and recent snapshots now have 16 MiB each, but at least two and one of them are kept. No test weighs that.
 
+## A forged cut
+
+The sums below counted only the liars' own slots in a cut. But a voter checked no signature of what it fetched for one, so a single lying cutter could supply the largest value for every slot.
+`no_flood_makes_a_node_grow` weighed 38 MiB for one such cut among 600, and 125 MiB among 2,000. Now, once 2 MiB have been fetched for a cut that has no seal, each further entry needs its owner's signature. The test weighs under 3 MiB at both sizes.
+A correct member that has missed a whole wave of large values pays one check for each.
+
 ## The bound
 
 A calm node of 600 has 56 MiB, as measured on the fleet, and one of 2,000 is taken to have 100. Each kind above so leaves a node within 128 and 256 MiB, and so do all five with the waiting requests: they add about 65 and 105.
@@ -36,3 +42,6 @@ Two kinds of lie are **not** within that bound, by arithmetic. Neither was run.
 - **Liars' values in batches and views.** If all f fill their slots, one batch or view has 13 or 43 MiB. A node may gather four cuts, keep three that it vouched for and four that are done, and hold three older snapshots, besides the seals of the live rounds.
   Relays hold large values to their turns, but a lying cutter supplies its own. Bounding this needs a limit on the bytes of a cut.
 - **The transport's buffers,** if all are filled at once: 32 MiB of queues, 32 of inboxes, and about 200 KiB for each liar between threads and in split datagrams. That is 100 and 190 MiB.
+
+Holding a cut's large values to their turns would not be enough. Values of up to 16 KiB need no turn, and f of those in each of eleven batches are 34 MiB among 600 and 114 among 2,000, before any seal.
+A limit that is low enough would also bind correct cutters, when a whole fleet's values grow at once. The transport's queues are what lets a slow link fall behind without loss. So neither was tried.
