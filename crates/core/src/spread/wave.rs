@@ -108,6 +108,14 @@ impl Wave {
         self.quiet_in == 0 && !self.is_crowded
     }
 
+    /// Whether every voter is to add up this round's shares for itself. A sum from a collector is checked twice, one
+    /// check after the other, and that is half of a round where lone updates follow each other on a quick network.
+    pub fn lets_all_collect(&self, cx: &Context) -> bool {
+        self.is_quiet()
+            && self.round_time < cx.tuning.wave_gap_min
+            && cx.roster.voters().len() <= cx.tuning.flat_voters_max * 2
+    }
+
     pub fn window(&self) -> Duration {
         self.window
     }
