@@ -58,9 +58,3 @@ pub use stillframe_kernel::{
     NodeId, Roster, Salvage, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
 };
 pub use stillframe_wire as message;
-
-/// A trial's switch.
-pub fn x(name: char) -> bool {
-    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    ON.get_or_init(|| std::env::var("SPX").unwrap_or_default()).contains(name)
-}

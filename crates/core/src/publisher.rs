@@ -183,8 +183,6 @@ impl Publisher {
             || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
-        // If the update was waiting as the round began, it is the node that is late, and it may be so again.
-        let has_missed = has_missed && (ready_at > base.pace.round_at + base.pace.linger() || crate::x('a'));
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
         let has_missed = has_missed && !base.needs_slow();
         let latest = ready_at + base.pace.patience();

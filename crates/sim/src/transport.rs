@@ -59,13 +59,6 @@ impl World {
         }
     }
 
-    /// Sends the held messages on, past the filter.
-    pub fn pass_held(&mut self) {
-        let filter = self.transport.filter.take();
-        self.release();
-        self.transport.filter = filter;
-    }
-
     /// Sends a message as process `pid`. A script speaks for a liar this way.
     pub fn send(&mut self, pid: Pid, to: &[NodeId], message: Message) {
         let encoded = message.encode();

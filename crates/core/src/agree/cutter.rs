@@ -282,7 +282,7 @@ impl Cutter {
                 let older = stock.pool.newest(slot, self.round - 1);
                 older.filter(|it| may_cut(it.entry().seq, self.round))
             }
-            slot if base.is_cut_later(slot) => {
+            slot if base.peers.slow.contains(slot) => {
                 // If the owner is this node's source, the rest get its entry one slow hop later.
                 let row = base.cx.grid.row_of(slot);
                 let is_direct =

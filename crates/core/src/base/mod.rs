@@ -116,13 +116,6 @@ impl Base {
         !self.peers.said_slow().is_empty() && quick.count() < self.cx.roster.quorum()
     }
 
-    /// Whether a cutter gives `owner`'s entries time to spread, which costs that owner a round. If only a few
-    /// members are late, it is cheaper for some voters to fetch those entries.
-    pub fn is_cut_later(&self, owner: NodeId) -> bool {
-        let are_few = self.peers.slow.len() * 16 <= self.cx.roster.voters().len() && !crate::x('v');
-        if are_few { self.peers.said_slow() } else { &self.peers.slow }.contains(owner)
-    }
-
     /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects,
     /// or that region would wait for every sum to come from afar. A slow one is spared the shares.
     pub fn collectors(&mut self, round: Round, sum: Sum) -> Vec<NodeId> {
