@@ -58,16 +58,3 @@ pub use stillframe_kernel::{
     NodeId, Roster, Salvage, Snapshot, VALUE_BYTES_MAX, crypto, lattice, members, roster,
 };
 pub use stillframe_wire as message;
-pub use stillframe_kernel::x;
-
-pub(crate) fn tr(cx: &context::Context, what: std::fmt::Arguments) {
-    use std::io::Write;
-    static FILE: std::sync::OnceLock<Option<std::fs::File>> = std::sync::OnceLock::new();
-    if !x('T') {
-        return;
-    }
-    match FILE.get_or_init(|| std::fs::File::create(format!("{}/s-{}", std::env::var("W_TRACE").ok()?, cx.me)).ok()).as_ref() {
-        Some(mut file) => _ = file.write_all(format!("{} {} {what}\n", std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() % 10_000_000, cx.me).as_bytes()),
-        None => eprintln!("{} {} {what}", cx.now.as_millis(), cx.me),
-    }
-}

@@ -47,7 +47,6 @@ pub(crate) struct Publisher {
     ready: Option<(Round, Time)>,
     /// The last round for whose wave it said that it had nothing.
     passed_in: Round,
-    early_until: Round,
     pub gauge: Gauge,
 }
 
@@ -69,9 +68,6 @@ impl Publisher {
             self.uncovered_since.iter().for_each(|(at, _)| self.to_cover.add(base.cx.now - *at));
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
-        }
-        if base.kernel.uncovered() > 0 && base.kernel.signed_seq() < seq_of(round) {
-            self.early_until = round + 8;
         }
         // Once the seqs have run out, no round helps an update. It waits for the next roster.
         let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
@@ -128,7 +124,6 @@ impl Publisher {
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
         let held = base.kernel.sign_update(base.cx.now)?;
         (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
-        crate::tr(&base.cx, format_args!("sign {}", held.entry().seq / 2 - 2));
         stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)
     }
@@ -162,7 +157,7 @@ impl Publisher {
             true => self.are_links_full,
             false => self.to_cover.usual() > base.pace.patience() * 2,
         };
-        let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX + (base.kernel.signing_round() - base.round()) as usize });
+        let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX });
         base.kernel.has_unsigned_update()
             && waits.is_none_or(|waits| {
                 base.cx.is_due(*at + doubled(self.patience(base), waits as u32, WAIT_MAX))
@@ -179,7 +174,6 @@ impl Publisher {
         // Updates that come faster than rounds end are no lone ones, and a wave can take several of them.
         let is_stream = wave.is_quiet() && (ready_in < round || ready_at <= base.pace.round_at);
         let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
-        let space = if stillframe_kernel::x('S') && !wave.is_quiet() && base.kernel.uncovered() > 0 { base.pace.queueing * 2 } else { space };
         let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
         let spaced_at = spaced_at.max(base.pace.queued_until);
         // Alone it would cost a message to every node, and be too late for the cut.
@@ -191,14 +185,6 @@ impl Publisher {
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
         let has_missed = has_missed && !base.needs_slow();
-        let has_missed = has_missed && !(stillframe_kernel::x('A') && (ready_at <= base.pace.round_at + base.pace.linger() || stillframe_kernel::x('E')));
-        if base.kernel.signing_round() > round {
-            return base.cx.is_due(spaced_at);
-        }
-        if stillframe_kernel::x('L') && !base.cx.grid.is_flat() && !wave.is_quiet() && round < self.early_until {
-            let spaced = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + base.pace.queueing * 2);
-            return base.cx.is_due(spaced.max(base.pace.queued_until));
-        }
         let latest = ready_at + base.pace.patience();
         base.cx.is_due(
             if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),

@@ -89,9 +89,3 @@ pub use share::{Share, Subject};
 pub use verified::{Certified, Entrance, Filled, HandOver, Held, Quorate, Sealed};
 pub use voucher::NoVouch;
 pub use witness::{Nonce, Witness};
-
-/// A trial's switch.
-pub fn x(name: char) -> bool {
-    static ON: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    ON.get_or_init(|| std::env::var("SPX").unwrap_or_default()).contains(name)
-}

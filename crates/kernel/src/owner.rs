@@ -36,7 +36,6 @@ pub(crate) struct Owner {
     signed_update: u64,
     certified_seq: Seq,
     is_held: bool,
-    ahead: Round,
 }
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
@@ -118,7 +117,7 @@ impl Owner {
         floor: Option<Round>,
         snapshot: &Snapshot,
     ) -> Option<Arc<Held>> {
-        let round = snapshot.round().max(self.ahead) + 1;
+        let round = snapshot.round() + 1;
         if !self.may_sign(floor, round) || self.waiting.is_empty() {
             return None;
         }
@@ -207,16 +206,11 @@ impl Kernel {
     }
 
     pub fn may_sign(&self) -> bool {
-        self.owner.may_sign(self.floor(), self.signing_round())
-    }
-
-    pub fn signing_round(&self) -> Round {
-        self.round().max(if crate::x('B') { self.acceptor.checked_round + 1 } else { 0 })
+        self.owner.may_sign(self.floor(), self.round())
     }
 
     /// Signs the newest update, if a client waits and the rules allow.
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
-        self.owner.ahead = self.signing_round() - 1;
         let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
         self.owner.sign(now, signer, floor, &self.acceptor.snapshot)
     }

@@ -26,8 +26,6 @@ const CROSSED_MAX: usize = 256;
 /// How long to sleep with nothing to wait for.
 const IDLE: Time = Time::from_secs(60);
 
-thread_local!(static PARTS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
-
 pub enum ForReads {
     /// One of the read lane that came by TCP.
     Message(Message),
@@ -70,9 +68,6 @@ impl Reads {
                 endpoint.flush();
             }
             self.sorter.to_driver.flush();
-            if PARTS.replace(false) && stillframe_core::x('N') {
-                std::thread::sleep(Time::from_micros(300));
-            }
             self.sleep();
         }
     }
@@ -116,7 +111,6 @@ impl Reads {
         while let Some(output) = reader.poll_output() {
             match output {
                 Output::Send { mut to, message } => {
-                    PARTS.set(to.len() > 8);
                     let far = Vec::from_iter(to.extract_if(.., |id| self.indirect.contains(*id)));
                     if !far.is_empty() {
                         let bytes = message.encode().len();
@@ -178,9 +172,6 @@ impl Host for Sorter {
 
     fn handle_message(&mut self, from: NodeId, key: SigningKey, bytes: &[u8]) {
         let message = Message::decode(bytes).ok().filter(|message| message.lane() != Lane::Bulk);
-        if message.as_ref().is_some_and(|it| matches!(it.bare(), Message::Share(_) | Message::Read(stillframe_core::message::Read::Stated { .. }))) {
-            PARTS.set(true);
-        }
         match (message, &mut self.scans) {
             (None, _) => _ = self.metrics.datagrams_refused.inc(),
             (Some(message), Some((reader, _))) if message.lane() == Lane::Read => {

@@ -22,11 +22,6 @@ pub(super) fn ages(
     }
     // A value from before the run is as old as the run.
     let oldest_in = |view: ViewId| {
-        if std::env::var("AGES").is_ok() {
-            let top = history.listed(view).map(|(_, c)| c.seq).max().unwrap();
-            let lag: Vec<_> = history.listed(view).filter(|(_, c)| c.seq < top).map(|(s, c)| format!("{s}:{}", (top - c.seq) / 2)).collect();
-            eprintln!("AGE {} {}", top / 2, lag.join(" "));
-        }
         let is_light = |slot: Node| timings.guests.light.contains(&slot);
         let has_voters =
             history.listed(view).any(|(slot, _)| !is_light(slot) && sent.contains_key(&slot));

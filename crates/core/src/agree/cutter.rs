@@ -383,8 +383,6 @@ impl Cutter {
     ) {
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
-        let miss = Vec::from_iter(base.cx.roster.voters().iter().map(|id| (id, filled.item(id).map_or(99, |it| round + 2 - it.entry().seq / 2))).filter(|it| it.1 > 0).take(30));
-        crate::tr(&base.cx, format_args!("CUT {round} {miss:?}"));
         let is_coded = may_code && is_worth_coding(base, &filled);
         let root = is_coded.then(|| base.kernel.code(&filled)).flatten();
         let wave_in = stock.wave.next_in(base, filled.items().len(), bytes);

@@ -116,7 +116,6 @@ impl Views {
 
     pub fn learn(&mut self, base: &mut Base, from: NodeId, certified: Certified) {
         if certified.height() > self.best(base).height() {
-            crate::tr(&base.cx, format_args!("cert {}", certified.ballot.round));
             self.was_cut_off |= certified.ballot.round > self.best(base).ballot.round + LIVE_ROUNDS;
             (self.holders, self.best_at) = ([from].into_iter().collect(), base.cx.now);
         }

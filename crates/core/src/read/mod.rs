@@ -69,7 +69,7 @@ fn fair_gap(cx: &Context) -> Duration {
 /// How long this node's polls may be gathered. Less than its round trips would gain it little.
 fn gap(cx: &Context, trips: RoundTrips, is_idle: bool) -> Duration {
     let most = cx.tuning.poll_gap;
-    let busy = (trips.far / 2).max(tick_length(cx) * if crate::x('G') { 2 } else if crate::x('F') { 4 } else { 0 }).min(most).max((trips.near / 4).min(most * 4));
+    let busy = (trips.far / 2).min(most).max((trips.near / 4).min(most * 4));
     tick_length(cx).max(match (cx.grid.is_flat(), is_idle) {
         (true, _) => Duration::ZERO,
         (false, true) => IDLE_GAP.max(strained_gap(cx)),

@@ -160,9 +160,6 @@ impl Relay {
             if may_push(base, wave, from, &pushed)
                 && let Some(held) = pool.take_pushed(base, from, &pushed)
             {
-                if is_mate && base.cx.grid.row_members(base.cx.row()).last() == Some(&base.cx.me) {
-                    crate::tr(&base.cx, format_args!("got {} of {slot}", seq / 2 - 2));
-                }
                 wave.note_entry(base, slot, seq);
                 if !is_mate {
                     taken.push(held);
@@ -210,17 +207,6 @@ impl Relay {
             .collect();
         if ready.is_empty() {
             return self.pending_since = None;
-        }
-        if stillframe_kernel::x('H') && !ready.iter().any(|id| base.peers.slow.contains(id)) && !base.needs_slow() {
-            let is_old = |round| ready.iter().all(|id| self.pending[&id].0.seq < seq_of(round));
-            let until = match wave.cut_at {
-                Some(at) if is_old(round + 1) => at + base.pace.patience(),
-                _ if is_old(round) || stillframe_kernel::x('L') => wave.starts_at,
-                _ => Time::ZERO,
-            };
-            if !base.cx.is_due(until) {
-                return self.pending_since = None;
-            }
         }
         let (since, linger) = (*self.pending_since.get_or_insert(base.cx.now), base.pace.linger());
         // What the cutter hears takes two more hops to reach the voters, as its cut. So the few relays that it hears

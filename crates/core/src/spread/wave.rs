@@ -228,7 +228,7 @@ impl Wave {
             _ => QUIET_AFTER_WAVES,
         };
         let (period, rest) = if self.is_quiet() && entries == 1 {
-            let gap = base.cx.tuning.wave_gap_min / if crate::x('Q') { 8 } else { QUIET_SPEED_UP };
+            let gap = base.cx.tuning.wave_gap_min / QUIET_SPEED_UP;
             (gap.max(base.cx.time_for(bytes)), Duration::ZERO)
         } else {
             (slack_period(base, entries, bytes), rest(base))

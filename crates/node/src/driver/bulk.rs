@@ -55,7 +55,7 @@ impl<'a, P: Machine> Bulk<'a, P> {
             self.transport.flush();
             self.report_dials();
             if std::mem::take(&mut self.delivery.has_bundles)
-                && (self.delivery.roster.voters().len() >= NAP_VOTERS_MIN || stillframe_core::x('K'))
+                && self.delivery.roster.voters().len() >= NAP_VOTERS_MIN
                 && !self.transport.is_busy()
                 && !self.delivery.has_news
             {

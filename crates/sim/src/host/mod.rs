@@ -139,10 +139,6 @@ impl Host {
             _ => 0,
         });
         let slowness = crate::any_magnitude(&mut rng, hardware.slowness.0, hardware.slowness.1);
-        let starve: f64 = std::env::var("STARVE").map_or(1.0, |it| it.parse().unwrap());
-        let slowness = if pids.contains(&40) && starve > 1.0 { starve } else { slowness };
-        let mut hardware = hardware;
-        if pids.contains(&40) && starve > 1.0 { hardware.pause_max = Duration::from_millis(60); }
         Self {
             cores: Cores::new(hardware.cores, slowness, nices),
             tenants: pids.clone().map(|_| Tenant::default()).collect(),
