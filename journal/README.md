@@ -36,6 +36,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [onset-of-a-load](onset-of-a-load.md) | A large fleet whose processors are full polls less often, and its waits allow for a new load | Stands |
 | [pacing-waves](pacing-waves.md) | How waves of values are paced | Replaced by [beat-and-period](beat-and-period.md) and [stragglers](stragglers.md) |
 | [beat-and-period](beat-and-period.md) | Owners pass, rounds leave slack, and a lone update goes at once | Stands |
+| [late-owners](late-owners.md) | Whose slots are the oldest in a scan, and five changes that did not make them younger | Stands |
+| [lone-updates](lone-updates.md) | In a small, quiet fleet, every voter adds up the shares | Stands |
 | [stragglers](stragglers.md) | Where a round of 600 spends its time, and why the cut sets the beat | Stands |
 | [forging-relays](forging-relays.md) | A sample of signatures finds forging sources, and collectors trust recent signers | Stands |
 | [incumbent](incumbent.md) | Rounds among late and lying members: a stand-in keeps its turn | Stands |

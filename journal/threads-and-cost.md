@@ -96,6 +96,33 @@ At 100 nodes on one 32-core machine we ran the release in turn with a build from
 
 The goal was 0.6 of the release's processor time, and this is 0.84. Twelve rounds a second take two thirds of it, and polls a quarter.
 
+## A second search among 100
+
+We looked again for the 0.6, with 100 nodes on a quiet 32-core machine and no link-time optimisation. There were 13 rounds a second.
+
+| A node's thread | Processor, ms a second | Times that it got a core |
+|---|---|---|
+| Rounds | 84 | 200 |
+| Reads | 48 | 600 |
+| Bulk | 32 | 160 |
+| Clients | 11 | 78 |
+| Disk | 8 | 190 |
+
+With all cores busy, checking a certificate and taking its view lasts 2.7 ms, so the two checks are most of the first row. In a profile of 36 nodes on an overloaded machine, the costliest function of the program was
+the allocator, with 4%. These virtual machines cannot count instructions. The switches are in 70e20945, and each row has three runs of 6 s.
+
+| Change | Cores a node | Scan p50 | Scan p99 | Acknowledgment p99 |
+|---|---|---|---|---|
+| None, in two series | 0.180 to 0.186 | 4.7 to 5.8 | 12.2 to 16.0 | 133 to 147 |
+| Hubs tick every 4 ms, and not 2 | 0.175 to 0.176 | 6.0 to 6.5 | 11.9 to 13.3 | 133 to 135 |
+| Polls use every second tick | 0.173 to 0.190 | 6.2 to 7.5 | 13.4 to 18.0 | 133 to 148 |
+| Every fourth, with [changes for late owners](late-owners.md) | 0.163 to 0.172 | 8.8 to 9.1 | 17.7 to 18.4 | 157 to 162 |
+
+Two naps ran on every second node of a mixed cluster. With one of 0.3 ms between the answers to a question, the read thread woke 2% less often and used the same time: answers already come in batches.
+The bulk thread's nap, which larger fleets have, saved 3 to 4 ms a second. But 0.4% of the entries then missed their round, against 0 to 0.3%.
+
+None was kept. Fewer polls buy 4% of the processor with a fifth of the median scan's wait. Even free polls would leave 0.13 core, so only fewer rounds reach 0.12, and those lengthen the acknowledgments.
+
 ## Light sites' entries
 
 They had timers of their own, so at 600 voters they would have sent more messages than the waves. Now a gateway holds them for its next entry, and a relay sends them with its bundle, in the same write.
