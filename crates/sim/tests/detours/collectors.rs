@@ -118,15 +118,16 @@ fn no_node_waits_for_collectors_that_keep_their_certificates_back() {
 
 #[test]
 fn a_round_whose_collectors_all_show_false_sums_needs_no_stand_in() {
-    let mut fleet = Fleet::idle();
-    let order = fleet.orders()(fleet.round() + 1);
+    let mut fleet = Fleet::busy();
+    fleet.line();
+    let round = fleet.round() + 1;
+    let order = fleet.orders()(round);
     let liars = order.collectors(Sum::Certificate);
     liars.iter().for_each(|id| fleet.corrupt_one(*id, "corrupt"));
-    // A lone owner would collect for itself.
-    let owners = Vec::from_iter((0..MEMBERS as NodeId).filter(|id| !liars.contains(id)));
-    fleet.world.transport.log = Some(Vec::new());
-    assert!(fleet.serves(&owners, 1000));
-    let log = fleet.world.transport.log.take().unwrap();
+    let log = fleet.watch(300);
     assert!(liars.iter().all(|id| count(&log, Some(*id), "Certificate") > 0));
-    assert!(!log.iter().any(|it| matches!(&it.message, Message::Recap(recap) if recap.collects)));
+    assert!(fleet.round() > round);
+    let stands_in = |it: &&Arc<Parcel>| matches!(&it.message, Message::Recap(it) if it.collects);
+    assert_eq!(log.iter().filter(|it| !liars.contains(&it.from)).filter(stands_in).count(), 0);
+    fleet.finish();
 }
