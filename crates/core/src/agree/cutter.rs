@@ -25,9 +25,6 @@ const CODED_FOR_STEPS: u32 = 8;
 const OBJECTED_AFTER_STEPS_MAX: u32 = 4;
 /// A cut in which its cutter finds no flaw is offered about this often before another takes its place.
 const REPEATS_MIN: u32 = 64;
-/// Relays wait for lying row mates, so whole rows can come while a probe is out. If they add one entry to this many,
-/// a second probe costs less than the further round that those would wait.
-const PROBED_AGAIN_FOR_ONE_IN: usize = 64;
 /// Even cheap flash writes this much in a second, once a write has begun.
 const DISK_BYTES_PER_SECOND: f64 = 8e6;
 /// A sync that takes this long is a large part of a round.
@@ -44,9 +41,6 @@ pub(crate) struct Cutter {
     acts: u32,
     /// A probe, whether its entries' signatures have been checked, and whether there was a cut when it began.
     probe: Option<(Probe, bool, bool)>,
-    /// How many entries it could have cut when that began, and whether this round has had a second one.
-    news: usize,
-    has_probed_again: bool,
     /// The pool's changes when it last checked the signatures there.
     checked: u64,
     /// Its own last cut, whose values it supplies for as long as that is live.
@@ -150,7 +144,7 @@ impl Cutter {
         if std::mem::replace(&mut self.round, round) != round {
             self.rank = if base.cx.tuning.leaderless { 0 } else { base.rank(round, base.cx.me) };
             (self.acted_at, self.acts, self.probe, self.stands_in) = Default::default();
-            (self.objections, self.moved_up, self.has_probed_again) = Default::default();
+            (self.objections, self.moved_up) = (0, None);
             self.own.take_if(|(proposal, _)| !proposal.cut.is_live_in(round));
             self.advocate.begin_round(base, &stock.pool);
         }
@@ -277,7 +271,6 @@ impl Cutter {
     fn begin_cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let view = base.kernel.joined_view();
         let all = Vec::from_iter(news(base, &stock.pool, &view));
-        self.news = all.len();
         // A slow owner's entry reaches the voters at very different times, and the rest should not wait.
         let spread_by = base.cx.now.saturating_sub(base.pace.quorum());
         // If a quorum needs slow voters, they would have to fetch whatever has not had a round to spread.
@@ -341,14 +334,6 @@ impl Cutter {
         }
         let Some([ripe, unripe]) = probe.outcome(base) else { return };
         self.probe = None;
-        let most = self.news + self.news.div_ceil(PROBED_AGAIN_FOR_ONE_IN);
-        let has_grown = news(base, &stock.pool, &base.kernel.joined_view()).count() > most;
-        if has_grown
-            && !base.cx.grid.is_flat()
-            && !std::mem::replace(&mut self.has_probed_again, true)
-        {
-            return self.begin_cut(base, stock, state);
-        }
         ripening.note_unripe(&unripe);
         if ripe.is_empty()
             && !state.is_wanted

@@ -15,18 +15,12 @@ const PROOFS_PER_MESSAGE_MAX: usize = 64;
 /// A peer's place shrinks to its share of this many proofs, as more peers have some unchecked.
 const UNCHECKED_SHARED: usize = 4096;
 
-/// A proof that a peer has shown is passed on to only so many neighbours. Told by all to all, a few dozen proofs
-/// take as many messages as the round that they hold up. Recaps bring them to whoever is left.
-const PASSED_ON_TO: usize = 12;
-
 #[derive(Default)]
 pub(crate) struct Evidence {
     /// What each peer has shown. Its first false one loses it the rest.
     unchecked: BTreeMap<NodeId, VecDeque<Proof>>,
     /// The equivocators whose proofs the driver has been given.
     given: Members,
-    /// How many of the proofs that it has yet to pass on were shown by peers.
-    shown: usize,
     checked_for: NodeId,
     check_at: Time,
     tell_at: Time,
@@ -107,17 +101,12 @@ impl Evidence {
         base.peers.untold.retain(|proof| {
             !matches!(proof, Proof::Equivocation(pair) if !voters.contains(pair.0.entry.slot))
         });
-        self.shown = self.shown.min(base.peers.untold.len());
         if base.peers.untold.is_empty() || !base.cx.is_due(self.tell_at) {
             return;
         }
         self.tell_at = base.cx.now + base.pace.step();
         base.pace.note_trouble(base.cx.now);
-        let mut to = [relay.listeners(base), relay.subscribers(base)].concat();
-        if std::mem::take(&mut self.shown) >= base.peers.untold.len() && to.len() > PASSED_ON_TO {
-            shuffle(&mut to, &mut base.cx.rng);
-            to.truncate(PASSED_ON_TO);
-        }
+        let to = [relay.listeners(base), relay.subscribers(base)].concat();
         for proofs in std::mem::take(&mut base.peers.untold).chunks(PROOFS_PER_MESSAGE_MAX) {
             base.cx.send_all(to.clone(), Message::Proofs(proofs.to_vec()));
             for proof in proofs {
@@ -144,7 +133,6 @@ impl Evidence {
         };
         let is_equivocation = matches!(proof, Proof::Equivocation(_));
         let holds = convict(base, proof);
-        self.shown += usize::from(holds);
         if !holds {
             self.unchecked.remove(&peer);
             base.ban(peer);
