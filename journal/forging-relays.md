@@ -54,7 +54,23 @@ Among 600, the first four took `mixed` from 178 / 1,257 to 167 / 1,423. So we pu
 | `it_does_where_values_are_relayed` | 7 of 16 | Another member ends up as the first cutter, so the test does not reach its case. No operation was late |
 
 For the first, three rules were tried. Standing in for a late member, and not taking its turn, passed all of 12 seeds but made a tenth fewer rounds. Doing so only if it had signed the last certificate failed 2 of 24.
-Keeping a quick cutter whose turn was disputed failed 3 of 24, and made no fewer rounds. That one is the commit "Keep a quick cutter whose turn the next member disputed", which was taken out again for want of a run on the fleet.
+Keeping a quick cutter whose turn was disputed failed 3 of 24, and made no fewer rounds. That one (8f1228c8) was taken out again for want of a run on the fleet.
+
+### Two tries at the first second
+
+Every node passed every proof to all 48 neighbours, and proofs were the commonest message of the first quarter second. So one draft passed on those that it had been shown to only twelve.
+In one round on the fleet, a cutter began its probe with 151 entries missing, and 123 correct owners missed the round. So the other draft probed once more if many entries had come meanwhile.
+They are the two commits before "Let the test of lying collectors reach its case". Simulated together as above, over 3 s:
+
+| | Acknowledgment p99, without and with | Messages of proofs that a node sends in a second |
+|---|---|---|
+| `mixed`, seeds 1 to 3 | 695, 883, 778; 727, 853, 689 | 28 to 37; 17 to 19 |
+| `equivocate` | 666; 559 | 58; 30 |
+| `bad-share` | 1,283; 1,217 | 57; 25 |
+
+Their only runs on the fleet met starved machines, where calm runs gave 314 / 789 and 418 / 869. Among mixed liars the hosts took away 12% of the processor time, and up to 65% at one machine.
+Seeds 8101 and 8102 gave 692 / 1,702 and 745 / 1,847, and **138 and 42 operations timed out** at correct nodes, so both histories fail P5. No answer was wrong.
+There was no run without the two drafts on those machines, so we cannot tell whether they helped or harmed. Both were taken out again.
 
 ## Still open
 
