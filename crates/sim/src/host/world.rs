@@ -1,5 +1,7 @@
 //! Joins the hosts to the rest of the world.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 
 use super::{Connection, Effect, Hardware, Host, Usage};
@@ -29,6 +31,14 @@ impl World {
     /// Makes every cost `factor` times as large.
     pub(crate) fn scale_work(&mut self, factor: f64) {
         self.hosts.iter_mut().for_each(|host| host.cores.slowness *= factor);
+    }
+
+    /// The same for `pid`'s machine alone. Returns the members on it.
+    pub(crate) fn scale_work_of(&mut self, pid: Pid, factor: f64) -> Range<Pid> {
+        let nodes = self.nodes_a_machine();
+        let Some(host) = self.hosts.get_mut(pid / nodes) else { return 0..0 };
+        host.cores.slowness *= factor;
+        host.pids.clone()
     }
 
     pub(crate) fn nodes_a_machine(&self) -> usize {

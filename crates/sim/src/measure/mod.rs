@@ -238,6 +238,9 @@ impl Options {
         if self.slow_link_mbit.is_some() {
             self.set_link(world, 1, self.slow_link_mbit);
         }
+        let starved =
+            self.starved.iter().flat_map(|pid| world.scale_work_of(*pid, self.starved_by));
+        groups.push(("starved", starved.collect()));
         let honest_for = if self.lie_late { self.warm_up } else { Duration::ZERO };
         let cast = self.corrupt(world, honest_for);
         live.retain(|pid| !world.watch.dishonest.contains(world.processes[*pid].id));

@@ -138,6 +138,13 @@ pub struct Options {
     /// The slowest machine takes this many times as long as the fastest
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub(super) work_spread: f64,
+    /// With --work: members whose machines are short of processor time from the start of the warm-up. Their waits
+    /// are given apart
+    #[arg(long, value_delimiter = ',')]
+    pub(super) starved: Vec<usize>,
+    /// Their work takes this many times as long
+    #[arg(long, default_value_t = 4.0, value_name = "FACTOR")]
+    pub(super) starved_by: f64,
     /// With --work: the nodes that share a machine's cores and link
     #[arg(long, default_value = "1", value_name = "NODES")]
     pub(super) nodes_a_machine: NonZeroUsize,
