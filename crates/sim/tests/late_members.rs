@@ -64,3 +64,17 @@ fn a_member_whose_neighbours_all_fall_silent_to_it_goes_on_scanning() {
     let report = report("-n 120 --settle 2s --span 2s --drain 1s --lie besiege --lie-late");
     assert!(figure(&report, "scan", 5) < 100.0, "{report}");
 }
+
+/// Their late timers make their own steps last for seconds, and they must not hold their shares back that long.
+#[test]
+fn a_bare_quorum_goes_at_the_pace_of_voters_that_run_a_tenth_of_the_time() {
+    let longest = [0, 1, 2, 3].map(|seed| {
+        let report = report(&format!(
+            "-n 40 --kill-at 0ms --kill 0,2,4,6,8,10,12,14,16,18,20,22,24 --updates 5 --scans 1 \
+             --part-time 3 --side-by-side --part-time-period 400ms \
+             --settle 2s --warm-up 4s --span 8s --seed {seed}"
+        ));
+        figure(&report, "update", 5)
+    });
+    assert!(longest.iter().sum::<f64>() / 4.0 < 3300.0, "{longest:?}");
+}

@@ -116,7 +116,9 @@ impl Offer {
             return false;
         }
         // Before the wave is overdue, a stand-in could only end the round without it.
-        let is_early = !base.cx.is_due(stock.wave.starts_at + base.pace.cut_step());
+        let [overdue_at, lost_at] = [base.pace.cut_step(), base.pace.patience()]
+            .map(|wait| stock.wave.starts_at + base.pace.held_back(wait));
+        let is_early = !base.cx.is_due(overdue_at);
         if is_early && rank > 0 {
             return false;
         }
@@ -125,9 +127,7 @@ impl Offer {
             return true;
         }
         let is_outdone = || voter.first_vote_at.is_some() || stock.has_twice(base, gain);
-        !is_early
-            && (!*self.is_outdone.get_or_insert_with(is_outdone)
-                || base.cx.is_due(stock.wave.starts_at + base.pace.patience()))
+        !is_early && (!*self.is_outdone.get_or_insert_with(is_outdone) || base.cx.is_due(lost_at))
     }
 }
 
@@ -258,8 +258,9 @@ impl Cuts {
 
     /// Whether the member at `rank` may stand in yet.
     pub fn is_open_to(base: &mut Base, rank: u32) -> bool {
+        let step = base.pace.held_back(base.pace.cut_step());
         base.cx.tuning.leaderless
-            || base.cx.is_due(base.pace.round_at + stagger(leap(rank).0, base.pace.cut_step()) / 2)
+            || base.cx.is_due(base.pace.round_at + stagger(leap(rank).0, step) / 2)
     }
 
     pub fn advance(
@@ -484,7 +485,7 @@ impl Cuts {
             self.offers.remove(&cutter);
             return;
         }
-        let step = base.pace.step();
+        let step = base.pace.held_back(base.pace.step());
         let is_spent =
             cut.round == self.round && self.vouches - self.old_vouches >= vouches_max(base);
         if is_spent && !is_bare(base, cut.round, &filled) {

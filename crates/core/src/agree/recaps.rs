@@ -22,6 +22,8 @@ pub(crate) struct Recaps {
     round: Round,
     /// The round that a peer last needed, if it was this node's or the next.
     urged: Round,
+    /// The same for a collector that asked for this node's shares.
+    pub asked_in: Round,
     /// How often it has recapped about this round, and when it does so next.
     ticks: u32,
     tick_at: Option<Time>,
@@ -99,6 +101,10 @@ impl Recaps {
         let proofs = Evidence::proofs_beyond(base, &theirs.convicted);
         if !proofs.is_empty() && !theirs.collects && base.allows(from, Chore::Proofs) {
             base.cx.send(from, Message::Proofs(proofs));
+        }
+        if theirs.collects && (round..=round + 1).contains(&their_round) {
+            self.asked_in = self.asked_in.max(their_round);
+            base.pace.is_awaited = true;
         }
         if theirs.collects && their_round == round {
             voter.send_again(base, from);

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Collector, Recaps};
-use crate::base::{Base, Chore};
+use super::{Collector, Recaps, Voter};
+use crate::base::{Base, Chore, RETRY_GAP_MAX};
 use crate::context::doubled;
 use crate::lattice::{Cut, Round};
 use crate::members::Members;
@@ -63,7 +63,7 @@ impl Reminders {
         }
     }
 
-    pub fn advance(&mut self, base: &mut Base, collector: &Collector) {
+    pub fn advance(&mut self, base: &mut Base, collector: &Collector, voter: &Voter) {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             self.count = 0;
         }
@@ -73,7 +73,11 @@ impl Reminders {
         };
         let lull = lull(base) + base.pace.queueing;
         let lull = doubled(lull, self.count / REMINDERS_PER_DOUBLING, Duration::MAX);
-        if !base.cx.is_due(tally.grew_at.max(self.sent_at) + lull) {
+        // Each stand-in collects too, and must not begin afresh with a voter that is short of processor time.
+        let since = tally.grew_at.max(self.sent_at);
+        let open_for = since.saturating_sub(voter.first_share_at.unwrap_or(since));
+        let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(RETRY_GAP_MAX));
+        if !base.cx.is_due(since + lull) {
             return;
         }
         (self.count, self.sent_at) = (self.count + 1, base.cx.now);

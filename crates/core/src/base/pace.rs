@@ -44,6 +44,8 @@ pub(crate) struct Pace {
     pub queued_until: Time,
     /// When the current round began here.
     pub round_at: Time,
+    /// Whether a collector has asked for this node's shares of that round.
+    pub is_awaited: bool,
     aged_at: Time,
     woke_at: Time,
     patience_min: Duration,
@@ -67,6 +69,7 @@ impl Pace {
             drained_at: Time::ZERO,
             queued_until: Time::ZERO,
             round_at: cx.now,
+            is_awaited: false,
             aged_at: cx.now,
             woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
@@ -182,6 +185,17 @@ impl Pace {
     /// How long a need may last before it is taken for a fault.
     pub fn patience(&self) -> Duration {
         self.patience_min + self.step() * 2
+    }
+
+    /// How long to hold a share back, where others would do so for `wait`. Once a collector has asked for it, this
+    /// node's own full processor adds nothing, since the rest may be quick and have no quorum without it.
+    pub fn held_back(&self, wait: Duration) -> Duration {
+        let (quorum, crowding) = (self.quorum(), self.crowding());
+        if crowding.is_zero() || !self.is_awaited {
+            return wait;
+        }
+        let least = self.to_certify.least().max(self.trips.far).max(self.for_surge());
+        wait.mul_f64((quorum - crowding).max(least).div_duration_f64(quorum).min(1.0))
     }
 
     pub fn note_trouble(&mut self, now: Time) {

@@ -58,10 +58,11 @@ impl Absences {
     }
 
     /// Call this at each look. Those that are away would be slow to find out, with dead sponsors to try.
-    pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>) {
+    /// `lacks_quorum`: polls go unanswered too, so the round is not merely slow.
+    pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>, lacks_quorum: bool) {
         let looks = self.open.filter(|(round, _)| Some(*round) == open).map_or(0, |it| it.1) + 1;
         self.open = open.map(|round| (round, looks));
-        if looks.is_multiple_of(STALLED_LOOKS) {
+        if looks.is_multiple_of(if lacks_quorum { 2 } else { STALLED_LOOKS }) {
             cx.send_all(cx.away.iter().collect(), Lifeline::Needed);
         }
     }

@@ -81,7 +81,7 @@ impl Departure {
         }
         // A pause is one long look, and the node needs a few more to catch up.
         let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
-        let is_brisk = lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
+        let is_brisk = self.newest.1 == now && lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
         let is_busy = wait.idle < lasted * 7 / 8;
         (signs.has_joined && is_lasting && is_brisk && is_busy).then_some(Cause::Processor)
     }

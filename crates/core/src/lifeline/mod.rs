@@ -65,6 +65,8 @@ fn unpack(packed: &[u8]) -> Option<(u16, Vec<ToGuest>)> {
 pub(crate) struct Lifeline {
     departure: Departure,
     away: Option<Away>,
+    /// It last went only for want of processor time.
+    has_good_link: bool,
     /// When it last went or came back, and how often it has said so.
     moved: Option<(Time, u32)>,
     said_at: Time,
@@ -133,6 +135,7 @@ impl Lifeline {
     pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
         let cause = self.departure.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
         if cause.is_some_and(|it| !is_common(base, it)) && !base.kernel.is_rebuilding() {
+            self.has_good_link = cause == Some(Cause::Processor);
             self.leave(base, signers);
         }
     }
@@ -222,7 +225,7 @@ impl Lifeline {
         }
     }
 
-    /// Once more have called than may lie, it fetches the view of one of them, and comes back.
+    /// Once more have called than may lie, it comes back. On a thin link it first fetches the view of one of them.
     pub fn handle_call(&mut self, base: &mut Base, board: &Board, from: NodeId) {
         let Some(away) = self.away.as_mut().filter(|it| !it.is_needed) else { return };
         away.callers.insert(from);
@@ -234,6 +237,10 @@ impl Lifeline {
         }
         let roster = &base.cx.roster;
         if away.callers.len() > roster.voters().len() - roster.quorum() {
+            // An errand would first wait for a poll, which no quorum answers while this node is away.
+            if self.has_good_link {
+                return self.come_back(base, board);
+            }
             (away.is_needed, away.errand) = (true, None);
             self.order.make_contiguous().sort_by_key(|id| !away.callers.contains(*id));
             begin_poll(base, board);

@@ -64,7 +64,8 @@ impl Node {
         if !self.lifeline.is_away() {
             self.absences.age(&mut self.base.cx, &self.board);
             let open = self.voter.is_waiting(&self.base).then(|| self.base.round());
-            self.absences.call_back(&mut self.base.cx, open);
+            let lacks_quorum = polled_at.is_some_and(|at| self.base.cx.now > at + STARVED_FOR / 2);
+            self.absences.call_back(&mut self.base.cx, open, lacks_quorum);
             // The first polls after a start also wait for handshakes.
             let patience = if self.board.notices().quorum_heard_at.is_some() { 2 } else { 4 };
             let within = STARVED_FOR * patience + self.base.pace.trips.least * 2;

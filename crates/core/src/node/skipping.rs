@@ -40,7 +40,8 @@ impl Skipping {
     pub fn advance(&mut self, base: &mut Base, views: &Views, sources: &mut Sources) -> bool {
         let (now, lag) = (base.cx.now, views.lag(base));
         if sources.is_skipping() {
-            let has_stopped = lag == 0 && base.cx.is_due(views.best_at + base.pace.step());
+            let step = base.pace.held_back(base.pace.step());
+            let has_stopped = lag == 0 && base.cx.is_due(views.best_at + step);
             if (views.quick_fetches >= QUICK_FETCHES && lag < LAG_MAX || has_stopped)
                 && base.cx.is_due(self.resume_at)
             {

@@ -9,6 +9,7 @@ mod owners;
 #[path = "../script/mod.rs"]
 mod script;
 mod starts;
+mod starved;
 
 use std::ops::Range;
 use std::time::Duration;
