@@ -30,14 +30,15 @@ impl Restart {
         Self { started_at: now, inquiry, shards, muster_at: now, has_waited: false }
     }
 
-    /// Whether a large fleet is on its way back, and this node has no fresh view yet, so that no poll
-    /// can succeed. It ends if answers and shards stop, since only polls then show who runs.
+    /// Whether a fleet that is large, or must fetch shards, is on its way back, and this node has no fresh view yet,
+    /// so that no poll can succeed. It ends if answers and shards stop, since only polls then show who runs.
     pub fn is_fleet_starting(&self, base: &Base, silence_max: Duration) -> bool {
         let kernel = &base.kernel;
         let news_at = self.started_at.max(self.inquiry.news_at).max(self.shards.gained_at);
+        let needs_shards = kernel.is_rebuilding() || self.shards.gained_at > self.started_at;
         kernel.floor().is_none()
             && !kernel.awaits_first_poll()
-            && is_large(base)
+            && (is_large(base) || needs_shards && !base.cx.grid.is_flat())
             && base.cx.now < news_at + silence_max + base.pace.crowding() * 12
     }
 

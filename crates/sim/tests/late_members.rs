@@ -78,3 +78,13 @@ fn a_bare_quorum_goes_at_the_pace_of_voters_that_run_a_tenth_of_the_time() {
     });
     assert!(longest.iter().sum::<f64>() / 4.0 < 3300.0, "{longest:?}");
 }
+
+/// These machines serve that load in about a second, but a start is far more work.
+#[test]
+fn the_last_sites_are_served_in_time_after_a_blackout() {
+    let report = report(
+        "-n 40 --work 8 --nodes-a-machine 8 --updates 1 --scans 1 --blackout --settle 1s \
+         --warm-up 5s --span 2s --drain 30s --start-speedup 64",
+    );
+    assert!(figure(&report, "update", 5) < 5000.0, "{report}");
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stillframe_kernel::Held;
+use stillframe_kernel::{Held, Standing};
 
 use super::Stock;
 use crate::base::Base;
@@ -140,6 +140,11 @@ impl Ripening {
         let (pace, first_at) = (&base.pace, *self.first_at.get_or_insert(base.cx.now));
         let (linger, started_at) = (pace.linger(), stock.wave.starts_at);
         let reached_at = started_at + pace.trips.far / 2 + pace.trips.near / 2 + linger;
+        // R11: after a blackout no owner signs until this round has ended.
+        let is_below_floor = base.kernel.floor().is_some_and(|floor| self.round < floor);
+        if is_below_floor && base.kernel.standing() == Standing::Mustered {
+            return true;
+        }
         if self.cuts_last_wave {
             return base.cx.is_due(started_at);
         }

@@ -51,6 +51,8 @@ impl Node {
             self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
             let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;
+            // A node that rebuilds is behind whatever its link.
+            let is_behind = is_behind && !self.base.kernel.is_rebuilding();
             self.publisher.age(&mut self.base, are_links_full, is_behind);
             let is_absent = |id: &NodeId| {
                 let is_recent = notices.heard_at[usize::from(*id)]

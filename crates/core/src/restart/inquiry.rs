@@ -91,7 +91,9 @@ impl Inquiry {
         let mut to =
             Vec::from_iter(base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)));
         let mut wait = doubled(base.pace.step(), self.repeats / 4, INQUIRE_EVERY_MAX);
-        let is_heavy = is_large(base) && to.len() > base.cx.cap(2 * SAMPLED_MAX, 1);
+        // One that rebuilds has no use for the answers yet, and its peers have shards to serve.
+        let is_heavy = (is_large(base) || base.kernel.is_rebuilding())
+            && to.len() > base.cx.cap(2 * SAMPLED_MAX, 1);
         if is_heavy {
             wait = wait.max(INQUIRE_EVERY_MAX / 2);
         }
