@@ -5,7 +5,6 @@
 //! slowest quorum can vote on them. A cut that adds little waits for the wave's, which would take it in.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_kernel::{Filled, Held, NoVouch};
@@ -14,7 +13,7 @@ use super::advocate::has_passed_over;
 use super::incumbent::Incumbency;
 use super::pleas::is_bare;
 use super::vouched::Vouched;
-use super::{Pleas, Stock, Voter, are_few_to_spare, naming};
+use super::{Pleas, Stock, Voter, naming};
 use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::crypto::Digest;
@@ -254,16 +253,7 @@ impl Cuts {
         !base.cx.grid.is_flat()
             && self.jammed_in.is_none_or(|round| round + 1 != self.round)
             && self.first.is_some_and(is_old)
-            && self.incumbency.batches_of(self.round) >= JAMMED_BY as usize
-    }
-
-    /// The batch that a stand-in had better cut again than make a rival to. If the round waits for slow voters,
-    /// each rival costs them a fetch and a coding, and may draw them to different cuts.
-    ///
-    /// While voters are to spare, the first stand-in still cuts its own, to take the first turn from a faulty cutter.
-    pub fn to_repeat(&self, base: &Base, stock: &Stock) -> Option<&Arc<Filled>> {
-        let is_due = are_few_to_spare(base) || self.incumbency.cutters_of(self.round) > 1;
-        self.vouched.batches_of(self.round).find(|it| is_due && !stock.is_slight(it.items().len()))
+            && self.incumbency.cutters_of(self.round) >= JAMMED_BY as usize
     }
 
     /// Whether the member at `rank` may stand in yet.

@@ -269,11 +269,6 @@ impl Cutter {
     }
 
     fn begin_cut(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
-        if let Some(filled) = state.cuts.to_repeat(base, stock).filter(|_| self.acts < REPEATS_MIN)
-        {
-            Held::check_all(&base.cx.roster, filled.items(), &mut base.cx.rng);
-            return self.cut(base, stock, state, filled.items().to_vec());
-        }
         let view = base.kernel.joined_view();
         let all = Vec::from_iter(news(base, &stock.pool, &view));
         // A slow owner's entry reaches the voters at very different times, and the rest should not wait.

@@ -3,7 +3,7 @@
 //! With a new order in every round, liars would cut first in a third of them, and cost a step each time.
 //! Nodes learn the **incumbent** from whose cuts are sealed, so one that has missed it knows a round later.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Stock;
 use crate::base::Base;
@@ -38,12 +38,6 @@ impl Incumbency {
     /// How many members have offered a cut of `round`.
     pub fn cutters_of(&self, round: Round) -> usize {
         self.cuts.values().filter(|(cut, _)| cut.round == round).count()
-    }
-
-    /// How many different batches those cuts have.
-    pub fn batches_of(&self, round: Round) -> usize {
-        let cuts = self.cuts.values().filter(|(cut, _)| cut.round == round);
-        BTreeSet::from_iter(cuts.map(|(cut, _)| cut.batch)).len()
     }
 
     /// Call this when a round has begun, before the wave hears of it. Gives that round's incumbent.

@@ -37,12 +37,6 @@ use crate::base::Base;
 use crate::fetch::{Batches, Fetcher};
 use crate::spread::{Pool, Wave};
 
-/// Whether so many voters are unheard that a sum may need the slowest of the rest.
-fn are_few_to_spare(base: &Base) -> bool {
-    let unheard = base.peers.absent.iter().filter(|id| base.peers.is_unheard(*id));
-    unheard.count() * 3 > base.cx.roster.faults()
-}
-
 /// The values that a node has and gets, which every step of a round draws on.
 pub(crate) struct Stock {
     pub pool: Pool,

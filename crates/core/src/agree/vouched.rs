@@ -9,7 +9,7 @@ use std::sync::Arc;
 use stillframe_kernel::Filled;
 
 use crate::NodeId;
-use crate::lattice::{Cut, Round};
+use crate::lattice::Cut;
 
 const BYTES_MAX: usize = 24 << 20;
 /// So many are kept whatever their size, since one wave can be larger than that.
@@ -53,10 +53,6 @@ impl Vouched {
 
     pub fn cuts(&self) -> impl Iterator<Item = &Cut> {
         self.0.iter().map(|it| &it.cut)
-    }
-
-    pub fn batches_of(&self, round: Round) -> impl Iterator<Item = &Arc<Filled>> {
-        self.0.iter().filter(move |it| it.cut.round == round).map(|it| &it.filled)
     }
 
     pub fn batches(&self) -> impl Iterator<Item = &Arc<Filled>> {
