@@ -25,3 +25,16 @@ fn full_processors_finish_nothing() {
     );
     assert!(longest.is_finite(), "an update took over 40 s");
 }
+
+/// These machines serve that load in about a second, but a start is far more work. Some seeds meet the timeout.
+#[test]
+#[should_panic(expected = "an update took")]
+fn the_last_sites_wait_long_after_a_blackout() {
+    for seed in 0..12 {
+        let longest = longest_update(&format!(
+            "-n 40 --work 8 --nodes-a-machine 8 --updates 1 --scans 1 --blackout --settle 1s \
+             --warm-up 5s --span 2s --drain 30s --start-speedup 64 --seed {seed}"
+        ));
+        assert!(longest < 5000.0, "an update took {longest} ms");
+    }
+}

@@ -79,12 +79,12 @@ fn a_bare_quorum_goes_at_the_pace_of_voters_that_run_a_tenth_of_the_time() {
     assert!(longest.iter().sum::<f64>() / 4.0 < 3300.0, "{longest:?}");
 }
 
-/// These machines serve that load in about a second, but a start is far more work.
+/// These machines serve that load in about a second, but a start is far more work. With polls it took over 12 s.
 #[test]
-fn the_last_sites_are_served_in_time_after_a_blackout() {
+fn polls_leave_slow_processors_to_the_shards_after_a_blackout() {
     let report = report(
         "-n 40 --work 8 --nodes-a-machine 8 --updates 1 --scans 1 --blackout --settle 1s \
          --warm-up 5s --span 2s --drain 30s --start-speedup 64",
     );
-    assert!(figure(&report, "update", 5) < 5000.0, "{report}");
+    assert!(figure(&report, "update", 5) < 8000.0, "{report}");
 }

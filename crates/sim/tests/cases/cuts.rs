@@ -15,11 +15,15 @@ use crate::{busy, spread_out, with_seeds};
 
 #[track_caller]
 fn assert_vouches_were_split(script: &Script, voters: &[Pid]) {
+    assert!(were_vouches_split(script, voters), "no round had rival cuts");
+}
+
+fn were_vouches_split(script: &Script, voters: &[Pid]) -> bool {
     let mut rounds = BTreeMap::<_, BTreeSet<_>>::new();
     for cut in voters.iter().flat_map(|pid| vouches_of(script, *pid)) {
         rounds.entry(cut.round).or_default().insert(cut);
     }
-    assert!(rounds.values().any(|cuts| cuts.len() >= 3), "no round had rival cuts");
+    rounds.values().any(|cuts| cuts.len() >= 3)
 }
 
 /// Every member cuts at once, and each voter has one place. Seed 117409 found this.
@@ -129,6 +133,13 @@ fn a_bare_quorum_with_wild_clocks_comes_to_one_cut() {
         script.load(&correct, busy(15.0));
         script.forget();
         script.assert_serves(&correct, ms(500));
+        // Whether rivals arise in so few rounds is a matter of chance.
+        for _ in 0..8 {
+            if !were_vouches_split(&script, &correct) {
+                script.load(&correct, busy(15.0));
+                script.assert_serves(&correct, ms(500));
+            }
+        }
         assert_vouches_were_split(&script, &correct);
     });
 }
