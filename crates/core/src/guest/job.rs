@@ -1,5 +1,6 @@
 //! One errand: the gateways that have been given it, and what each has sent so far.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,18 +9,32 @@ use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
 
 use super::links::{LinkId, Links};
 use super::pace::{Pace, poll_gathering};
-use crate::lattice::{Height, Part, Path, Places, Published, annex_of, slot_of};
+use crate::lattice::{Body, Height, Part, Path, Places, Published, annex_of, slot_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
-use crate::{NodeId, Roster, Time};
+use crate::roster::LIGHT_VALUE_BYTES_MAX;
+use crate::{NodeId, Roster, Time, VALUE_BYTES_MAX};
 
 type Items = BTreeMap<NodeId, Arc<Held>>;
+
+/// A view may outgrow the last by this much before its further bytes stop earning its gateway time.
+const GROWTH_BYTES_MAX: usize = 1 << 20;
+
+/// Whether any roster so far can have allowed `body` in `cell`. A value outlasts the limits that it was written under.
+fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
+    let slot = slot_of(cell);
+    let Some(member) = roster.listing().members.get(usize::from(slot)) else { return false };
+    let has_voted = !member.is_vacant();
+    let value_max = if has_voted { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
+    Body::fits(body, if cell == slot { value_max } else { 0 })
+        && (has_voted || Body::of(body).claims.len() <= roster.claims_bytes(slot))
+}
 
 /// Returns their values' bytes, or `None` if no view can have these slots after `items`.
 pub(crate) fn add_shown(items: &mut Items, roster: &Roster, slots: Vec<Shown>) -> Option<usize> {
     let mut bytes = 0;
     for Shown { slot, seq, value } in slots {
         let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
-        (is_next && usize::from(slot_of(slot)) < roster.slots()).then_some(())?;
+        (is_next && can_hold(roster, slot, value.as_deref().unwrap_or_default())).then_some(())?;
         let item = match value {
             Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
             None => Held::void(slot, seq),
@@ -49,6 +64,8 @@ pub(super) struct Job {
     ask: Ask,
     /// What the ask says that the guest holds.
     held: Items,
+    /// The most bytes that put the next hedge off. Nothing proves them until the view is whole.
+    credit_bytes: usize,
     attempts: BTreeMap<LinkId, Attempt>,
     hedges: u32,
     /// How long a correct gateway may keep it back.
@@ -83,7 +100,20 @@ impl Job {
         };
         let (attempts, hedges, due_since) = Default::default();
         let kept_back = poll_gathering(kernel.roster()) * u32::from(errand.lane() == super::SCANS);
-        Self { errand, chosen, began_at: now, ask, held, attempts, hedges, kept_back, due_since }
+        let credit_bytes =
+            GROWTH_BYTES_MAX + held.values().map(|it| it.value().len()).sum::<usize>();
+        Self {
+            errand,
+            chosen,
+            began_at: now,
+            ask,
+            held,
+            credit_bytes,
+            attempts,
+            hedges,
+            kept_back,
+            due_since,
+        }
     }
 
     pub fn uses(&self, link: LinkId) -> bool {
@@ -99,12 +129,34 @@ impl Job {
         self.attempts.get(&link).is_some_and(|it| it.began_at.is_some() && it.coming.is_none())
     }
 
+    /// The link whose view has come furthest, or else began first.
+    pub fn leader<'a>(jobs: impl IntoIterator<Item = &'a Self>) -> Option<LinkId> {
+        let sending = jobs.into_iter().flat_map(Self::sending);
+        sending.max_by_key(|(_, it)| (it.bytes, Reverse(it.began_at))).map(|(link, _)| *link)
+    }
+
+    fn sending(&self) -> impl Iterator<Item = (&LinkId, &Attempt)> {
+        self.attempts.iter().filter(|(_, it)| it.coming.is_some())
+    }
+
     /// The spare link that has lately brought the least, or else the oldest.
     pub fn least_useful(jobs: &[Option<Self>], links: &Links) -> Option<LinkId> {
-        links.ids().skip(1).filter(|link| links.is_answered(*link)).min_by_key(|link| {
+        let may_go = |link: &LinkId| links.is_answered(*link) && !links.is_kept(*link);
+        links.ids().skip(1).filter(may_go).min_by_key(|link| {
             let attempts = jobs.iter().flatten().flat_map(|job| job.attempts.get(link));
-            attempts.map(|it| it.recent_bytes).sum::<usize>()
+            attempts.map(|it| it.recent_bytes + usize::from(it.coming.is_some())).sum::<usize>()
         })
+    }
+
+    /// Two views that are both slow to come suggest a thin link, which any further ask would only fill. So
+    /// each rival gets half as long as the race has lasted.
+    pub fn races_until(&self) -> Option<Time> {
+        let starts = || self.sending().flat_map(|(_, it)| it.began_at);
+        starts()
+            .min()
+            .zip(starts().max())
+            .filter(|(first, last)| first < last)
+            .map(|(first, last)| last + (last - first) / 2)
     }
 
     fn send(&self, links: &mut Links, link: LinkId) {
@@ -136,16 +188,22 @@ impl Job {
         &mut self,
         now: Time,
         links: &mut Links,
-        spare: Option<LinkId>,
+        (spare, races_until): (Option<LinkId>, Time),
         pace: &Pace,
         height: Height,
     ) -> Time {
+        // The leader shares the link with only the newest rival.
+        let leader = Self::leader([&*self]);
+        let mut rivals = Vec::from_iter(self.sending().filter(|(link, _)| Some(**link) != leader));
+        rivals.sort_by_key(|(_, it)| Reverse(it.began_at));
+        rivals.into_iter().skip(1).for_each(|(link, _)| links.close(*link));
         self.attempts.retain(|link, _| links.is_open(*link));
         // A watch may wait for a view that no one has made yet.
         if !matches!(self.errand, Errand::Watch(from) if from > height) {
             self.due_since.get_or_insert(now);
         }
-        let late_at = if self.attempts.is_empty() { now } else { self.late_at(links, pace) };
+        let late_at =
+            if self.attempts.is_empty() { now } else { self.late_at(links, pace).max(races_until) };
         let is_enough = |link| self.attempts.is_empty() || links.is_answered(link);
         let unused = links.ids().find(|link| !self.uses(*link) && is_enough(*link));
         let due_at = if unused.is_some() { late_at } else { late_at.max(links.may_dial_at()) };
@@ -176,21 +234,31 @@ impl Job {
         let is_dialling = !self.attempts.keys().any(|link| links.is_answered(*link));
         let pace = if is_dialling { &Pace::FOR_POLLS } else { pace };
         let bytes = self.attempts.values().map(|it| it.recent_bytes).max().unwrap_or(0);
+        let bytes = bytes.min(self.credit_bytes);
         self.due_since
             .map_or(Time::MAX, |since| since + self.kept_back + pace.patience(self.hedges, bytes))
     }
 
-    pub fn begin_view(&mut self, now: Time, link: LinkId, certified: Certified, path: Path) {
-        self.attempts.entry(link).and_modify(|attempt| {
-            let (coming, began_at) = (Some((certified, path, Items::new())), Some(now));
-            *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
-        });
+    /// `None` if the link's last view has not ended.
+    pub fn begin_view(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        certified: Certified,
+        path: Path,
+    ) -> Option<()> {
+        let attempt = self.attempts.get_mut(&link).filter(|it| it.coming.is_none())?;
+        let (coming, began_at) = (Some((certified, path, Items::new())), Some(now));
+        *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
+        Some(())
     }
 
     /// `None` if no view can have these slots next.
     pub fn add_slots(&mut self, link: LinkId, roster: &Roster, slots: Vec<Shown>) -> Option<()> {
         let attempt = self.attempts.get_mut(&link)?;
         let (.., items) = attempt.coming.as_mut()?;
+        let is_chosen = |it: &Shown| self.chosen.iter().all(|all| all.contains(slot_of(it.slot)));
+        slots.iter().all(is_chosen).then_some(())?;
         let bytes = add_shown(items, roster, slots)?;
         attempt.bytes += bytes;
         attempt.recent_bytes += bytes;

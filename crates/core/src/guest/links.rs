@@ -36,7 +36,8 @@ pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
 struct Link {
     id: LinkId,
     voter: NodeId,
-    dialled_at: Time,
+    /// When it was dialled, or last brought a message.
+    heard_at: Time,
     is_answered: bool,
     /// What the changes that it has sent make of the guest's roster.
     ahead: Option<Arc<Roster>>,
@@ -48,6 +49,8 @@ pub(super) struct Links {
     order: VecDeque<NodeId>,
     /// The first is asked first, and the rest are spares.
     open: Vec<Link>,
+    /// It gives way to no other.
+    kept: Option<LinkId>,
     dials: Budget,
     swaps: Budget,
     last_id: LinkId,
@@ -106,6 +109,25 @@ impl Links {
         self.open.iter_mut().for_each(|link| link.is_answered |= link.id == id);
     }
 
+    pub fn note_heard(&mut self, now: Time, id: LinkId) {
+        self.open.iter_mut().filter(|link| link.id == id).for_each(|link| link.heard_at = now);
+    }
+
+    /// On a thin link no view would ever end, unless one were left to. Its messages may then be far apart.
+    pub fn keep(&mut self, now: Time, id: Option<LinkId>) {
+        let may_live = |it: &&Link| now < it.heard_at + HANDSHAKE_MAX * 8;
+        self.kept = id.filter(|id| self.open.iter().filter(may_live).any(|it| it.id == *id));
+    }
+
+    pub fn is_kept(&self, id: LinkId) -> bool {
+        self.kept == Some(id)
+    }
+
+    fn make_way(&mut self, spare: Option<LinkId>) {
+        let id = spare.or(self.ids().find(|id| !self.is_kept(*id)));
+        id.into_iter().for_each(|id| self.close(id));
+    }
+
     /// Dials the next voter, and one more for each dial that has gone unanswered, since most voters may
     /// be behind NAT. If there is no room, `spare` gives way, or else the oldest dial.
     pub fn dial(&mut self, now: Time, spare: Option<LinkId>) {
@@ -115,28 +137,36 @@ impl Links {
             if !self.swaps.try_spend(now, HANDSHAKE_MAX, HANDSHAKE_MAX * SWAPS_SAVED) {
                 return;
             }
-            self.close(spare.unwrap_or(self.open[0].id));
+            self.make_way(spare);
         } else if self.open.len() >= most {
             // On a slow link, a handshake must be left the time to end.
             let oldest = self.open.iter().find(|link| !link.is_answered);
-            match oldest.map(|link| (link.id, now >= link.dialled_at + HANDSHAKE_MAX)) {
+            match oldest.map(|link| (link.id, now >= link.heard_at + HANDSHAKE_MAX)) {
                 Some((id, true)) => self.close(id),
                 Some((_, false)) => {}
-                None => self.close(spare.unwrap_or(self.open[0].id)),
+                None => self.make_way(spare),
             }
         }
         let count = (1 + unanswered.len()).min(most.saturating_sub(self.open.len()));
         (0..count).for_each(|_| self.dial_next(now));
     }
 
+    /// A voter whose link is still silent when its turn comes again gets a new one. The old one may be dead, and
+    /// liars that hang up at once would always leave room, so that it never had to give way.
     fn dial_next(&mut self, now: Time) {
-        let is_free = |voter: &NodeId| self.open.iter().all(|link| link.voter != *voter);
+        let link_to = |voter: NodeId| self.open.iter().find(|link| link.voter == voter);
+        let is_free = |id: &NodeId| {
+            link_to(*id).is_none_or(|it| now >= it.heard_at + HANDSHAKE_MAX && !self.is_kept(it.id))
+        };
         let at = self.order.iter().position(is_free).expect("there are more voters than links");
         let (id, voter) = (self.last_id + 1, self.order[at]);
+        if let Some(silent) = link_to(voter) {
+            self.close(silent.id);
+        }
         self.order.rotate_left(at + 1);
         self.last_id = id;
         self.dials.spend(now, DIAL_EVERY);
-        self.open.push(Link { id, voter, dialled_at: now, is_answered: false, ahead: None });
+        self.open.push(Link { id, voter, heard_at: now, is_answered: false, ahead: None });
         self.outputs.push_back(GuestOutput::Dial { link: id, voter });
     }
 

@@ -169,6 +169,7 @@ impl Guest {
 
     /// `now` must have been read after the message came.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: ToGuest) {
+        self.links.note_heard(now, link);
         if self.links.is_open(link) && self.take(now, link, message).is_none() {
             self.links.close(link);
         }
@@ -197,7 +198,7 @@ impl Guest {
         match message {
             ToGuest::Tags { parts, .. } if lane == SCANS => self.take_tags(now, link, &parts),
             ToGuest::View { certificate, path, marks, .. } => {
-                job.begin_view(now, link, self.kernel.check_certificate(now, &certificate)?, path);
+                job.begin_view(now, link, self.kernel.check_certificate(now, &certificate)?, path)?;
                 self.take_marks(marks)?;
             }
             ToGuest::Slots { slots, is_last, .. } => {
@@ -323,11 +324,14 @@ impl Guest {
         self.plan_poll(now);
         self.plan_update(now);
         self.plan_watch(now);
+        self.links.keep(now, Job::leader(self.jobs.iter().flatten()));
+        let races_until =
+            self.jobs.iter().flatten().flat_map(Job::races_until).fold(now, Time::max);
         for lane in 0..Errand::LANES {
             let spare = Job::least_useful(&self.jobs, &self.links);
             if let Some(job) = &mut self.jobs[lane] {
                 let (pace, height) = (&self.paces[lane], self.kernel.height());
-                let due_at = job.advance(now, &mut self.links, spare, pace, height);
+                let due_at = job.advance(now, &mut self.links, (spare, races_until), pace, height);
                 self.deadline = self.deadline.min(due_at);
             }
         }

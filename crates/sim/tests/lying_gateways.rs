@@ -1,0 +1,137 @@
+//! One guest, whose gateways the test plays.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use stillframe_core::crypto::SecretKeys;
+use stillframe_core::kernel::Chosen;
+use stillframe_core::lattice::{Body, Certificate, annex_of};
+use stillframe_core::message::guest::{Shown, ToGuest};
+use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, Time, VALUE_BYTES_MAX};
+use stillframe_sim::guests::Crowd;
+use stillframe_sim::{Setup, World, ms};
+
+/// The first link and the first ask both have this number.
+const FIRST: LinkId = 1;
+
+/// The first of ten light sites, which has just asked a voter for a scan, and a true certificate.
+fn scanning(voters: NodeId, chosen: Chosen) -> (Guest, Certificate) {
+    let mut world = World::new(Setup::new(voters.into()));
+    world.admit_guests(Crowd { light: 10, ..Crowd::default() });
+    world.start_all();
+    world.serve(&[0]).unwrap();
+    let keys = SecretKeys::stand_in(voters, 0);
+    let mut guest = Guest::new(Arc::clone(&world.roster), voters, keys, [0; 32]);
+    guest.handle_scan(1, chosen);
+    guest.advance(Time::ZERO);
+    (guest, world.status(0).unwrap().snapshot.certificate.clone())
+}
+
+fn outputs(guest: &mut Guest, now: Time) -> Vec<GuestOutput> {
+    guest.advance(now);
+    std::iter::from_fn(|| guest.poll_output()).collect()
+}
+
+fn view(certificate: &Certificate) -> ToGuest {
+    let (certificate, (path, marks)) = (certificate.clone().into(), Default::default());
+    ToGuest::View { number: FIRST as u32, certificate, path, marks }
+}
+
+fn slots(cells: Range<NodeId>, body: &[u8]) -> ToGuest {
+    let shown = |slot| Shown { slot, seq: 8, value: Some(body.to_vec().into()) };
+    ToGuest::Slots { number: FIRST as u32, slots: cells.map(shown).collect(), is_last: false }
+}
+
+/// Whether the guest hangs up on a gateway that begins a view, and goes on with `next`.
+fn refuses(chosen: Chosen, next: impl Fn(&Certificate) -> ToGuest) -> bool {
+    let (mut guest, certificate) = scanning(4, chosen);
+    guest.handle_opened(FIRST);
+    guest.handle_message(ms(1), FIRST, view(&certificate));
+    guest.handle_message(ms(1), FIRST, next(&certificate));
+    outputs(&mut guest, ms(1)).iter().any(|it| matches!(it, GuestOutput::Close(FIRST)))
+}
+
+#[test]
+fn a_guest_holds_no_more_than_a_true_view_of_its_slots_can() {
+    let one = |cell: NodeId, body: &[u8]| refuses(None, |_| slots(cell..cell + 1, body));
+    assert!(!one(0, &vec![0; VALUE_BYTES_MAX]), "a voter's largest value");
+    assert!(!one(5, &[0; 2048]), "a light site's, from before its limit was lowered");
+    assert!(one(5, &[0; 2049]));
+    assert!(one(annex_of(0), b"an annex has only claims"));
+    let claims = Body { claims: b"of a site that is in no pool", ..Body::default() };
+    assert!(one(annex_of(5), &claims.encode()));
+    let chosen = || Some((4..6).collect());
+    assert!(!refuses(chosen(), |_| slots(5..6, b"chosen")));
+    assert!(refuses(chosen(), |_| slots(0..1, b"not chosen")));
+}
+
+#[test]
+fn a_gateway_cannot_begin_its_view_again_and_again() {
+    assert!(refuses(None, view));
+}
+
+#[test]
+fn a_heap_of_false_values_earns_a_gateway_little_time() {
+    let (mut guest, certificate) = scanning(64, None);
+    guest.handle_opened(FIRST);
+    guest.handle_message(ms(1), FIRST, view(&certificate));
+    guest.handle_message(ms(1), FIRST, slots(0..64, &vec![0; VALUE_BYTES_MAX]));
+    outputs(&mut guest, ms(1));
+    let later = outputs(&mut guest, ms(1000));
+    assert!(later.iter().any(|it| matches!(it, GuestOutput::Dial { .. })));
+}
+
+/// The first link to each correct voter dies with no word, before or after its handshake.
+#[test]
+fn a_liar_that_hangs_up_does_not_keep_a_guest_on_dead_links() {
+    for (liar, answered) in (0..4).flat_map(|liar| (0..3).map(move |count| (liar, count))) {
+        let (mut guest, _) = scanning(4, None);
+        let (mut dialled, mut dialled_again) = (BTreeSet::new(), BTreeSet::new());
+        for now in (0..100).map(|step| ms(step * 100)) {
+            for output in outputs(&mut guest, now) {
+                let GuestOutput::Dial { link, voter } = output else { continue };
+                if voter == liar {
+                    guest.handle_closed(link);
+                } else if !dialled.insert(voter) {
+                    dialled_again.insert(voter);
+                } else if dialled.len() <= answered {
+                    guest.handle_opened(link);
+                }
+            }
+        }
+        assert_eq!(dialled_again.len(), 3, "liar {liar}, and {answered} handshakes");
+    }
+}
+
+/// Every gateway is correct, and sends four of the largest values. Alone, each value would take 2.5 s.
+#[test]
+fn gateways_that_race_on_a_thin_link_leave_one_of_them_half_of_it() {
+    const STEPS_A_VALUE: f64 = 25.0;
+    for voters in [1, 4, 16] {
+        let (mut guest, certificate) = scanning(voters, None);
+        // How many steps of the whole link each connection has had.
+        let mut sending = BTreeMap::<LinkId, f64>::new();
+        let mut steps = (0..230).map(|step| ms(step * 100));
+        while sending.values().all(|had| *had < STEPS_A_VALUE * 4.0) {
+            let now = steps.next().unwrap_or_else(|| panic!("among {voters}: {sending:?}"));
+            for output in outputs(&mut guest, now) {
+                if let GuestOutput::Dial { link, .. } = output {
+                    guest.handle_opened(link);
+                    guest.handle_message(now, link, view(&certificate));
+                    sending.insert(link, 0.0);
+                } else if let GuestOutput::Close(link) = output {
+                    sending.remove(&link);
+                }
+            }
+            let share = 1.0 / sending.len() as f64;
+            for (link, had) in &mut sending {
+                let [from, to] = [*had, *had + share].map(|it| (it / STEPS_A_VALUE) as NodeId);
+                *had += share;
+                if from < to.min(voters) {
+                    guest.handle_message(now, *link, slots(from..to, &vec![0; VALUE_BYTES_MAX]));
+                }
+            }
+        }
+    }
+}
