@@ -3,7 +3,7 @@
 //! It knocks at voters as a guest does. They tell it nothing until they list its key, and then send
 //! the changes that its file lacks. It checks those against the operator's key, so it trusts no voter.
 
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::link::{Arrival, Dialler};
+use super::routes::Routes;
 use crate::metrics::PeerMetrics;
 use crate::notify::Notifier;
 use crate::transport::Tls;
@@ -28,6 +29,8 @@ const GAP_STEP: Duration = Duration::from_millis(250);
 /// A knock takes about 3 KB, and a site may wait for weeks on a metered link.
 const GAP_MAX: Duration = Duration::from_secs(20);
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+type Way<'a> = (&'a TlsConnector, &'a Rc<Routes>);
 
 /// Returns true once the folder's roster lists its key, or false if the process is to stop first.
 pub fn await_admission(folder: &Folder) -> Result<bool> {
@@ -41,12 +44,13 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         // Later changes in the file may have been withdrawn.
         let known = listed.earlier(fate.in_force()).unwrap_or(listed);
         let tls = Tls::new(&known, &keys)?.client.into();
+        let routes = Rc::new(Routes::new(folder.addresses()));
         tracing::info!("{STATUS}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let admitted = tokio::task::LocalSet::new().block_on(&runtime, async {
             let interruption = crate::interruption()?;
             anyhow::Ok(tokio::select! {
-                admitted = knock_until_listed(&known, &key, &tls) => Some(admitted),
+                admitted = knock_until_listed(&known, &key, (&tls, &routes)) => Some(admitted),
                 () = interruption => None,
                 () = feed_watchdog() => None,
             })
@@ -75,12 +79,12 @@ async fn feed_watchdog() {
 async fn knock_until_listed(
     known: &Roster,
     key: &SigningKey,
-    tls: &TlsConnector,
+    way: Way<'_>,
 ) -> (Roster, Certificate) {
     let (voters, mut gap) = (Vec::from_iter(known.voters().iter()), Duration::ZERO);
     loop {
         let voter = voters[usize::from_le_bytes(keys::random()) % voters.len()];
-        let news = ask(known, known.listing().members[usize::from(voter)].clone(), tls).await;
+        let news = ask(known, known.listing().members[usize::from(voter)].clone(), way).await;
         if let Some(news) = news.filter(|(roster, _)| lists(roster, key)) {
             return news;
         }
@@ -90,11 +94,19 @@ async fn knock_until_listed(
 }
 
 /// The roster that `voter` proves to be in force, if it will say.
-async fn ask(known: &Roster, voter: Member, tls: &TlsConnector) -> Option<(Roster, Certificate)> {
+async fn ask(
+    known: &Roster,
+    voter: Member,
+    (tls, routes): Way<'_>,
+) -> Option<(Roster, Certificate)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
-    let dialler =
-        Dialler { tls: tls.clone(), arrivals, metrics: PeerMetrics::new(&mut Default::default()) };
-    let link = Arc::new(dialler).dial(0, voter);
+    let dialler = Dialler {
+        tls: tls.clone(),
+        arrivals,
+        metrics: PeerMetrics::new(&mut Default::default()),
+        routes: routes.clone(),
+    };
+    let link = Rc::new(dialler).dial(0, voter);
     let (number, height, slots, held, marked) = Default::default();
     let ask = Ask {
         number,

@@ -1,6 +1,7 @@
 //! Runs a light site or an observer. It has two threads, no peer port and no log.
 
 use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
 
 use super::link::{Arrival, Dialler, Link};
+use super::routes::Routes;
 use crate::clients;
 use crate::daemon::{PARTING, listen, raise_descriptor_limit};
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
@@ -58,8 +60,12 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(keys.clone());
     let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
-    let dialler =
-        Dialler { tls: Tls::new(&roster, &keys)?.client.into(), arrivals, metrics: peers };
+    let dialler = Dialler {
+        tls: Tls::new(&roster, &keys)?.client.into(),
+        arrivals,
+        metrics: peers,
+        routes: Routes::new(config.folder.addresses()).into(),
+    };
     let role = if roster.limits(me).is_some() { "light site" } else { "observer" };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
@@ -98,7 +104,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
 struct Driver {
     core: Guest,
     clock: Clock,
-    dialler: Arc<Dialler>,
+    dialler: Rc<Dialler>,
     links: HashMap<LinkId, Link>,
     mischief: Option<Mischief>,
     inbox: Inbox,

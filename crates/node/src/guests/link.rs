@@ -1,20 +1,23 @@
 //! A guest's connection to one gateway.
 
 use std::io::{Error, Result};
-use std::net::Ipv4Addr;
-use std::sync::Arc;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::rc::Rc;
 
+use socket2::SockRef;
 use stillframe_core::LinkId;
 use stillframe_core::message::guest::{KNOCK, TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::Member;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use super::frames::{self, PATIENCE};
+use super::routes::Routes;
 use crate::metrics::PeerMetrics;
 use crate::transport::Tls;
 
@@ -32,6 +35,7 @@ pub struct Dialler {
     pub tls: TlsConnector,
     pub arrivals: mpsc::Sender<(LinkId, Arrival)>,
     pub metrics: PeerMetrics,
+    pub routes: Rc<Routes>,
 }
 
 /// The connection closes when this is dropped.
@@ -54,7 +58,7 @@ impl Link {
 }
 
 impl Dialler {
-    pub fn dial(self: Arc<Self>, id: LinkId, voter: Member) -> Link {
+    pub fn dial(self: Rc<Self>, id: LinkId, voter: Member) -> Link {
         let (outbox, mut unsent) = mpsc::channel(UNSENT_MAX);
         let task = tokio::task::spawn_local(async move {
             if let Err(error) = self.converse(id, &voter, &mut unsent).await {
@@ -65,29 +69,35 @@ impl Dialler {
         Link { outbox, task: task.abort_handle() }
     }
 
+    async fn greet(&self, address: SocketAddr, voter: &Member) -> Result<TlsStream<TcpStream>> {
+        let mut socket = self.routes.connect(address).await?;
+        frames::prepare(&socket)?;
+        socket.write_all(&KNOCK).await?;
+        // Keys identify voters, not names.
+        let stream = self.tls.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?;
+        if Tls::key(stream.get_ref().1) != Some(voter.keys.signing) {
+            return Err(Error::other("it does not hold the key that the roster gives it"));
+        }
+        Ok(stream)
+    }
+
     async fn converse(
         &self,
         id: LinkId,
         voter: &Member,
         unsent: &mut mpsc::Receiver<ToGateway>,
     ) -> Result<()> {
-        let connect = async {
-            let mut socket = TcpStream::connect(&voter.address).await?;
-            frames::prepare(&socket)?;
-            socket.write_all(&KNOCK).await?;
-            // Keys identify voters, not names.
-            self.tls.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await
-        };
-        let stream = timeout(PATIENCE, connect).await??;
-        if Tls::key(stream.get_ref().1) != Some(voter.keys.signing) {
-            return Err(Error::other("it does not hold the key that the roster gives it"));
-        }
+        let greet = async |address| self.greet(address, voter).await;
+        let race = self.routes.race(&voter.address, lookup_host(&voter.address), greet);
+        let stream = timeout(PATIENCE, race).await??;
+        let segment_bytes = SockRef::from(stream.get_ref().0).tcp_mss()?;
         self.arrivals.send((id, Arrival::Opened)).await.ok();
         let (mut input, mut output) = tokio::io::split(stream);
         let read = async {
             loop {
                 let (message, bytes) =
                     frames::read(&mut input, TO_GUEST_BYTES_MAX, async |_| {}).await?;
+                self.routes.note_message(segment_bytes, bytes);
                 self.metrics.messages_received.inc();
                 self.metrics.bytes_received.inc_by(bytes as u64);
                 self.arrivals.send((id, Arrival::Message(message))).await.ok();

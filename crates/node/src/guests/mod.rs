@@ -8,6 +8,7 @@ mod frames;
 mod gateway;
 mod guest;
 mod link;
+mod routes;
 
 pub use self::admission::await_admission;
 pub use gateway::{Door, GatewayThread, Meddler};

@@ -21,9 +21,9 @@ use super::vitals::Vitals;
 use super::{Dial, Fault, LANES, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.
-const SAFE_SEGMENT_BYTES: u32 = 1220;
+pub const SAFE_SEGMENT_BYTES: u32 = 1220;
 /// Makes packets of 576 bytes, which every IPv4 path must carry.
-const LEAST_SEGMENT_BYTES: u32 = 536;
+pub const LEAST_SEGMENT_BYTES: u32 = 536;
 /// What fits a packet of 1,500 bytes. Only loopback and jumbo frames have more.
 const ORDINARY_SEGMENT_BYTES: u32 = 1460;
 

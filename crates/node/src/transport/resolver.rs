@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
@@ -43,6 +43,16 @@ impl Name {
     }
 }
 
+/// By host name, with the one that worked first.
+pub fn saved_addresses(file: &Path) -> BTreeMap<String, Vec<IpAddr>> {
+    let text = fs::read_to_string(file).unwrap_or_default();
+    let saved = text.lines().filter_map(|line| {
+        let mut words = line.split(' ');
+        Some((words.next()?.into(), words.filter_map(|ip| ip.parse().ok()).collect()))
+    });
+    saved.collect()
+}
+
 pub struct Resolver {
     names: BTreeMap<String, Name>,
     waiting: VecDeque<String>,
@@ -60,11 +70,7 @@ pub struct Resolver {
 
 impl Resolver {
     pub fn new(file: PathBuf, waker: Waker) -> Self {
-        let text = fs::read_to_string(&file).unwrap_or_default();
-        let saved = text.lines().filter_map(|line| {
-            let mut words = line.split(' ');
-            Some((words.next()?.into(), words.filter_map(|ip| ip.parse().ok()).collect()))
-        });
+        let saved = saved_addresses(&file);
         let (sender, answers) = channel();
         Self {
             names: BTreeMap::new(),
@@ -74,7 +80,7 @@ impl Resolver {
             answers,
             waker,
             file,
-            saved: saved.collect(),
+            saved,
             is_changed: false,
             saving: None,
         }
