@@ -66,7 +66,7 @@ pub struct Cut {
 pub struct Pipe {
     pub bits_per_second: Option<u64>,
     /// This much of the bulk may have left its sockets for the link's own queue.
-    pub(crate) queue: Duration,
+    pub queue: Duration,
     control_free: Time,
     bulk_free: Time,
 }

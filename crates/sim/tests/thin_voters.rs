@@ -176,6 +176,77 @@ fn its_operations_beat_the_default_timeout_where_a_view_takes_a_second() {
     });
 }
 
+/// The rounds need about 8 Mbit/s, and the link's queue holds half a second.
+#[test]
+fn a_deep_queue_does_not_keep_it_in_rounds_that_it_cannot_follow() {
+    [5_000_000, 6_000_000, 7_000_000].into_par_iter().for_each(|bits| {
+        let mut world = World::new(Setup { disk_latency: ms(100), ..Setup::new(25) });
+        let values = ValueKind::Random(12_000);
+        let load =
+            Load { updates_per_second: 10.0, scans_per_second: 5.0, values, impatience: 0.0 };
+        world.set_link_rate(THIN, Some(bits));
+        world.processes[THIN].downlink.queue = ms(500);
+        world.start_all();
+        world.run_for(ms(3000)).unwrap();
+        world.clients.loads.fill(load);
+        (0..25).for_each(|pid| world.begin_load(pid));
+        let asks =
+            count(&mut world, |from, it, _| from == THIN && matches!(it, Message::Lifeline(_)));
+        let longest = longest_wait(&mut world, ms(20_000), |pid| pid == THIN);
+        assert!(asks.get() > 0 && longest < ms(4750), "{bits}: {longest:?}");
+    });
+}
+
+/// The next four sponsors and their helpers each send a piece a second.
+#[test]
+fn each_sponsor_that_doles_a_view_out_costs_it_the_same_few_seconds() {
+    let mut world = fleet_with_large_views(0);
+    let withheld = Rc::new(RefCell::new(Vec::new()));
+    let (sponsors, is_doling) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let (pieces, asked, is_doled) = (withheld.clone(), sponsors.clone(), is_doling.clone());
+    let mut has_begun = false;
+    world.filter(move |parcel, to| {
+        let Message::Lifeline(message) = &parcel.message else { return Verdict::Pass };
+        let mut asked = asked.borrow_mut();
+        match &**message {
+            Lifeline::Ask { ask, .. } if matches!(ask.errand, Errand::Poll { .. }) => {
+                has_begun = false;
+                asked.push(to);
+                asked.dedup();
+            }
+            Lifeline::More { .. } => has_begun = (1..=4).contains(&asked.len()),
+            Lifeline::Answer(it) if has_begun && it.len() > 10_000 && !is_doled.get() => {
+                pieces.borrow_mut().push((parcel.from, parcel.message.clone()));
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let began_at = world.now();
+    while sponsors.borrow().len() <= 4 {
+        assert!(world.now() < began_at + ms(20_000), "it has tried only {:?}", sponsors.borrow());
+        world.run_for(ms(1000)).unwrap();
+        let piece = withheld.borrow_mut().pop();
+        is_doling.set(true);
+        piece.into_iter().for_each(|(from, it)| world.send(from.into(), &[THIN as NodeId], it));
+        is_doling.set(false);
+    }
+    let longest = longest_wait(&mut world, ms(5000), |pid| pid == THIN);
+    assert!(longest < ms(4750), "{longest:?}");
+}
+
+/// A view then takes 8 s, and the first few may take twice that, since they are raced. A scan waits for two.
+#[test]
+fn it_still_gets_views_once_its_link_is_ten_times_thinner() {
+    let mut world = fleet_with_large_views(0);
+    world.clients.loads[THIN].updates_per_second = 0.0;
+    world.run_for(ms(2000)).unwrap();
+    world.set_link_rate(THIN, Some(300_000));
+    let longest = longest_wait(&mut world, ms(30_000), |pid| pid == THIN);
+    assert!(longest < ms(32_000), "{longest:?}");
+}
+
 /// The same piece, with a byte of its last value changed.
 fn altered(packed: &[u8]) -> Message {
     let (mut plain, mut again) = (Vec::with_capacity(1 << 20), Vec::with_capacity(1 << 20));

@@ -27,6 +27,8 @@ pub(crate) struct Signs {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Cause {
     Link,
+    /// Values keep coming, and it stays behind for no cause that it can show.
+    Backlog,
     Processor,
 }
 
@@ -45,6 +47,10 @@ pub(super) struct Departure {
     /// The round of the best certificate, and when it came.
     newest: (Round, Time),
     wait: Option<Wait>,
+    /// The link's round trip without the queue that the rounds build up when they overfill it.
+    trip: Duration,
+    /// When values last came.
+    pub fed_at: Time,
 }
 
 impl Departure {
@@ -55,7 +61,15 @@ impl Departure {
         if certified != self.newest.0 {
             self.newest = (certified, now);
         }
-        self.wait.take_if(|it| held >= it.certified);
+        if self.trip.is_zero() || signs.trip < self.trip {
+            self.trip = signs.trip;
+        } else if held >= certified {
+            self.trip += (signs.trip - self.trip) / 8;
+        }
+        let is_fed = now < self.fed_at + STARVED_FOR;
+        // Behind a standing queue, old views still come, but the node does not catch up.
+        let is_queued = is_fed && signs.trip > self.trip + LOOK_EVERY / 2 && certified > held + 1;
+        self.wait.take_if(|it| held >= it.certified && !is_queued);
         let Some(wait) = &mut self.wait else {
             let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
             self.wait = (certified > held).then_some(wait);
@@ -72,8 +86,8 @@ impl Departure {
         // certificate from before that may still come.
         let (rounds, lasted) = (certified.saturating_sub(wait.certified), now - wait.since);
         // A link that is only far needs this long for the view that is on its way and the next.
-        let patience = (signs.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
-        if signs.is_clogged
+        let patience = (self.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
+        if (signs.is_clogged || is_queued)
             && rounds > Round::from(has_just_returned)
             && wait.idle + LOOK_EVERY > patience
         {
@@ -83,7 +97,9 @@ impl Departure {
         let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
         let is_brisk = self.newest.1 == now && lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
         let is_busy = wait.idle < lasted * 7 / 8;
-        (signs.has_joined && is_lasting && is_brisk && is_busy).then_some(Cause::Processor)
+        // A link that is only a little too thin is slow to clog, and meanwhile brings ever older values.
+        let cause = if is_busy { Some(Cause::Processor) } else { is_fed.then_some(Cause::Backlog) };
+        cause.filter(|_| signs.has_joined && is_lasting && is_brisk)
     }
 }
 

@@ -8,6 +8,7 @@
 mod absences;
 mod departure;
 mod errand;
+mod race;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -21,8 +22,9 @@ pub(crate) use self::absences::{AWAY_FOR, Absences};
 pub(crate) use self::departure::Signs;
 use self::departure::{Cause, Departure};
 use self::errand::Errand;
+use self::race::Race;
 pub(crate) use self::transfer::WINDOW_MAX;
-use self::transfer::{Progress, Transfer, WINDOW};
+use self::transfer::{Fetched, Progress, Transfer, WINDOW};
 use crate::base::Base;
 use crate::context::{doubled, shuffle};
 use crate::crypto::encode;
@@ -103,8 +105,8 @@ struct Away {
     helpers: Members,
     /// Those whose pieces have differed from a sponsor's.
     suspects: Members,
-    /// How long a whole view may take, if over half of [`AWAY_FOR`]. A liar could dole out pieces for ever.
-    allowed: Duration,
+    race: Race,
+    last: Option<Fetched>,
     /// Its last entry, until a view shows it, and how many views on end have lacked the one that was asked for.
     entry: Option<Published>,
     misses: u32,
@@ -113,6 +115,10 @@ struct Away {
 impl Lifeline {
     pub fn is_away(&self) -> bool {
         self.away.is_some()
+    }
+
+    pub fn note_values(&mut self, now: Time) {
+        self.departure.fed_at = now;
     }
 
     pub fn note_stale(&mut self, now: Time, from: NodeId) {
@@ -179,9 +185,20 @@ impl Lifeline {
     }
 
     pub fn handle_answer(&mut self, base: &mut Base, board: &Board, from: NodeId, packed: &[u8]) {
-        let Some(Away { errand: Some(errand), tardy, helpers, .. }) = &mut self.away else {
-            return;
-        };
+        let Some(Away { errand, tardy, helpers, race, .. }) = &mut self.away else { return };
+        if let Some(late) = race.late.as_ref().filter(|it| it.sources().any(|id| id == from))
+            && let Some((piece, mut messages)) = unpack(packed)
+            && let Some(ToGuest::Slots { number, slots, .. }) = messages.pop()
+            && number == late.number
+            && let Some(mut late) = race.late.take()
+        {
+            return match late.take((&mut base.cx, &base.kernel), from, (piece, slots)) {
+                Progress::Open => race.late = Some(late),
+                Progress::Done(contents) => self.finish(base, board, Some(late), &contents),
+                Progress::Failed => {}
+            };
+        }
+        let Some(errand) = errand else { return };
         let is_helper = errand.transfer.is_some() && helpers.contains(from);
         if !errand.asked.contains(from) && !is_helper {
             // It answers, and has a connection now.
@@ -216,8 +233,8 @@ impl Lifeline {
                     let node = (&mut base.cx, &base.kernel);
                     return match transfer.take(node, from, (piece, slots)) {
                         Progress::Open => {}
-                        Progress::Done(contents) => self.finish(base, board, &contents),
-                        Progress::Failed => self.fail(base, board),
+                        Progress::Done(contents) => self.finish(base, board, None, &contents),
+                        Progress::Failed => _ = self.fail(base, board),
                     };
                 }
                 _ => {}
@@ -247,10 +264,20 @@ impl Lifeline {
         }
     }
 
-    /// The next errand asks others first.
-    fn fail(&mut self, base: &mut Base, board: &Board) {
-        let Some(away) = &mut self.away else { return };
-        let Some(errand) = away.errand.take() else { return };
+    /// Begins the next errand, and lets the view of this one keep coming.
+    fn race(&mut self, base: &mut Base, board: &Board) {
+        if let Some(late) = self.fail(base, board)
+            && let Some(away) = &mut self.away
+            && let Some(loser) = away.race.keep(base.cx.now, late, away.patience)
+        {
+            discard(base, board, &loser, &away.race.busy());
+        }
+    }
+
+    /// The next errand asks others first. Returns the view that this one was fetching.
+    fn fail(&mut self, base: &mut Base, board: &Board) -> Option<Transfer> {
+        let away = self.away.as_mut()?;
+        let errand = away.errand.take()?;
         // While the link drains, one of them is probably only late, and has a connection by now.
         let kept = usize::from(away.is_draining(base.cx.now));
         let passed =
@@ -266,20 +293,30 @@ impl Lifeline {
         } else {
             begin_poll(base, board);
         }
+        errand.transfer
     }
 
-    fn finish(&mut self, base: &mut Base, board: &Board, contents: &Arc<Contents>) {
+    /// The view that has come is the `late` one, or else the errand's.
+    fn finish(
+        &mut self,
+        base: &mut Base,
+        board: &Board,
+        late: Option<Transfer>,
+        contents: &Arc<Contents>,
+    ) {
         let Some(away) = &mut self.away else { return };
-        let Some(Errand { transfer: Some(transfer), entry, .. }) = away.errand.take() else {
-            return;
-        };
-        let awaited = entry.map_or(0, |it| it.seq);
-        away.sign(base, transfer.sponsor);
+        let (own, entry) = away.errand.take().map(|it| (it.transfer, it.entry)).unwrap_or_default();
+        let awaited = entry.filter(|_| late.is_none()).map_or(0, |it| it.seq);
+        let mut transfers = late.into_iter().chain(own).chain(away.race.late.take());
+        let Some(transfer) = transfers.next() else { return };
+        transfers.for_each(|loser| discard(base, board, &loser, &transfer.sources().collect()));
+        away.sign(base, Some(transfer.sponsor));
         let (now, (senders, liars)) = (base.cx.now, transfer.senders());
         // Nothing proves whether they or the sponsor lied, so it does without both.
         away.suspects.extend(liars.iter());
-        self.order.rotate_left(usize::from(!liars.is_empty()));
-        away.allowed = (now - transfer.began_at) * 3;
+        let is_slow = away.race.end(away.last.insert(transfer.fetched()).took);
+        let is_first = self.order.front() == Some(&transfer.sponsor);
+        self.order.rotate_left(usize::from(is_first && (is_slow || !liars.is_empty())));
         away.helpers = senders;
         let has_risen = base.kernel.adopt(now, &transfer.certified, contents);
         away.patience = away.patience.min(HEADER_WITHIN + transfer.longest_gap * 3);
@@ -326,6 +363,8 @@ impl Lifeline {
         };
         let Some(nonce) = nonce else { return };
         if away.errand.is_none() {
+            // The updates that waited while it fell behind have no time for a second view.
+            away.last.is_none().then(|| away.sign(base, None));
             self.last_number += 1;
             let (poll, entry) =
                 ((self.last_number, nonce, 1 + away.failures as u8), away.entry.clone());
@@ -335,6 +374,8 @@ impl Lifeline {
         }
         // Each further sponsor costs a handshake.
         let hedge_every = HEADER_WITHIN * 5 / if away.is_draining(base.cx.now) { 2 } else { 4 };
+        let busy = away.race.busy();
+        let late_sponsor = away.race.late.as_ref().map(|it| it.sponsor);
         let Some(errand) = &mut away.errand else { return };
         // Two sponsors that find no quorum show that the rest may need this node. It needs their view to vote.
         away.is_needed |= errand.transfer.is_none()
@@ -358,7 +399,7 @@ impl Lifeline {
                 usize::from(*pieces) * 2 / WINDOW * usize::from(away.piece_bytes == SLOTS_BYTES);
             away.helpers = pick_helpers(
                 base,
-                (sponsor, &away.helpers, &away.suspects),
+                (sponsor, &away.helpers, &away.suspects.iter().chain(busy.iter()).collect()),
                 certified,
                 count.saturating_sub(1),
             );
@@ -371,8 +412,8 @@ impl Lifeline {
         if let Some(transfer @ &Transfer { sponsor, began_at, heard_at, longest_gap, .. }) =
             errand.transfer.as_ref()
         {
-            if transfer.ends_within(HEADER_WITHIN * 3 / 2) {
-                away.sign(base, sponsor);
+            if transfer.ends_with_entry(away.last.as_ref()) {
+                away.sign(base, Some(sponsor));
             }
             // Pieces queue behind what is stale. But they may also be lost, and a liar can send that for ever.
             let drained_at =
@@ -380,19 +421,22 @@ impl Lifeline {
             // A call suggests that members have died, and the sponsor may be among them.
             let is_pressed = !away.callers.is_empty() && !longest_gap.is_zero();
             let most = if is_pressed { HEADER_WITHIN + longest_gap * 3 / 2 } else { AWAY_FOR };
-            let allowed = away.allowed.max(AWAY_FOR / 2);
-            if base.cx.is_due(began_at + allowed) {
-                away.allowed = allowed * 2;
-                self.fail(base, board);
-            } else if base.cx.is_due(drained_at + away.patience.min(most)) {
+            // Only the first view can really be behind what is stale.
+            let stale_at = away.stale_at.filter(|_| away.last.is_none()).unwrap_or_default();
+            let free_at = stale_at.clamp(began_at, began_at + DATE_HOLDS_FOR);
+            if base.cx.is_due(drained_at + away.patience.min(most)) {
                 away.patience = doubled(away.patience, 1, AWAY_FOR);
                 away.piece_bytes /= 4;
                 self.fail(base, board);
+            } else if base.cx.is_due(free_at + away.race.late_after()) {
+                away.piece_bytes /= if heard_at == began_at { 4 } else { 1 };
+                self.race(base, board);
             }
         // R17: the poll would not date a certificate that came later.
         } else if base.cx.is_due(errand.began_at + DATE_HOLDS_FOR - HEADER_WITHIN / 2) {
             self.fail(base, board);
-        } else if let Some(next) = self.order.iter().find(|id| !errand.asked.contains(**id))
+        } else if let Some(next) =
+            self.order.iter().find(|id| !errand.asked.contains(**id) && late_sponsor != Some(**id))
             && (needs_second
                 || base.cx.is_due(errand.began_at + hedge_every * errand.asked.len() as u32))
         {
@@ -421,8 +465,9 @@ impl Away {
     }
 
     /// R1 allows one entry for each snapshot. It is signed while the next view arrives, so that the rounds
-    /// have certified it by the time that the link is free for the view after that.
-    fn sign(&mut self, base: &mut Base, sponsor: NodeId) {
+    /// have certified it by the time that the link is free for the view after that. With no `sponsor`, it
+    /// goes with the next ask.
+    fn sign(&mut self, base: &mut Base, sponsor: Option<NodeId>) {
         // An acknowledgment tells its client that the node no longer counts among the f.
         let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
         let is_out = self.entry.as_ref().is_some_and(|it| may_cut(it.seq, base.round()));
@@ -432,9 +477,14 @@ impl Away {
             && let Some(held) = base.kernel.sign_update(base.cx.now)
         {
             self.entry = Some(held.published());
-            base.cx.send(sponsor, message::Lifeline::Entry(held.published()));
+            base.cx.send_all(Vec::from_iter(sponsor), message::Lifeline::Entry(held.published()));
         }
     }
+}
+
+/// Frees the link of the pieces that are on their way for `loser`, except on the connections that are `in_use`.
+fn discard(base: &mut Base, board: &Board, loser: &Transfer, in_use: &Members) {
+    announce(&mut base.cx, board, loser.sources().filter(|id| !in_use.contains(*id)).collect());
 }
 
 /// The `last` helpers come first, since their connections are open. The rest are signers of the certificate.

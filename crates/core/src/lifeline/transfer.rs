@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use stillframe_kernel::{Certified, Contents, Held, Kernel};
 
-use super::PIECE_BYTES_MIN;
+use super::{HEADER_WITHIN, PIECE_BYTES_MIN};
 use crate::context::Context;
 use crate::crypto::{Digest, hash_of};
 use crate::gateway::{SLOT_BYTES, SLOTS_BYTES};
 use crate::guest::add_shown;
-use crate::lattice::{Entry, View, slot_of};
+use crate::lattice::{Entry, Round, View};
 use crate::members::Members;
 use crate::message::Lifeline;
 use crate::message::guest::Shown;
@@ -22,16 +22,13 @@ use crate::read::LOOK_EVERY;
 use crate::samples::SLOW_BY;
 use crate::{NodeId, Time};
 
-/// So many pieces may be on their way from a sponsor that has no helpers, and otherwise half as many from each.
+/// So many pieces may be on their way from each sender.
 pub(super) const WINDOW: usize = 8;
 /// Where pieces prove too small for the link, the window grows to the bytes that the largest would have.
 pub(crate) const WINDOW_MAX: usize = WINDOW * SLOTS_BYTES / PIECE_BYTES_MIN;
 
-/// A view may keep values from before the roster lowered their limits, but not more than this of them.
-const OVERSIZED_BYTES_MAX: usize = 32 << 20;
-
 pub(super) struct Transfer {
-    number: u32,
+    pub number: u32,
     pub sponsor: NodeId,
     pub certified: Certified,
     pub began_at: Time,
@@ -40,8 +37,7 @@ pub(super) struct Transfer {
     pub longest_gap: Duration,
     /// How long the first piece took, and the bytes of all.
     first_took: Option<Duration>,
-    bytes: usize,
-    oversized_bytes: usize,
+    pub bytes: usize,
     pub pieces: u16,
     piece_bytes: usize,
     /// How often each piece that has yet to come has been asked for.
@@ -51,6 +47,13 @@ pub(super) struct Transfer {
     /// Who has sent each piece, and a hash of its entries, in order of arrival.
     given: Vec<(NodeId, u16, Digest)>,
     changes: BTreeMap<NodeId, Arc<Held>>,
+}
+
+/// What is remembered of a view that has come.
+pub(super) struct Fetched {
+    round: Round,
+    began_at: Time,
+    pub took: Duration,
 }
 
 pub(super) enum Progress {
@@ -76,7 +79,6 @@ impl Transfer {
             longest_gap: Duration::ZERO,
             first_took: None,
             bytes: 0,
-            oversized_bytes: 0,
             pieces,
             piece_bytes,
             missing: BTreeMap::new(),
@@ -90,18 +92,22 @@ impl Transfer {
 
     fn begin(&mut self, cx: &mut Context, helpers: &Members) {
         self.missing = (0..self.pieces).map(|piece| (piece, 0)).collect();
-        (self.owed, self.changes, self.oversized_bytes) = Default::default();
+        (self.owed, self.changes) = Default::default();
         [self.sponsor]
             .into_iter()
             .chain(helpers.iter())
             .for_each(|id| self.ask(cx, id, helpers.len()));
     }
 
+    pub fn sources(&self) -> impl Iterator<Item = NodeId> {
+        self.owed.keys().copied()
+    }
+
     fn window(&self, helpers: usize) -> usize {
         let a_second = self.given.len() as f64 / (self.heard_at - self.began_at).as_secs_f64();
         match helpers {
             0 => (a_second as usize).clamp(WINDOW, WINDOW * SLOTS_BYTES / self.piece_bytes),
-            _ => WINDOW / 2,
+            _ => WINDOW.min(usize::from(self.pieces) / (helpers + 1)),
         }
     }
 
@@ -118,7 +124,7 @@ impl Transfer {
             let stuck =
                 silent.flat_map(|(_, owed)| owed).filter(|it| self.missing.get(it) == Some(&1));
             pieces.extend(stuck.take(room));
-            let next = self.missing.iter().min_by_key(|(_, asks)| **asks).map(|it| *it.0);
+            let next = self.missing.iter().rev().min_by_key(|(_, asks)| **asks).map(|it| *it.0);
             pieces.extend(next.filter(|_| pieces.is_empty()));
         }
         if !pieces.is_empty() {
@@ -163,11 +169,7 @@ impl Transfer {
         self.longest_gap = self.longest_gap.max(cx.now - self.heard_at);
         (self.heard_at, self.bytes) = (cx.now, self.bytes + bytes.unwrap_or_default());
         self.first_took.get_or_insert(cx.now - self.began_at);
-        let oversized =
-            items.iter().filter(|(cell, it)| !cx.roster.allows(slot_of(**cell), it.value()));
-        self.oversized_bytes += oversized.map(|(_, it)| it.value().len()).sum::<usize>();
-        self.oversized_bytes <= OVERSIZED_BYTES_MAX
-            && bytes.is_some_and(|it| it >= self.piece_bytes || piece + 1 == self.pieces)
+        bytes.is_some_and(|it| it >= self.piece_bytes || piece + 1 == self.pieces)
             && items.into_iter().all(|(cell, item)| self.changes.insert(cell, item).is_none())
     }
 
@@ -183,17 +185,29 @@ impl Transfer {
         Contents::gather(view, find).ok().filter(|it| it.hash() == self.certified.ballot.view)
     }
 
-    /// Whether the rest will come within `time`, at the rate so far.
-    pub fn ends_within(&self, time: Duration) -> bool {
+    /// Whether the rest will come, at the rate so far or that of the `last` view, in the time that an entry takes
+    /// to be certified. With its way there and the certificate's way back, that is up to three and a half rounds.
+    pub fn ends_with_entry(&self, last: Option<&Fetched>) -> bool {
+        let round_time = last.and_then(|it| {
+            let rounds = self.certified.ballot.round.saturating_sub(it.round);
+            self.began_at.saturating_sub(it.began_at).checked_div(rounds as u32)
+        });
+        let time = (round_time.unwrap_or(HEADER_WITHIN) * 7 / 2).min(HEADER_WITHIN * 3 / 2);
         let (missing, all) = (self.missing.len() as u32, u32::from(self.pieces));
-        missing < all && (self.heard_at - self.began_at) * missing <= time * (all - missing)
+        last.is_some_and(|it| it.took <= time)
+            || missing < all && (self.heard_at - self.began_at) * missing <= time * (all - missing)
+    }
+
+    pub fn fetched(&self) -> Fetched {
+        let Self { began_at, heard_at, .. } = *self;
+        Fetched { round: self.certified.ballot.round, began_at, took: heard_at - began_at }
     }
 
     /// Once it is done: whether it took little more than a round trip or two, and a wave of its size. The link would
     /// then carry the rounds. `least_trip` is to the nearest peer.
     pub fn was_quick(&self, cx: &Context, least_trip: Duration) -> bool {
         let at_once = self.window(self.owed.len() - 1) * self.owed.len();
-        let trips = usize::from(self.pieces).div_ceil(at_once).min(2) as u32;
+        let trips = (usize::from(self.pieces) / at_once).clamp(1, 2) as u32;
         let trip = self.first_took.unwrap_or_default().min(least_trip + SLOW_BY);
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }

@@ -14,6 +14,9 @@ impl Node {
                 .then(|| self.lifeline.note_stale(self.base.cx.now, from));
             return message.passes_while_away();
         }
+        if matches!(message, Message::Bundle(_)) {
+            self.lifeline.note_values(self.base.cx.now);
+        }
         let has_just_spoken = self.absences.has_just_spoken(self.base.cx.now, from);
         let is_away = match message {
             Message::Away(is_away) => *is_away,

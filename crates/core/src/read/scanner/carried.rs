@@ -9,6 +9,9 @@ use crate::read::Board;
 use crate::read::poll::Poll;
 use crate::read::rota::Rota;
 
+/// The view for an earlier poll may still be on its way, in a race with this one's.
+const EARLIER_POLLS_MAX: usize = 8;
+
 /// What the node and its read path tell each other of the one poll that is out.
 #[derive(Default)]
 pub(crate) struct Carried {
@@ -25,8 +28,7 @@ impl Scanner {
         let mut notices = board.notices();
         notices.scans = (self.freshness.has_scans(), self.served);
         let Some(nonce) = notices.carried.nonce else {
-            // The last poll's view may be on its way from the node.
-            for old in self.polls.drain(..self.polls.len().saturating_sub(1)) {
+            for old in self.polls.drain(..self.polls.len().saturating_sub(EARLIER_POLLS_MAX)) {
                 self.freshness.end_poll(old.request.nonce);
             }
             let nonce = self.freshness.begin_poll(cx.now, &mut cx.rng);
