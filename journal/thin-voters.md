@@ -45,11 +45,46 @@ We did not build a transfer by datagrams, which needs its own congestion control
 - **Ban a helper whose piece differs from the sponsor's.** A sponsor can cut the true view into other pieces, and so frame them all. The voter now only does without both.
 - **Come back at 1 Mbit/s.** The rounds of 600 need five times that. Three views on end must now each come within two round trips and a wave's time.
 
+## The second attempt
+
+On 3d1d3f8a the thin sites failed 11% of their scans and 21% of their updates, about evenly over the run. There were two causes.
+
+**Some sites stayed in the rounds.** One took in 7.2 Mbit/s throughout, since its three neighbours had left it their shared line. Such a link is only a little too thin: polls are answered, and bundles are slow to become stale.
+Among 48 simulated voters whose rounds need 8 Mbit/s, one with 7 Mbit/s and a queue of 500 ms left after about 22 s, and its updates took 6.2 s.
+
+**Those that had left had no margin.** A packed view is 298 KB, or 0.8 s of the link, and a round trip must pass before its first piece. An update waits for its entry's turn (one poll and one view), then about 1.3 s for the entry's certificate, and then for that view.
+With a poll of 0.3 s, the roofline for the longest update is 1.3 + 1.3 + 1.0 = 3.6 s, of the 4.75 s allowed. In a draft's logs those three took about 2.0, 1.5 and 1.2 s.
+
+| Change | Gain |
+|---|---|
+| A voter also leaves after 2 s without a view, if values keep coming and rounds are brisk | On the fleet, 22 of 28 left for this cause. All had gone within 5 s of the load's start, and none came back under load |
+| Its patience follows the round trip without the queue, and a standing queue counts as a clogged link | With the patience and the first change alone, the longest simulated waits on 5 and 6 Mbit/s were 5.3 and 5.0 s. The standing queue made them 4.0 and 3.8. The fleet's sites ping their neighbours on one machine, so it shows little of this |
+| Each helper has eight pieces on their way, and not four | On the fleet, the mean view took 0.90 s, and not 1.06 |
+| The entry is signed a number of rounds before the view ends, and one goes with the first ask | Not measured apart. Signing as early as possible made the median simulated update 0.2 s slower |
+
+| Fleet, 20 s after 8 s of warm-up | Stolen time | Fibre | Cellular | Thin | Thin sites' scans and updates that fail |
+|---|---|---|---|---|---|
+| 3d1d3f8a | 7% | 173 / 922 | 638 / 1,944 | | 298 of 2,799, and 2,362 of 11,084 |
+| Draft, four pieces | 5% | 155 / 912 | 756 / 1,939 | 3,592 / 4,678 | None, and 93 of 11,097 |
+| Draft, eight pieces | 6% | 175 / 967 | 751 / 2,184 | 3,739 / 4,446 | None, and 47 of 11,051 |
+
+Each row is one run, and the first was on other machines. With the warm-up, 6,635, 3,265 and 2,854 operations failed.
+The drafts signed two and a half rounds ahead. Most of their slow polls had waited for an entry that was signed in the view's last 0.3 s, so that became three and a half. No run above has that.
+
+Packing harder was tried again. In pieces of 16 KiB, zstd's levels 1, 12 and 16 make 298, 239 and 202 KB, in 4, 70 and 205 ms. Helpers pack on the rounds' thread, so level 1 stays.
+
+### Sponsors that dole a view out
+
+A view was allowed 30 s, and twice that after each failure. A shorter deadline would have to double too, or a link that had become slower would never finish.
+So a view that takes three times the usual now keeps coming, while the next sponsor tries to beat it. Each liar costs those 3 s or so, and a poll. The usual time rises only after three sponsors on end have been slow.
+The price is paid when a link really does become thinner. At a tenth of the rate, the first three simulated views were 10.7 s apart, where later ones were 8.8.
+
 ## Open
 
-- `slow-link` still fails at times. On 1d4a5fe5, seed 0 failed beside other tests and was not traced, and seeds 2 to 5 took 15 to 17 s. A draft that left sooner took 15 to 23 s for seeds 0 to 4 on a quiet machine, but made the first wrong guess above.
+- `slow-link` is still slow, and has failed at times. Its first scan took 14 and 19 s with a draft of the second attempt, on a machine so busy that the healthy nodes failed calls in the first of those runs.
   Each second before the voter leaves adds several seconds of datagrams to the test's proxies.
-- When a load begins, a thin site needs 3 s or more to leave, and about 3 s for its first view. Its first calls time out.
+- When a load begins, a thin site needs about 3 s to leave, and 2 to 3 s for its first view. Its first calls time out.
+- A sponsor waits only 1 s for an entry. If that is too short, the update needs another view, and times out. That happened in 1 view of 401.
+- A voter that restarted on a thin link [once stayed out](audit-of-0.4.md#a-stall-that-was-seen-once). In 48 simulated runs of that plan, without its liars, it always voted within 3 s of its link's recovery.
 - `scripts/bench/regions` has the case `some-thin`, whose only run was on an overloaded machine, where healthy nodes failed too.
 - We did not reproduce the starved voters' stall in the simulator. Only unit tests cover their leaving.
-- No test covers the limits on a sponsor that doles a view out or sends oversized values. A guest has no such limit on the size of what its gateway sends.
