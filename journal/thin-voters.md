@@ -71,6 +71,8 @@ With a poll of 0.3 s, the roofline for the longest update is 1.3 + 1.3 + 1.0 = 3
 Each row is one run, and the first was on other machines. With the warm-up, 6,635, 3,265 and 2,854 operations failed.
 The drafts signed two and a half rounds ahead. Most of their slow polls had waited for an entry that was signed in the view's last 0.3 s, so that became three and a half. No run above has that.
 
+With these changes `a_bare_quorum_is_soon_quick_after_links_that_kept_changing` failed. The first certificate after a stall of the whole fleet made a voter leave, just when a quorum needed it. Its wait now begins again after such a stall.
+
 Packing harder was tried again. In pieces of 16 KiB, zstd's levels 1, 12 and 16 make 298, 239 and 202 KB, in 4, 70 and 205 ms. Helpers pack on the rounds' thread, so level 1 stays.
 
 ### Sponsors that dole a view out

@@ -59,6 +59,10 @@ impl Departure {
         let Signs { held, certified, .. } = signs;
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
         if certified != self.newest.0 {
+            // One round in all this time does not show that the rest can do without this node.
+            let was_stalled =
+                certified == self.newest.0 + 1 && now > self.newest.1 + STARVED_FOR * 3;
+            self.wait.take_if(|_| was_stalled);
             self.newest = (certified, now);
         }
         if self.trip.is_zero() || signs.trip < self.trip {
@@ -127,6 +131,11 @@ mod tests {
         assert_eq!(verdict(251, 300, true), Some((Cause::Link, 1004)));
         assert_eq!(verdict(400, 300, true), Some((Cause::Processor, 2000)));
         assert_eq!(verdict(250, 300, false), None);
+    }
+
+    #[test]
+    fn a_clogged_node_stays_while_the_rounds_hardly_go_on() {
+        assert_eq!(verdict(250, 4000, true), None);
     }
 
     #[test]
