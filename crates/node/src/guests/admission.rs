@@ -45,10 +45,10 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         let known = listed.earlier(fate.in_force()).unwrap_or(listed);
         let tls = Tls::new(&known, &keys)?.client.into();
         let routes = Rc::new(Routes::new(folder.addresses()));
-        tracing::info!("{STATUS}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let admitted = tokio::task::LocalSet::new().block_on(&runtime, async {
             let interruption = crate::interruption()?;
+            tracing::info!("{STATUS}");
             anyhow::Ok(tokio::select! {
                 admitted = knock_until_listed(&known, &key, (&tls, &routes)) => Some(admitted),
                 () = interruption => None,
