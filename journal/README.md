@@ -23,6 +23,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
+| [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
 | [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Stands |
 | **Speed** | | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead | Stands, but [hubs](hubs.md) replaced its portals |
