@@ -279,3 +279,10 @@ With 199 nodes killed and six more stopped for 300 ms of every 400, the stall ca
 ## Eighteenth set of machines
 
 **Questions.** Do the drafts cure that stall, the cost of the lie `corrupt`, and the age of the oldest slot? All three show only among 600 nodes that have processors to spare.
+
+The bare quorum finished every call, with p99s of 1,582 / 4,044. `corrupt` had 365 / 806, and mixed liars 148 / 1,067 and 139 / 1,020.
+Two drafts in which owners sign at other times did not make the oldest slot younger: its p99 was 1,565 and 1,189, against 786 without them.
+
+## Nineteenth set of machines
+
+**Question.** Do all the mixed fleet's thin sites leave the rounds within seconds, and does a wider window bring their calls under the timeout? The simulator has no real TCP, so it cannot say.
