@@ -286,3 +286,9 @@ Two drafts in which owners sign at other times did not make the oldest slot youn
 ## Nineteenth set of machines
 
 **Question.** Do all the mixed fleet's thin sites leave the rounds within seconds, and does a wider window bring their calls under the timeout? The simulator has no real TCP, so it cannot say.
+
+All 28 left and stayed out. After the warm-up none of their scans failed, and 0.4% of their updates with a window of 8 pieces, or 0.8% with 4. About 3,000 calls failed in the warm-up of each run.
+
+## Twentieth set of machines
+
+**Questions.** Does the cure for a bare quorum hold without its riskiest part? Do fewer proofs and a second probe shorten the first second among liars? And is the oldest slot younger if the cutter takes a late owner's entry at once?
