@@ -292,3 +292,6 @@ All 28 left and stayed out. After the warm-up none of their scans failed, and 0.
 ## Twentieth set of machines
 
 **Questions.** Does the cure for a bare quorum hold without its riskiest part? Do fewer proofs and a second probe shorten the first second among liars? And is the oldest slot younger if the cutter takes a late owner's entry at once?
+
+These machines were starved: calm scan p99 was 314 to 432, against 72 on the eighteenth set. So the first two questions got no clear answer. The bare quorum failed 347 calls, and the two runs among liars 138 and 42.
+With late entries taken at once, acknowledgment p99 was 734 and 821, in turn with 789 and 869 without. The oldest slot's p99 was 1,330 and 3,122, against 3,105 and 2,934.
