@@ -58,6 +58,35 @@ In the third row each node told all others up to 17 times that it was late, or n
 **What is left.** After the first update, polls take half of the processor time and three quarters of the messages, so the last sites wait. A node still opens about 280 connections, where a first start needs 100.
 A start still costs each node 1 ms a peer, and 2,000 voters were not run.
 
+## What the last sites wait for
+
+**Problem.** On the fleet the first update ended 5.6 s after the restart. In one run, 0.7% of calls, or one machine's, went on failing for 20 s. That run had no trace, and two traced runs did not repeat it.
+Two of its nodes had left the rounds, so it may have been [a starved machine](bugs/bare-quorum-with-starved-voters.md).
+
+A trace of the fleet showed the first two waits below. The other two showed in the simulator, among 40 voters on slow processors (`the_last_sites_wait_long_after_a_blackout`).
+
+| Waste | Change (898edb1) | That test's longest update without just this change, seeds 0 to 3 |
+|---|---|---|
+| The first new round waited 1 s for a wave, though R11 lets no owner sign until it has ended | A cutter that has mustered and is below its floor cuts at once | 4.4 to 5.3 s |
+| A node that rebuilt took its lag for a full link. Its tracers waited for handshakes, and the longer waits put off its shards by 0.5 s | Its lag starts no tracers while it rebuilds | 4.9 to 7.0 s |
+| Among up to 100, polls that could not succeed took three quarters of the processors | A fleet of over 12 that fetches shards holds them back, as a large one does | 12.7 to 14.6 s |
+| Among up to 100, each node asked all the others again and again while it rebuilt | It asks a sample until it has rebuilt | 5.4 to 5.9 s |
+
+With none of the changes it is 16.7 to 19.7 s, and with all 4.2 to 5.7 s. So the first gains nothing there, and the test still misses its 5 s in about half the seeds.
+
+| Fleet, seconds from the restart. One traced run each, on different machines | Before | A draft with the first three |
+|---|---|---|
+| The median node first asks for shards | 1.0 | 0.5 |
+| The median node has rebuilt | 3.5 | 2.9 |
+| The interrupted round has its certificate | 4.2 | 3.2 |
+| The first new round has one | 5.3 | 3.3 |
+| The first update ends | 5.6 | 3.8 |
+| The last node has caught up in full | 10.3 | 6.1 |
+
+The first run's machines lost 10% of their time to other tenants, and the second's 6%, which explains some of this.
+
+**What is left.** Rebuilding is now most of the time. Every node decodes four or five batches, one after another, and asks about 60 peers for each.
+
 ## Signing the handshake
 
 **Problem.** To make a start cheaper, `Noise_KK` gave way to `NNpsk0`, whose only proof of identity is the secret that the two members share. A thief of one node's keys has all of that node's shared secrets.

@@ -17,3 +17,4 @@ their simulated processors, with shards to fetch and connections to make. That [
 
 **What is left.** The last of 600 real sites waited 14 s, on machines of their own, and that was not measured again. `the_last_sites_wait_long_after_a_blackout` shows the like among 40, and is expected to fail:
 machines that serve its load in 1.2 s need 15 s after a blackout, and 22 s before that fix. Each member still inquires of all the others, and makes a connection for most shards.
+[Later changes](../blackouts.md#what-the-last-sites-wait-for) brought those 15 s down to about 5.
