@@ -224,10 +224,10 @@ class Changes(Faults):
         self.submit()
 
     def withdraw(self) -> None:
+        self.fleet.is_withdrawing.value = True
         self.sign("move", self.one("voter").slot, "--region=withdrawn")
         self.refile()
         self.note("roster withdraw")
-        self.fleet.is_withdrawing.value = True
         self.insist("withdraw")
         self.fleet.is_withdrawing.value = False
 
