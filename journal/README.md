@@ -83,6 +83,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, predicts the fleet, and holds 10,000 members | Stands |
 | [liars](liars.md) | Liars seal in secret and pick their seats, and what they found | Stands |
 | [audit-of-0.4](audit-of-0.4.md) | Clients' records of a mixed fleet, checked against the promises | Stands |
+| [untested-promises](untested-promises.md) | A second audit, of the promises that the first left out, and why its hour failed | Stands |
 | [recording-a-history](recording-a-history.md) | A fleet's history in little space | Stands |
 | [load-generator-cost](load-generator-cost.md) | What the load generator costs | Stands |
 | [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up | Stands |
