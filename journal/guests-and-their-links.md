@@ -8,7 +8,7 @@ Seed 5186 with `--guests` showed it on 185dbc90. The site's connections to all t
 The fourth voter lied and was hung up on each time, so there was always room, and the site dialled only that liar from then on.
 
 Now a voter whose link has been silent for 4 s gets a new one when its turn comes again.
-We first suspected the seed's lie, `phantom-vote`, since no correct gateway polled. They had never got the ask.
+We first suspected the seed's lie, `phantom-vote`, since no correct gateway polled. They had never got the ask. On a13ffee7, seeds 5,000 to 7,999 pass with `--guests`.
 
 ## What a lying gateway could cost
 

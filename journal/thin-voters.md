@@ -83,7 +83,7 @@ The price is paid when a link really does become thinner. At a tenth of the rate
 
 ## Open
 
-- `slow-link` is still slow, and has failed at times. Its first scan took 14 and 19 s with a draft of the second attempt, on a machine so busy that the healthy nodes failed calls in the first of those runs.
+- `slow-link` is still slow, and has failed at times. Its first scan took 14 and 19 s with a draft of the second attempt, on a machine so busy that the healthy nodes failed calls in the first of those runs. On a13ffee7, seeds 0 and 1 passed, with 16 and 20 s.
   Each second before the voter leaves adds several seconds of datagrams to the test's proxies.
 - When a load begins, a thin site needs about 3 s to leave, and 2 to 3 s for its first view. Its first calls time out.
 - A sponsor waits only 1 s for an entry. If that is too short, the update needs another view, and times out. That happened in 1 view of 401.
