@@ -165,7 +165,7 @@ Each test was run with its fix taken out, behind a switch.
 |---|---|---|
 | Helpers are not banned on a sponsor's word | `one_that_cuts_the_view_differently_has_no_helper_banned_and_is_left` | A correct helper is banned |
 | Such a sponsor is left | The same | The voter is fooled 7 times in 10 s |
-| A view has a deadline | `one_that_doles_a_view_out_is_left_within_half_a_minute` | It still waits after 32 s |
+| Another sponsor is asked for a view that is late | `one_that_doles_a_view_out_is_left_within_half_a_minute` | It still waits after 32 s |
 | A missed wave waits for the next | `a_wave_that_missed_its_cut_makes_no_later_one_miss` | The next three cuts have 1, 1 and 13 of 104 entries in time, and not 103 or more |
 | Late members make no split | `late_members_that_begin_with_a_higher_ballot_are_no_split` | Collectors call a split |
 | A split is called among silent voters | `a_split_is_soon_called_though_some_voters_stay_silent` | None is |
@@ -175,3 +175,16 @@ Each test was run with its fix taken out, behind a switch.
 
 One part of the fix for missed waves still has no test. With `note_left_out` switched off, the cuts were the same in every script that we tried.
 Holding all values back for a fixed time did not show the fault either. It takes two waves on end that arrive just after their cuts.
+
+## Known issues that had no test
+
+Four now have a simulated test that is expected to fail, in `known_issues.rs`. Each is a small fleet with the same symptom. None was shown to have the same cause as the real run.
+
+| Test | Longest update | With the trigger left out |
+|---|---|---|
+| `starved_machines_stall_a_bare_quorum` | Unfinished after 8 s | 0.36 s on equal machines |
+| `updates_time_out_at_starved_machines` | 8.1 s | Not run |
+| `a_large_fleet_on_few_cores_fails_a_light_load` | Unfinished after 6 s | Not run |
+| `thin_voters_time_out_when_a_load_begins` | 6.7 s | 3.8 s after a warm-up |
+
+No cheap run shows the 0.4% of thin voters' updates that fail later in a load.
