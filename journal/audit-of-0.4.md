@@ -1,7 +1,7 @@
 # The audit of 0.4.0
 
 A model that wrote none of the product [listed its promises](../audit/promises.md), recorded real nodes' clients under load and faults, and checked the record. It found no lost data and no wrong answer.
-The list says which promises it did not test.
+[A second audit](untested-promises.md) took up the promises that it left out, and its hour's run, which failed.
 
 ## The problem
 

@@ -14,7 +14,7 @@ The first guess was noise in the check. The record, read by process, showed this
 | Wiped | 26 to 30 |
 | Restarted on its log, after 10 s | 41 to 63 |
 | The same, after 36 s | 27 to 41 |
-| The same, minutes later | 29 to 37 |
+| The same, minutes later | 27 to 37 |
 
 So nothing leaked, and the thirds differed by how many such restarts they happened to hold. Leaving young processes out would have made the check pass, and would have hidden [memory that the node should give back](bugs/memory-kept-after-a-restart.md).
 In a short run, restarted voters with `MIMALLOC_PURGE_DELAY=0` matched their peers within a second, which showed that all of it was free. The node was fixed, and the check is unchanged.
@@ -38,6 +38,44 @@ These are single runs of that last case. The draft had the change that landed.
 |---|---|---|---|---|
 | 200 kbit/s | 10.5 s | No end in 100 s, 2.5 MB | 45 s, 1.2 MB | For 60 s, and for 21 s |
 | 64 kbit/s | 33 s | No end in 100 s | No end in 100 s | For over 85 s in both |
+
+## The result on 1af5f43e
+
+This is the released code, in the release build. The method is [the first audit's](audit-of-0.4.md#method), with six runs at a time and a load average of about 25 to 150.
+Each run was made once, with seed 0. Of 33, 32 held, and `light-sites` failed. The checker named every planted violation, and 2,259 proofs and receipts verified. These are the runs under load:
+
+| Run | Acknowledged updates | Scans | Watched views | Grants | Failed calls |
+|---|---|---|---|---|---|
+| guests | 928 | 4,518 | 2,029 | 150 | 1,779 |
+| power | 2,379 | 10,028 | 2,245 | 265 | 2,444 |
+| relays | 2,108 | 5,394 | 3,365 | 255 | 1,178 |
+| hidden | 2,428 | 8,952 | 2,080 | 220 | 2,885 |
+| joining | 3,983 | 14,561 | 3,314 | 259 | 2,978 |
+| crashes | 2,902 | 10,070 | 2,224 | 259 | 1,903 |
+| gateways | 1,953 | 5,948 | 1,952 | 125 | 1,225 |
+| disasters | 1,958 | 10,097 | 1,611 | 124 | 1,211 |
+| echoes | 2,427 | 9,102 | 2,553 | 208 | 1,970 |
+| equivocators | 2,214 | 8,593 | 1,873 | 133 | 1,274 |
+| polls | 1,449 | 5,502 | 3,166 | 253 | 1,810 |
+| host-lists | 3,466 | 12,578 | 2,815 | 275 | 2,465 |
+| terms | 3,320 | 12,504 | 2,814 | 429 | 2,997 |
+| firewalls | 2,515 | 9,134 | 2,497 | 230 | 1,790 |
+| upgrade | 2,114 | 8,490 | 1,935 | 253 | 2,600 |
+| thin | 6,190 | 24,224 | 3,449 | 430 | 2,160 |
+| away | 13,158 | 42,131 | 9,115 | 611 | 4,753 |
+
+The older audit's quick run and its four scenarios of 40 s held too. The full hour on this commit had not ended when this was written.
+
+**Upgrades from 0.3.0.** Fleets of 16 and 40 on 68297f9 were killed under the recorder's load. `deploy/upgrade` then switched n−f sites, and the rest once those served. A third fleet of 16 was switched while it ran.
+They served 1.1 to 1.3 s after the switch, their records broke no rule, and a proof from before still verified. The three scenarios of `audit full --previous` held too.
+
+### Two copies of a light site
+
+In `light-sites`, two copies updated in turn for 60 s, and neither stopped. The run had held on 185dbc90, but the kernel had not changed, and a script forces the same on both commits, four times of four.
+
+A light site signs in the round after the last view that it has checked, and learns of its slot only from the view that acknowledges it. If the copies' views are one round apart, each entry lands just above the other's. So neither ever sees a value that it did not sign.
+A voter showed each acknowledged update. In the script, one copy stopped as soon as both scanned or reserved, and only one was granted. So nothing is lost, but the slot alternates between two writers and nothing says so.
+It was found after the code was frozen, and is a [known issue](../docs/limits.md#known-issues). The run is unchanged, and so can fail again.
 
 ## What else held
 
