@@ -106,3 +106,58 @@ No other function had over 3.1%. In scans of 600 slots of 2 KB, the largest part
 Two layers of middleware boxed a service and a future for each request. The connection now chooses among three routers (`c2376559`). In one run in which half of the nodes had each build, the thread took 9.3 ms a second before and 8.6 after. That is under 1% of a node.
 
 Tickets are 20 of its 45 requests a second. We again [left them](values-ahead.md), since a mistake there lets an old update undo a newer one.
+
+## A third pass
+
+The benchmark gained the commands' tables, which are what they print without `--json`, and values that are text. **Again the worst gap was where nobody had looked:** a table of text took up to 40 times as long as raw CBOR.
+The ranges are of three runs' medians in ms, with `cb7b23fa` and `231b1f3f` in turn on an idle 32-core virtual machine. Both were built without link-time optimisation. The text is a line of JSON with one character beyond ASCII.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| One large view is no shortage of memory (`30f91e2a`) | `scan --json` of 10,000 slots of 2 KB | 96 to 104 | 37 to 39 |
+| Values ahead go in lists side by side (`4dae1c13`) | Python's scan of 10,000 slots of 256 bytes | 26 to 43 | 15 to 24 |
+| | Of 600 slots of 2 KB | 3.6 to 5.3 | 2.5 to 4.0 |
+| | The same by `AsyncClient` | 3.0 to 4.6 | 3.2 to 4.2 |
+| | The Rust client's scan of 10,000 slots of 256 bytes | 11 to 14 | 8.2 to 10 |
+| A table skips over plain text, and is printed as it is made (`cc3186d8`) | `scan` of 31 texts of 64 KiB | 43 to 48 | 5.8 to 6.9 |
+| | Of 600 texts of 2 KB | 28 to 30 | 6.3 to 7.3 |
+| | `update --scan` of 10,000 binary values of 256 bytes | 16 to 18 | 12 to 17 |
+| A watch shares the node's writer of JSON (the same commit) | `watch --json` of 10,000 slots of 256 bytes | 11 to 13 | 9.2 to 12 |
+
+Only its own change can touch each case, except that `scan` takes values ahead too.
+
+**Why `scan --json` had lost in the second pass.** The node took a view of over 16 MiB for a shortage of memory, and sent it in chunks of 8 KiB. The command's connection and its printer took a turn for each.
+
+**The lists** had been weighed before, as a third format. But no release has values ahead, so they could replace its maps. A value's name also shrank by 23 bytes.
+
+These are the medians of the three runs at `231b1f3f`:
+
+| Slots | Call | Raw CBOR | curl | `--json` | Table | Rust | Python | asyncio |
+|---|---|---|---|---|---|---|---|---|
+| 4 of 100 bytes | Scan | 0.20 | 0.11 | 1.5 | 1.1 | 0.19 | 0.80 | 0.54 |
+| 31 of 64 KiB | Scan | 1.4 | 4.3 | 4.9 | 3.9 | 1.5 | 2.7 | 2.2 |
+| | Scan of text | 1.1 | 4.1 | 4.6 | 6.0 | 1.8 | 3.1 | 2.5 |
+| | Update-then-scan | 1.6 | 4.4 | 4.8 | 4.6 | 2.0 | 2.7 | 2.6 |
+| | Watch | 1.7 | 3.8 | 4.4 | | 2.2 | 2.6 | 2.3 |
+| 600 of 2 KB | Scan | 0.81 | 3.9 | 4.1 | 4.0 | 1.3 | 3.0 | 3.4 |
+| | Scan of text | 1.1 | 3.2 | 4.3 | 6.9 | 1.6 | 4.0 | 3.5 |
+| | Update-then-scan | 1.1 | 3.2 | 4.2 | 4.5 | 1.9 | 2.7 | 3.0 |
+| | Watch | 1.1 | 3.2 | 3.3 | | 1.5 | 3.0 | 2.3 |
+| 10,000 of 256 bytes | Scan | 5.6 | 7.9 | 10 | 17 | 8.9 | 17 | 20 |
+| | Scan of text | 6.6 | 7.1 | 11 | 20 | 9.0 | 16 | 17 |
+| | Update-then-scan | 3.7 | 6.4 | 8.7 | 12 | 5.6 | 13 | 11 |
+| | Watch | 4.6 | 7.6 | 10 | | 7.5 | 13 | 12 |
+| 10,000 of 2 KB | Scan | 11 | 45 | 37 | 39 | 23 | 44 | 45 |
+
+**The aim of twice raw CBOR is still missed.** On large views, Python takes 1.4 to 4.1 times as long, `--json` 1.6 to 5.1 times, and a table 2.8 to 6.1 times. Raw CBOR itself varies up to twofold from run to run, so these ratios are rough.
+
+A command that prints JSON can hardly reach the aim. Merely to open a connection and read the JSON into a buffer took 1.9 to 3.6 ms for 31 values of 64 KiB, and 1.3 to 2.4 for 600 of 2 KB, which is about all that the aim allows.
+Python would need a compiled decoder and a lighter HTTP library: a scan of four small slots already takes half of the time that raw CBOR needs for 600 large ones, or more.
+
+| Tried | Result |
+|---|---|
+| Python makes each `Slot` as its bytes arrive (`4dae1c13`, taken out by `fe19983a`) | Update-then-scan of 10,000 small slots took a quarter less processor time on a busy machine. On the idle one it took 11.4 ms in one run, against 10.1 to 14.2 in three |
+| `scan --json` prints nothing at all | 4.2 ms for 31 values of 64 KiB in one run, against 5.1. We had guessed that the pipe was the cost |
+| It writes on the connection's own thread | 4.1 and 5.0 ms for those in two runs, and 30 against 35 for 10,000 slots of 2 KB. But a slow reader would then use up the call's time |
+| It leaves the pipe at 64 KiB | 46 and 54 ms for 10,000 slots of 2 KB, against 35 |
+| It keeps its floor in memory | No gain that three runs could show |
