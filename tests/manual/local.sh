@@ -67,6 +67,14 @@ in_two_terminals docs/guests.md 'stillframe up'
 value 4 0.82
 stop $up
 
+for kind in voter light observer; do echo $kind.example.net >$kind.csv; done
+stillframe init --hosts voter.csv --light-hosts light.csv --observer-hosts observer.csv --dir listed
+stillframe init --nodes 1 --dir alone
+STILLFRAME_SET=tuning.wave_bytes_per_second=4000000,peers.listen=127.0.0.1:11401 \
+    stillframe node --dir alone/node-0 --set api.listen=127.0.0.1:7500 --log-level debug &
+soon stillframe status --node http://127.0.0.1:7500
+stop $!
+
 [[ ! -e /tmp/market ]]
 trap 'rm -rf /tmp/market' EXIT
 block docs/reservations.md dispatcher.py

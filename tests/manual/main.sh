@@ -1,3 +1,3 @@
 # Goes on in the shell in which the tutorial has ended.
 manual=/usr/share/doc/stillframe
-for part in blocks roster recovery upgrades; do source ~/sequel/$part.sh; done
+for part in blocks roster recovery upgrades container benchmark; do source ~/sequel/$part.sh; done

@@ -19,7 +19,8 @@ for n in {21..34}; do on "site-$n" "sudo rm -r $home/data && sudo systemctl star
 exits 1 at site-5 scan
 block docs/roster.md 'roster salvage'
 at mill roster salvage >mill.json
-first_free=$((period + 3))
+# This is past the period from which `settle` has freed the retired site's rating.
+first_free=$((period + 1000000))
 block docs/roster.md 'roster restart'
 for site in site-{{1..17},19,{21..34}} weir mill; do
     scp -q roster.toml quay.json "$site.example.net":/tmp/

@@ -7,12 +7,13 @@ start() { give_roster "$1" && on "$1" sudo systemctl restart stillframe && soon 
 claim() { at "$1" reserve --pool line --period "$2" --amount "$3"; }
 
 stillframe roster show
+block docs/roster.md 'roster apply'
 keygen_at weir
 on weir sudo cat $home/public.key >weir.key
 block docs/roster.md 'roster add'
 start weir
 
-stillframe roster retire 17 --dry-run
+stillframe roster retire 17 --free-from line=$first_free --dry-run
 block docs/roster.md 'roster retire'
 on site-18 sudo systemctl stop stillframe
 
