@@ -50,6 +50,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers | Lost to [tracers-both-ways](tracers-both-ways.md) |
 | [allowances](allowances.md) | What a node spends on answers | Stands |
 | **Node and clients** | | |
+| [running-the-manual](running-the-manual.md) | Which commands of the manual have been run, and how | Stands |
 | [runtime](runtime.md) | One plain event loop drives the core | Partly replaced by [threads-and-cost](threads-and-cost.md) |
 | [threads-and-cost](threads-and-cost.md) | Rounds and TCP have a thread each, and where a round's processor time goes | Stands |
 | [huge-pages](huge-pages.md) | Why resident memory kept rising | Stands |
