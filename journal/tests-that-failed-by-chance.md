@@ -63,3 +63,6 @@ Its longest sync took 0.6 s. So the load is no danger to the usual limit of 30 s
 
 CI now runs what only computes first, then what runs in real time, and last what needs a quiet machine. To win back time, a flood starts its cluster while the one before has the machine.
 That took the suite on real processes from 405 s to between 139 and 205 s.
+
+The first run in this order passed, in 1,169 s against about 600 before. Other work shared the machine, and the computing took 703 s of that.
+Its longest updates among liars took 0.14 and 0.34 s. But the load generators were still 8 to 14 ms late, since the real-time steps load each other. So that one run shows no clear gain but for the tests that now run alone.
