@@ -295,3 +295,7 @@ All 28 left and stayed out. After the warm-up none of their scans failed, and 0.
 
 These machines were starved: calm scan p99 was 314 to 432, against 72 on the eighteenth set. So the first two questions got no clear answer. The bare quorum failed 347 calls, and the two runs among liars 138 and 42.
 With late entries taken at once, acknowledgment p99 was 734 and 821, in turn with 789 and 869 without. The oldest slot's p99 was 1,330 and 3,122, against 3,105 and 2,934.
+
+## The last three sets of machines
+
+**Question.** What are the figures of 0.4.0, now that it treats starved voters, blackouts, forging relays and thin voters differently? The fleet, with and without light sites, the mixed fleet and 2,000 voters each need machines or packets of their own.
