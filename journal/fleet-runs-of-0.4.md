@@ -263,11 +263,57 @@ This set lost 0.14 of its processor time to other tenants, and the failures were
 
 **Question.** What are the figures of 0.4.0, in turn with 0.3.0: on the fleet, with light sites, on the mixed fleet and with 2,000 voters? Each needs machines or packets of its own size.
 
-[docs/performance.md](../docs/performance.md#figures) has the figures of the first two sets, of the code of 1d4a5fe. The 2,000 voters were not run again.
+These are of 1d4a5fe. The 2,000 voters were not run again.
+
+| Three runs of 10 s each, in turn | 1d4a5fe | 0.3.0 |
+|---|---|---|
+| Scan p50 | 43, 42, 41 | 50, 51, 49 |
+| Scan p99 | 93, 87, 78 | 113, 131, 107 |
+| Acknowledgment p50 | 331, 307, 313 | 406, 406, 386 |
+| Acknowledgment p99 | 520, 448, 447 | 615, 722, 561 |
+| Update, then scan, p99 | 525, 456, 450 | 638, 719, 556 |
+| Age of a scan's oldest slot, p99 | 1,007, 1,492, 1,549 | 1,130, 1,452, 1,410 |
+| The median node's cores | 0.118, 0.118, 0.118 | 0.123, 0.124, 0.125 |
+| Its disk writes, KB/s | 271, 278, 281 | 237, 246, 249 |
+| The busiest node's Mbit/s | 66, 62, 67 | 68, 70, 94 |
+| The largest node's MiB | 66, 69, 66 | 66, 64, 70 |
+
+On another set, e0be7b1 had 68 / 371 with plain CBOR scans, and with telemetry 60 / 395 against 79 / 471 for 0.3.0.
+
+| On the first table's machines | p99s | Also |
+|---|---|---|
+| Telemetry | 101 / 489 | The busiest site sends 12 Mbit/s |
+| 199 mixed liars, three seeds | 140 / 1,442, 130 / 1,211, 166 / 1,427 | The longest wait is 2,646 |
+| 199 liars that all tell the lie `corrupt` | 451 / 2,149 | The longest wait is 3,696 |
+| 199 nodes run a tenth of the time | 150 / 1,345 | |
+| 199 nodes are killed | 4,099 / **failed** | **16% of updates fail,** in [one stall](bugs/bare-quorum-with-starved-voters.md) |
+| A blackout | | The first update ends 5.6 s after the restart. **0.7% of calls still fail** 10 s later, so the last site's time is unknown |
+
+On another set, the first update after a blackout took 4.2 s with e0be7b1 and 4.8 s with 0.3.0.
+
+| With telemetry | p99s | Failed |
+|---|---|---|
+| 600 voters beside 9,400 light sites and 4 observers | 361 / 935 | None |
+| Those light sites | 246 / 1,088 | None |
+| Those observers' scans of all slots | 434 | None |
+
+| The mixed fleet, with 1,500-byte packets | 1d4a5fe | 0.3.0 |
+|---|---|---|
+| 75% on 100 Mbit/s | 173 / 922 | 330 / 1,530 |
+| 20% cellular | 638 / 1,944 | 1,276 / 3,281, and 0.3% fail |
+| 5% thin: 3 Mbit/s, 150 ms more, 1% loss | **11% of scans and 21% of updates fail** | All fail |
+
+On one machine:
+
+| Three runs each, in turn | beb2f3c | 0.3.0 |
+|---|---|---|
+| 100 nodes | 12–37 / 131–238 | 20–24 / 137–155 |
+| Cores a node | 0.18 | 0.20 |
+| A tenth send 100 updates a second, and the rest 5 | 12–30 / 130–213 | 17–20 / 138–172 |
+| 16 quiet nodes, one update after another: median | 11–13 | 32 |
+
 By the medians, scan p99 is 0.77 of that of 0.3.0, acknowledgment p99 0.73, and processor time 0.95. The oldest slot is no younger. Other tenants took 0.02 to 0.03 of the machines in the runs of 0.4.0,
 and 0.03 to 0.04 in those of 0.3.0, which favours the former. Two machines were starved, and with 199 nodes killed [the fleet stalled](bugs/bare-quorum-with-starved-voters.md).
-
-The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-simplex.md), 600 from these medians, and 2,000 from the thirteenth set.
 
 ## Seventeenth set of machines
 
@@ -299,3 +345,11 @@ With late entries taken at once, acknowledgment p99 was 734 and 821, in turn wit
 ## The last three sets of machines
 
 **Question.** What are the figures of 0.4.0, now that it treats starved voters, blackouts, forging relays and thin voters differently? The fleet, with and without light sites, the mixed fleet and 2,000 voters each need machines or packets of their own.
+
+[docs/performance.md](../docs/performance.md#figures) has the figures, of the code of 1af5f43. By the medians, scan p99 is 0.81 of that of 0.3.0, acknowledgment p99 0.77, and processor time 0.97. The oldest slot is no younger.
+Each run's p99 follows what other tenants took of the machines: 0.039, 0.065 and 0.035 for 0.4.0, and 0.070, 0.053 and 0.054 for 0.3.0. Waves came more often on these machines than before, so disk writes passed the aim of 300 KB/s.
+
+**0.3.0 was quicker than 0.4.0 with a bare quorum and six part-time voters,** in the one pair of runs, and neither failed a call. So the fleet shows that the stall is gone on these machines, but no gain over 0.3.0.
+The telemetry run's history fails for 31 timeouts in the warm-up. The first were at the machine whose nodes also had its longest waits.
+
+The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-simplex.md), 600 from these medians, and 2,000 from the thirteenth set.
