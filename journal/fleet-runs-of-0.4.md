@@ -352,4 +352,7 @@ Each run's p99 follows what other tenants took of the machines: 0.039, 0.065 and
 **0.3.0 was quicker than 0.4.0 with a bare quorum and six part-time voters,** in the one pair of runs, and neither failed a call. So the fleet shows that the stall is gone on these machines, but no gain over 0.3.0.
 The telemetry run's history fails for 31 timeouts in the warm-up. The first were at the machine whose nodes also had its longest waits.
 
-The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-simplex.md), 600 from these medians, and 2,000 from the thirteenth set.
+**2,000 voters did worse than on the thirteenth set:** 4,944 / 2,204 against 216 / 1,351, and 4,927 calls failed with the warm-up. After it, the failures were at 14 machines, of which only five lost over 0.15 of their time to other tenants.
+They fell from about 900 a second to 9 in the last second. No earlier build ran beside it, so a regression since e60e089 is not ruled out. The next run should have both builds in turn.
+
+The README's plot takes 16 and 100 voters from [the comparison](beside-etcd-and-simplex.md), and the rest from these runs.
