@@ -31,6 +31,17 @@ def test_views_come_whole_wherever_the_chunks_end(chunk_bytes: int) -> None:
     assert not views.is_within_view()
 
 
+def test_a_value_that_is_far_longer_than_those_before_it_is_unchanged() -> None:
+    dice, views = random.Random(0), Views()
+    for _ in range(200):
+        lengths = [dice.choice([10, 1000, 9000, 65536]) for _ in range(4)]
+        view = {"slots": [{"value": dice.randbytes(length)} for length in lengths]}
+        stream = cbor2.dumps(view)
+        cut = dice.randrange(len(stream))
+        is_unchanged = views.feed(stream[:cut]) + views.feed(stream[cut:]) == [view]
+        assert is_unchanged, lengths
+
+
 @pytest.mark.parametrize(
     "body",
     [b"", VIEW[:-1], VIEW + VIEW[:1], VIEW * 2, b"\x01", b"\xa1\xfc", cbor2.dumps({"slots": 5})],
