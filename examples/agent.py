@@ -72,13 +72,21 @@ class Agent:
 
         async def reserve() -> None:
             answers.append(await self.node.reserve(POOL, period, kw, id=bid))
-            if answers[-1].reason == "unsure":
-                await self.node.give_back(POOL, period, bid)
 
-        async for _ in ticks(SCANS_A_SECOND):
-            if await self.attempt(reserve):
-                break
+        async def give_back() -> None:
+            await self.node.give_back(POOL, period, bid)
+
+        await self.insist(reserve)
+        # A give-back that got no answer may still land, so the claim is never repeated after one.
+        if answers[-1].reason == "unsure":
+            await self.insist(give_back)
         return answers[-1].granted
+
+    async def insist(self, call: Callable[[], Awaitable[object]]) -> None:
+        """Repeats `call` until it gets its answer."""
+        async for _ in ticks(SCANS_A_SECOND):
+            if await self.attempt(call):
+                return
 
     async def attempt(self, call: Callable[[], Awaitable[object]]) -> bool:
         """Whether `call` got its answer. An outage is logged once for each kind in `tally`."""

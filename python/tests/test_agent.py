@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from agent import Agent
 from fleet import SILENT_SECONDS, Fleet
-from harness import PATIENCE, Cluster
+from harness import PATIENCE, Cluster, reply, scripted
 from test_order import restart
 from writer import Displaced, Replaced, Writer
 
@@ -50,6 +50,20 @@ async def test_a_dead_sites_value_is_old_but_its_claim_counts(market: Cluster) -
         assert await state() == "silent"
         assert not await watcher.reserve(PERIOD, 401)
         assert await watcher.reserve(PERIOD, 400)
+
+
+async def test_a_claim_is_never_repeated_once_its_give_back_was_sent() -> None:
+    claim = {"slot": 0, "pool": "line", "period": PERIOD, "amount": 600, "id": "bid"}
+    # The last answer would do for a claim and for a give-back.
+    unsure, granted = (
+        reply(200, msgspec.json.encode(claim | outcome))
+        for outcome in ({"granted": False, "reason": "unsure"}, {"granted": True, "kept": 0})
+    )
+    late = reply(504, b'{"error": "timeout", "message": "it may still take effect"}')
+    with scripted(unsure, late, granted) as (url, bodies):
+        async with AsyncClient(url, timeout=PATIENCE) as node:
+            assert not await Agent(node, bytes).reserve(PERIOD, 600)
+    assert [b"amount" in body for body in bodies] == [True, False, False]
 
 
 def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
