@@ -43,6 +43,11 @@ fn read_hosts(path: &Path) -> Result<Vec<Host>> {
              total or a placeholder, remove it and start over"
         );
     }
+    for (line, name) in list.skipped {
+        note!(
+            "note: line {line}: {name:?} gives no site, as it is in a comment, a title or a note"
+        );
+    }
     // A misspelt region shows up here as a small one.
     let mut regions = BTreeMap::new();
     for host in &list.hosts {

@@ -1,5 +1,7 @@
 //! A fleet's host list: a table of hosts, with their regions, nodes and labels, as a spreadsheet saves it.
 
+mod skipped;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -10,6 +12,7 @@ use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::labels::Labels;
 use stillframe_core::roster::{Edit, Member, SLOTS_MAX};
 
+use self::skipped::Reading;
 use crate::{Address, labels, text};
 
 const REGION_DEFAULT: &str = "default";
@@ -44,6 +47,8 @@ pub struct HostList {
     pub ignored: Vec<String>,
     /// The line and name of each host that stands out, as a total or a placeholder would. It may be real.
     pub odd: Vec<(usize, String)>,
+    /// The line and name of what could be a host, in a comment, a title or a note.
+    pub skipped: Vec<(usize, String)>,
 }
 
 impl HostList {
@@ -155,7 +160,6 @@ impl Column {
 type Row = (usize, Vec<String>);
 
 fn rows(text: &str, separator: u8) -> Result<Vec<Row>> {
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let tidy = |line: &str| match (line.trim_start().starts_with('#'), separator) {
         (true, _) => "\n".to_owned(),
         (_, b' ') => line.split('#').next().unwrap_or_default().replace('\t', " ") + "\n",
@@ -185,9 +189,9 @@ fn is_heading((_, cells): &Row) -> bool {
     cells.iter().any(|cell| Column::named(cell) == Some(Column::Host))
 }
 
-/// The table, and which of its rows holds the headings. The separator is the one that reveals the
+/// The table, which of its rows holds the headings, and its separator. That is the one that reveals the
 /// most headings or, with none, the first that splits a row.
-fn table(text: &str) -> Result<(Vec<Row>, Option<usize>)> {
+fn table(text: &str) -> Result<(Vec<Row>, Option<usize>, u8)> {
     let mut tables = SEPARATORS.iter().map(|by| rows(text, *by)).collect::<Result<Vec<_>>>()?;
     let known = |row: &Row| row.1.iter().filter_map(|cell| Column::named(cell)).count();
     let headings = tables.iter().enumerate().flat_map(|(table, rows)| {
@@ -195,14 +199,16 @@ fn table(text: &str) -> Result<(Vec<Row>, Option<usize>)> {
         headings.map(move |(at, row)| (std::cmp::Reverse(known(row)), at, row.1.len() == 1, table))
     });
     if let Some((_, at, _, table)) = headings.min() {
-        return Ok((tables.swap_remove(table), Some(at)));
+        return Ok((tables.swap_remove(table), Some(at), SEPARATORS[table]));
     }
     let splits = |rows: &Vec<Row>| rows.iter().any(|(_, cells)| cells.len() > 1);
-    Ok((tables.swap_remove(tables.iter().position(splits).unwrap_or(0)), None))
+    let table = tables.iter().position(splits).unwrap_or(0);
+    Ok((tables.swap_remove(table), None, SEPARATORS[table]))
 }
 
 pub fn parse(text: &str) -> Result<HostList> {
-    let (rows, heading) = table(text)?;
+    let text = &text.replace("\r\n", "\n").replace('\r', "\n");
+    let (rows, heading, separator) = table(text)?;
     let mut columns = vec![Some(Column::Host), Some(Column::Region), Some(Column::Nodes)];
     let mut others = Vec::new();
     if let Some((line, cells)) = heading.map(|at| &rows[at]) {
@@ -231,10 +237,14 @@ pub fn parse(text: &str) -> Result<HostList> {
             host(&columns, cells, labels).with_context(|| format!("line {line}"))
         })
         .collect::<Result<Vec<_>>>()?;
+    let host_column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
+    let heading_line = heading.map(|at| rows[at].0);
+    let reading =
+        Reading { text, separator, columns: &columns, host_column, heading_line, body: &body };
+    let skipped = reading.skipped_hosts()?;
     ensure!(!hosts.is_empty(), "it lists no host");
     // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
-    let column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
-    let is_short = |at: &usize| !is_full(&body[*at].1[column]);
+    let is_short = |at: &usize| !is_full(&body[*at].1[host_column]);
     let names_no_host = |at: &usize| {
         let name = hosts[*at].name.trim_end_matches('.');
         NO_HOSTS.contains(&name) || is_dotted_filler(name)
@@ -248,7 +258,7 @@ pub fn parse(text: &str) -> Result<HostList> {
         );
     }
     let odd = odd_ones(&hosts).filter(is_short).map(|at| (body[at].0, hosts[at].name.clone()));
-    Ok(HostList { odd: odd.collect(), hosts, ignored })
+    Ok(HostList { odd: odd.collect(), hosts, ignored, skipped })
 }
 
 fn is_full(name: &str) -> bool {

@@ -132,3 +132,44 @@ fn a_row_that_stands_out_is_taken_and_named() {
         []
     );
 }
+
+#[test]
+fn a_row_that_would_give_no_site_is_refused_by_its_line() {
+    for (text, line, cause) in [
+        ("name,host\nquay,a.example\n#N/A,b.example", 3, "a comment"),
+        ("name;host\n#3;b.example\nquay;a.example", 2, "a comment"),
+        ("name,host\nQuay,quay\n#REF!,mill", 3, "a comment"),
+        ("name host\nquay a.example\n#3 b.example", 3, "a comment"),
+        ("host,region\na.example,north\n#N/A,south", 3, "a comment"),
+        ("a.example\n#BEZUG!", 2, "a comment"),
+        ("dune,a.example\nname,host\nquay,b.example", 1, "above the headings"),
+        ("10.0.0.1\nhost,region\nquay,north", 1, "above the headings"),
+        ("dune\nhost\nquay", 1, "above the headings"),
+        ("dune,north\nhost,region\nquay.example,north", 1, "above the headings"),
+        ("host,notes\na.example,\"new\nb.example,old", 2, "quotation mark"),
+        ("host,notes\r\nquay,\"new\r\nmill,19\" rack\r\ndune,old", 3, "quotation mark"),
+        ("host,notes\na.example,\"\nb.example,\"\nc.example,", 3, "quotation mark"),
+        ("host,region,nodes\na.example,north,1\nb.example,\"south,2", 3, "quotation mark"),
+    ] {
+        let error = format!("{:#}", read(text).expect_err(text));
+        assert!(error.contains(&format!("line {line}")) && error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn titles_comments_and_notes_of_several_lines_still_read() {
+    for text in [
+        "Fleet\nExported on,9 January\nhost,notes\na.example,old",
+        "host,notes\na.example,\"new inverter,\nchecked\n\"",
+        "#TODO\nhost,notes\n#b.example,sold\na.example,19\" rack",
+        "name,host\n# mill,b.example\n\"#3\",a.example",
+    ] {
+        assert_eq!(read(text).expect(text), ["a.example:100 default"]);
+    }
+}
+
+#[test]
+fn a_skipped_line_that_could_name_a_host_is_reported() {
+    let list = parse("Fleet\nhost,region\n# our sites\n#b.example,south\na.example,north").unwrap();
+    assert_eq!(list.skipped, [(1, "Fleet".to_owned()), (4, "b.example".to_owned())]);
+}

@@ -1,0 +1,90 @@
+//! Looks for hosts in the lines of a list that give no site, since `roster apply --retire` retires a
+//! site whose row it does not see.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, bail, ensure};
+use stillframe_core::roster::labels::Labels;
+
+use super::{Column, Row, host, is_full, rows};
+use crate::Address;
+
+/// A list, and what was read from it.
+pub(super) struct Reading<'a> {
+    pub text: &'a str,
+    pub separator: u8,
+    pub columns: &'a [Option<Column>],
+    pub host_column: usize,
+    pub heading_line: Option<usize>,
+    pub body: &'a [&'a Row],
+}
+
+impl Reading<'_> {
+    /// Refuses a skipped line that looks like a site's. Returns the number and the host of each other one
+    /// that could be: a comment, or a word in a title or a note.
+    pub fn skipped_hosts(&self) -> Result<Vec<(usize, String)>> {
+        self.check_last_quote()?;
+        let read: HashSet<_> = self.body.iter().map(|row| row.0).chain(self.heading_line).collect();
+        let filled_min = self.body.iter().map(|row| filled(&row.1)).min().unwrap_or(0);
+        let mut skipped = Vec::new();
+        for (line, text) in (1..).zip(self.text.lines()).filter(|it| !read.contains(&it.0)) {
+            let comment = text.trim_start().strip_prefix('#');
+            let cells = self.cells(comment.unwrap_or(text))?;
+            let Some(name) = cells.get(self.host_column) else { continue };
+            let is_host = Address::split(name).is_ok() && Column::named(name).is_none();
+            let is_like_rows =
+                filled(&cells) >= filled_min && host(self.columns, &cells, Labels::new()).is_ok();
+            let is_site = is_host && (is_full(name) || is_like_rows);
+            match comment {
+                // No host begins with `#`, but a name can, and so does a formula that has failed.
+                Some(comment) => ensure!(
+                    comment.starts_with(char::is_whitespace)
+                        || !(is_failed_formula(&cells[0]) || is_site && self.host_column > 0),
+                    "line {line} could be a comment or a site: put a space after its # to leave it \
+                     out, or else mend its first cell or put that in quotation marks"
+                ),
+                None if is_site && Some(line) < self.heading_line => bail!(
+                    "line {line}: {name:?} is above the headings: move it below them, or begin \
+                     the line with \"# \" if it is no site"
+                ),
+                None => ensure!(
+                    !is_site,
+                    "line {line}: {name:?} is inside a cell that a quotation mark on an earlier \
+                     line opens: close that, or write the cell on one line"
+                ),
+            }
+            if is_site || is_host && comment.is_none() {
+                skipped.push((line, name.clone()));
+            }
+        }
+        Ok(skipped)
+    }
+
+    /// A line's cells, as if it stood alone.
+    fn cells(&self, line: &str) -> Result<Vec<String>> {
+        // A cell that is too narrow for its number is saved as `####`.
+        let line = line.replacen('#', "_", line.bytes().take_while(|it| *it == b'#').count());
+        Ok(rows(&line, self.separator)?.pop().unwrap_or_default().1)
+    }
+
+    /// A cell whose quotation mark is never closed would swallow any further row too.
+    fn check_last_quote(&self) -> Result<()> {
+        let Some((line, _)) = self.body.last() else { return Ok(()) };
+        let longer = rows(&format!("{}\nfurther", self.text), self.separator)?;
+        ensure!(
+            longer.last().is_some_and(|last| last.0 > *line),
+            "line {line} opens a quotation mark and never closes it"
+        );
+        Ok(())
+    }
+}
+
+fn filled(cells: &[String]) -> usize {
+    cells.iter().filter(|cell| !cell.is_empty()).count()
+}
+
+/// What follows the `#` of `#N/A`, `#REF!`, `#NAME?` and their translations.
+fn is_failed_formula(cell: &str) -> bool {
+    let is_not_available = ["NV", "ND", "NB", "SAKNAS"].contains(&cell) || cell.contains('/');
+    !cell.contains(char::is_lowercase) && (is_not_available || cell.ends_with(['!', '?']))
+}
