@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stillframe_config::{Folder, Loaded};
 use stillframe_core::io::Halt;
@@ -23,8 +23,9 @@ pub struct Args {
     /// The node's folder
     #[arg(long)]
     dir: PathBuf,
-    /// Override a setting of node.toml, as in --set tuning.patience_min_ms=300
-    #[arg(long, env = "STILLFRAME_SET", value_name = "SECTION.KEY=VALUE", value_delimiter = ',')]
+    /// Override a setting of node.toml, as in --set tuning.patience_min_ms=300. Those in
+    /// STILLFRAME_SET apply first
+    #[arg(long, value_name = "SECTION.KEY=VALUE", value_delimiter = ',')]
     set: Vec<String>,
     #[command(flatten)]
     log: logging::Options,
@@ -53,10 +54,14 @@ pub fn run(args: &Args) -> ExitCode {
 }
 
 fn serve(args: &Args) -> Result<()> {
+    // Clap would ignore the variable as soon as the flag is given.
+    let inherited = std::env::var_os("STILLFRAME_SET").unwrap_or_default();
+    let inherited = inherited.to_str().context("STILLFRAME_SET is not UTF-8")?;
+    let set = Vec::from_iter(inherited.split(',').map(String::from).chain(args.set.clone()));
     if args.check_settings {
         let folder = Folder(args.dir.clone());
         folder.check_version()?;
-        return stillframe_node::check_api(&folder.read_settings(&args.set)?.api);
+        return stillframe_node::check_api(&folder.read_settings(&set)?.api);
     }
     if let Some(parent) = args.parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -67,7 +72,7 @@ fn serve(args: &Args) -> Result<()> {
     if !stillframe_node::await_admission(&folder)? {
         return Ok(());
     }
-    match folder.load_any(&args.set)? {
+    match folder.load_any(&set)? {
         Loaded::Voter(config) => stillframe_node::run(*config),
         Loaded::Guest(config) => stillframe_node::run_guest(*config),
     }

@@ -53,6 +53,27 @@ async fn a_read_only_token_that_would_protect_nothing_is_refused() {
 }
 
 #[tokio::test]
+async fn no_further_setting_turns_the_packages_token_off() {
+    const MORE: &str = "tuning.patience_min_ms=300";
+    let package = include_str!("../../deploy/debian/default");
+    for (environment, flags) in [
+        (package.to_owned(), &["--set", MORE][..]),
+        (format!("{package}STILLFRAME_SET={MORE}"), &[]),
+        ("STILLFRAME_SET=api.token_file=/etc/stillframe/api.token".into(), &["--set", MORE]),
+    ] {
+        let cluster = Cluster::init(1);
+        fs::write(cluster.folder(0).join("api.token"), TOKEN).unwrap();
+        let environment = environment.replace("/etc/stillframe/", "");
+        let lines = environment.lines().filter(|line| !line.starts_with('#'));
+        let variables = lines.filter_map(|line| line.split_once('='));
+        let _node = Process::spawn(cluster.command(0).envs(variables).args(flags));
+        until("the node is ready", async || cluster.client(0).is_ready().await).await;
+        let outcome = cluster.client(0).update("anyone's").await;
+        assert!(matches!(outcome, Err(Error::Refused { status: 401, .. })), "{environment}");
+    }
+}
+
+#[tokio::test]
 async fn anyone_learns_whether_a_node_is_ready_but_not_why() {
     let mut node = Guarded::running(4).await;
     assert!(node.stranger().is_ready().await);

@@ -91,6 +91,8 @@ struct TuningSettings {
 
 impl Settings {
     /// `overrides` have the form `section.key=value`. Paths are relative to the file's folder.
+    ///
+    /// The package's token has a variable of its own, so that no list of overrides can lose it.
     pub(crate) fn read(path: &Path, overrides: &[String]) -> Result<Self> {
         let mut settings: Self = text::read_toml(path)?;
         let mut table = text::read_toml(path)?;
@@ -102,6 +104,8 @@ impl Settings {
         ensure!(settings.peers.bulk_nice <= 19, "peers.bulk_nice must be from 0 to 19");
         let ApiSettings { tls_certificate, tls_key, token_file, read_token_file, .. } =
             &mut settings.api;
+        let usual = std::env::var_os("STILLFRAME_DEFAULT_TOKEN_FILE").filter(|it| !it.is_empty());
+        *token_file = token_file.take().or(usual.map(PathBuf::from));
         ensure!(
             tls_certificate.is_some() == tls_key.is_some(),
             "{} must set both of tls_certificate and tls_key, or neither",
