@@ -109,7 +109,7 @@ impl<'a> Body<'a> {
     }
 
     /// The update that replaces the slot's claims, and leaves its value. They must build on what the
-    /// slot held under the roster with that number, which takes four bytes of their room.
+    /// slot held under the roster with that number.
     pub fn setting_claims(roster: u32, claims: &[u8]) -> Bytes {
         Body { claims: &[&roster.to_le_bytes(), claims].concat(), ..Body::default() }.encode()
     }
@@ -124,7 +124,7 @@ fn marked(context: &str, parts: &[&[u8]]) -> Digest {
     digest
 }
 
-/// The newest value and the newest claims that this process was given.
+/// The newest claims that this process was given, and its newest value until that is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Draft {
     /// As [`Body::setting_value`] gave it.
@@ -134,6 +134,14 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Whether an entry can hold the value or the claims that `update` sets.
+    pub fn can_take(update: &[u8]) -> bool {
+        match Body::of(update) {
+            Body { value: None, claims, .. } => claims.len() <= size_of::<u32>() + CLAIMS_BYTES_MAX,
+            _ => Body::fits(update, VALUE_BYTES_MAX),
+        }
+    }
+
     /// Says whether the update was a value.
     pub fn take(&mut self, update: Bytes) -> bool {
         let Body { value: None, claims, .. } = Body::of(&update) else {
@@ -143,6 +151,11 @@ impl Draft {
         let parts = claims.split_first_chunk();
         self.claims = parts.map(|(roster, it)| (u32::from_le_bytes(*roster), update.slice_ref(it)));
         false
+    }
+
+    /// Later bodies have only claims, so they go to the annex and leave the slot's value alone.
+    pub fn forget_value(&mut self) {
+        self.value = None;
     }
 
     /// About how long [`Draft::body`] is.
@@ -235,12 +248,13 @@ mod tests {
     #[test]
     fn the_largest_updates_that_an_owner_takes_make_a_body_within_the_total_limit() {
         let value = Body::setting_value([&[0; VALUE_BYTES_MAX - 16][..], MARK].concat().into());
-        let claims = Body::setting_claims(0, &[0; CLAIMS_BYTES_MAX - 4]);
-        assert!(Body::fits(&value, VALUE_BYTES_MAX) && Body::fits(&claims, VALUE_BYTES_MAX));
+        let claims = Body::setting_claims(0, &[0; CLAIMS_BYTES_MAX]);
+        assert!(Draft::can_take(&value) && Draft::can_take(&claims));
+        let shown = signed(b"", std::slice::from_ref(&claims));
         // The claims are its own, or are carried on at their full size.
-        for body in [signed(b"", &[value.clone(), claims.clone()]), signed(&claims, &[value])] {
+        for body in [signed(b"", &[value.clone(), claims]), signed(&shown, &[value])] {
             assert!(Body::fits(&body, VALUE_BYTES_MAX));
-            assert!((BODY_BYTES_MAX - 4..=BODY_BYTES_MAX).contains(&body.len()));
+            assert_eq!(body.len(), BODY_BYTES_MAX);
         }
     }
 
