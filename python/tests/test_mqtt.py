@@ -139,6 +139,44 @@ def test_an_old_retained_message_does_not_come_back_with_the_broker(site: Site) 
     assert site.topics_with("site/last")["site/mode"]["text"] == "new"
 
 
+def test_the_last_message_of_a_connection_is_saved_in_the_outage(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    with site.paused(BRIDGE):
+        site.publish("site/offer", b"500")
+        site.running[BROKER].terminate()
+        site.running[BROKER].wait()
+    assert list(site.value_once(lambda value: not value["connected"])["topics"]) == ["site/offer"]
+
+
+def test_a_retained_message_that_the_broker_dropped_is_fetched(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/breaker", b"on", "-s", "--retain")
+    site.topics_with("site/breaker")
+    with site.paused(BRIDGE):
+        site.publish("site/cells", (b"x" * 2000 + b"\n") * 8000, "-l")
+        site.publish("site/breaker", b"off", "-s", "--retain")
+    site.value_once(lambda value: value["topics"]["site/breaker"]["text"] == "off")
+
+
+def test_a_message_that_was_cleared_while_the_bridge_was_off_is_emptied(site: Site) -> None:
+    site.start(BROKER)
+    site.publish("site/offer", b"500", "-s", "--retain")
+    site.connect(BRIDGE)
+    site.topics_with("site/offer")
+    with site.killed(BRIDGE):
+        site.publish("site/offer", b"", "-n", "--retain")
+    site.value_once(lambda value: value["topics"]["site/offer"] == {"at_ms": None, "text": ""})
+
+
+def test_every_topic_that_is_left_out_is_named(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/full", b"x" * 65_400)
+    site.topics_with("site/full")
+    for number in range(120):
+        site.publish(f"site/{number}", b"x" * 100)
+    wait_for("every name", lambda: all(f'"site/{it}"' in site.said() for it in range(120)))
+
+
 def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     with site.cluster.killed(0):

@@ -32,6 +32,6 @@ pub use error::Error;
 pub use floors::{FloorKeeping, floor_folder};
 pub use pools::{Claim, Reservation, Room};
 pub use scanner::Scanner;
-pub use transport::tls_config;
+pub use transport::{certificate_remedy, tls_config};
 pub use watch::Watch;
 pub use wire::{Ack, Format, Latency, Proof, Slot, Standing, Status, View};

@@ -290,17 +290,29 @@ async fn dial(origin: Uri, deadline: Instant) -> Result<TcpStream, Failure> {
     Ok(select_all((0..DIALS_MAX).map(attempt)).await.0?.into_inner())
 }
 
+/// What to do about a certificate that OpenSSL makes by default and accepts, given the error of TLS.
+pub fn certificate_remedy(cause: &str) -> Option<&'static str> {
+    let remedies = [
+        ("CaUsedAsEndEntity", "make its certificate with basicConstraints=CA:FALSE"),
+        ("UnsupportedCertVersion", "make its certificate of version 3, with a subjectAltName"),
+    ];
+    remedies.iter().find(|(sign, _)| cause.contains(sign)).map(|it| it.1)
+}
+
 /// Adds what to do about the usual mistakes, whose own messages say little.
 fn explain_tls(error: std::io::Error) -> Failure {
     let advice = [
-        ("CaUsedAsEndEntity", "make the node's certificate with basicConstraints=CA:FALSE"),
-        ("certificate", "it must name this host and be trusted, as with --ca-file"),
+        (
+            "certificate",
+            "it must name this host in its subjectAltName and be trusted, as with --ca-file",
+        ),
         ("NoApplicationProtocol", "a proxy there must speak HTTP/2, as nginx does with `http2`"),
         ("InvalidContentType", "the port does not use TLS, so try http"),
     ];
     let cause = error.to_string();
-    match advice.iter().find(|(sign, _)| cause.contains(sign)) {
-        Some((_, advice)) => format!("{cause}: {advice}").into(),
+    let advice = advice.iter().find(|(sign, _)| cause.contains(sign)).map(|it| it.1);
+    match certificate_remedy(&cause).or(advice) {
+        Some(advice) => format!("{cause}: {advice}").into(),
         None => error.into(),
     }
 }

@@ -1,27 +1,20 @@
-//! The connection to the broker.
+//! Finds the broker, logs in, and runs the [session](crate::session) over each connection.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use rumqttc::ConnectReturnCode::{BadUserNamePassword, NotAuthorized};
-use rumqttc::{
-    AsyncClient, ConnectionError, Event, MqttOptions, Outgoing, Packet, QoS, SubscribeFilter,
-    SubscribeReasonCode, TlsConfiguration, TlsError, Transport,
-};
+use anyhow::{Context, Error, Result, bail, ensure};
+use rumqttc::tokio_rustls::rustls;
+use rumqttc::{Connect, ConnectReturnCode, Packet};
 use stillframe_cli::note;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use url::Url;
 
-use crate::Trouble;
+use crate::link::{Endpoint, Link, SILENCE_MAX};
 use crate::mailbox::Mailbox;
-use crate::retained::Retained;
-
-/// A broker that has fallen silent is given up within twice this.
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
-/// MQTT's own limit. The library hangs up on a larger packet, so with a lower one, a single large
-/// retained message would end every connection.
-const PACKET_BYTES_MAX: usize = 256 << 20;
+use crate::session::{Output, Session};
+use crate::value::{Topics, now_ms};
+use crate::{Trouble, filter};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Broker {
@@ -29,7 +22,7 @@ pub(crate) struct Broker {
     #[arg(long = "broker", value_name = "URL", default_value = "mqtt://127.0.0.1:1883")]
     url: String,
     /// The topics to keep, such as 'site/#' or 'site/+/power'. May be repeated
-    #[arg(long = "topic", value_name = "FILTER", required = true, value_parser = filter)]
+    #[arg(long = "topic", value_name = "FILTER", required = true, value_parser = filter::parse)]
     filters: Vec<String>,
     /// The name to log in to the broker with
     #[arg(long, value_name = "NAME")]
@@ -42,88 +35,115 @@ pub(crate) struct Broker {
     broker_ca_file: Option<PathBuf>,
 }
 
-fn filter(text: &str) -> Result<String> {
-    ensure!(
-        rumqttc::valid_filter(text) && text.len() <= u16::MAX.into(),
-        "`+` must be a whole level, and `#` the whole last one, as in site/+/power or site/#"
-    );
-    Ok(text.into())
+pub(crate) struct Login {
+    endpoint: Endpoint,
+    hello: Connect,
+}
+
+const BAD_LOGIN: &str = "it refuses the login";
+
+impl Login {
+    async fn connect(&self) -> Result<Link> {
+        let mut link = Link::dial(&self.endpoint).await?;
+        link.send(&[Packet::Connect(self.hello.clone())]).await?;
+        let Packet::ConnAck(answer) = link.receive().await? else { bail!("it is no broker") };
+        match answer.code {
+            ConnectReturnCode::Success => Ok(link),
+            ConnectReturnCode::BadUserNamePassword | ConnectReturnCode::NotAuthorized => {
+                bail!(BAD_LOGIN)
+            }
+            code => bail!("it refuses the connection: {code:?}"),
+        }
+    }
 }
 
 impl Broker {
     pub fn wants(&self, topic: &str) -> bool {
-        self.filters.iter().any(|filter| matches(filter, topic))
+        self.filters.iter().any(|it| filter::matches(it, topic))
     }
 
     /// Passes on all that the broker sends, and connects again whenever it must.
-    pub async fn listen(&self, mailbox: &Mailbox) -> Result<()> {
-        let (client, mut events) = AsyncClient::new(self.options()?, 1);
+    pub async fn listen(&self, login: &Login, mailbox: &Mailbox, saved: &Topics) -> Result<()> {
         let (url, mut trouble, mut has_connected) = (&self.url, Trouble::default(), false);
-        let (mut retained, mut is_subscribed) = (Retained::default(), false);
-        // Only the newest message counts, so none is worth sending twice.
-        let wish = |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
-        let subscribe = || client.try_subscribe_many(self.filters.iter().map(wish));
+        let mut session = Session::new(self.filters.clone(), saved);
         loop {
-            match events.poll().await {
-                Ok(Event::Incoming(Packet::ConnAck(_))) => {
-                    is_subscribed = false;
-                    subscribe()?;
+            let error = match login.connect().await {
+                Ok(link) => {
+                    has_connected = true;
+                    self.converse(link, &mut session, mailbox, &mut trouble).await?
                 }
-                // By now the library has passed on all that the last connection brought.
-                Ok(Event::Outgoing(Outgoing::Subscribe(_))) if !is_subscribed => {
-                    retained.reconnected()
-                }
-                Ok(Event::Incoming(Packet::PingResp)) if retained.take_doubt() => subscribe()?,
-                Ok(Event::Incoming(Packet::SubAck(answer))) if !is_subscribed => {
-                    for (filter, code) in self.filters.iter().zip(answer.return_codes) {
-                        let is_taken = code != SubscribeReasonCode::Failure;
-                        ensure!(
-                            is_taken,
-                            "the broker does not let this user subscribe to {filter:?}"
-                        );
+                Err(error) => error,
+            };
+            // Settings that have worked once may well work again.
+            if let Some(advice) = advice_on_settings(&error).filter(|_| !has_connected) {
+                bail!("cannot connect to the broker at {url} ({error}): {advice}");
+            }
+            mailbox.set_connected(false);
+            trouble.report_and_wait(format!("No connection to {url}: {error}")).await;
+        }
+    }
+
+    /// Returns why the connection ended. It fails only if a new one would not help.
+    async fn converse(
+        &self,
+        mut link: Link,
+        session: &mut Session,
+        mailbox: &Mailbox,
+        trouble: &mut Trouble,
+    ) -> Result<Error> {
+        let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut can_send = true;
+        session.begin();
+        loop {
+            let mut packets = Vec::new();
+            for output in session.outputs.drain(..) {
+                match output {
+                    Output::Send(packet) => packets.push(packet),
+                    Output::Subscribed => {
+                        note!("Subscribed at {}.", self.url);
+                        trouble.end();
+                        mailbox.set_connected(true);
                     }
-                    note!("Subscribed at {url}.");
-                    (has_connected, is_subscribed) = (true, true);
-                    trouble.end();
-                    mailbox.set_connected(true);
+                    Output::News(topic, message) => mailbox.put(topic, message),
+                    Output::TooLarge(topic, bytes) => mailbox.report_left_out(&topic, bytes, None),
+                    Output::Doubt(topic) => mailbox.report_doubt(&topic),
+                    Output::Unfollowed(topic) => mailbox.report_unfollowed(&topic),
                 }
-                Ok(Event::Incoming(Packet::Publish(message)))
-                    if retained.is_news(&message.topic, &message.payload, message.retain) =>
-                {
-                    mailbox.put(message.topic, &message.payload, message.retain);
-                }
-                Ok(_) => {}
-                Err(error) => {
-                    // Settings that have worked once may well work again.
-                    if let Some(advice) = advice_on_settings(&error).filter(|_| !has_connected) {
-                        bail!("cannot connect to the broker at {url} ({error}): {advice}");
-                    }
-                    mailbox.set_connected(false);
-                    trouble.report_and_wait(format!("No connection to {url}: {error}")).await;
-                }
+            }
+            // Messages can still be unread when a write fails, so only a read ends the connection.
+            can_send = can_send && link.send(&packets).await.is_ok();
+            // A flood must not starve the slot's writer, which shares this task.
+            tokio::task::coop::consume_budget().await;
+            tokio::select! {
+                _ = ticks.tick() => session.tick(),
+                packet = link.receive() => match packet {
+                    Ok(packet) => session.handle(packet, now_ms())?,
+                    Err(error) => return Ok(error),
+                },
             }
         }
     }
 
-    fn options(&self) -> Result<MqttOptions> {
+    pub fn login(&self) -> Result<Login> {
         let (host, port, has_tls) = address(&self.url)?;
         // A broker drops a client when another comes with its name.
-        let name = format!("stillframe{:012x}", fastrand::u64(..1 << 48));
-        let mut options = MqttOptions::new(name, host, port);
-        options.set_keep_alive(KEEP_ALIVE).set_max_packet_size(PACKET_BYTES_MAX, PACKET_BYTES_MAX);
+        let mut hello = Connect::new(format!("stillframe{:012x}", fastrand::u64(..1 << 48)));
+        hello.keep_alive = SILENCE_MAX.as_secs() as u16;
         if let Some(username) = &self.username {
             let file = self.password_file.as_deref().map(read).transpose()?.unwrap_or_default();
             // Heeds a byte-order mark. Spaces may be part of a password.
             let text = encoding_rs::UTF_8.decode(&file).0;
-            options.set_credentials(username, text.trim_end_matches(['\r', '\n']));
+            hello.set_login(username, text.trim_end_matches(['\r', '\n']));
         }
         let authorities = self.broker_ca_file.as_deref().map(read).transpose()?;
         ensure!(has_tls || authorities.is_none(), "--broker must be mqtts:// to use a certificate");
+        let mut tls = None;
         if has_tls {
-            let config = stillframe_client::tls_config(authorities.as_deref())?;
-            options.set_transport(Transport::Tls(TlsConfiguration::Rustls(Arc::new(config))));
+            let name = host.clone().try_into().context("no certificate can name that --broker")?;
+            tls = Some((Arc::new(stillframe_client::tls_config(authorities.as_deref())?), name));
         }
-        Ok(options)
+        Ok(Login { endpoint: Endpoint { host, port, tls }, hello })
     }
 }
 
@@ -146,35 +166,19 @@ fn address(text: &str) -> Result<(String, u16, bool)> {
         "mqtts" | "ssl" => (8883, true),
         _ => bail!(advice),
     };
-    Ok((url.host_str().context(advice)?.into(), url.port().unwrap_or(usual_port), has_tls))
+    let host = url.host_str().context(advice)?.trim_matches(['[', ']']);
+    Ok((host.into(), url.port().unwrap_or(usual_port), has_tls))
 }
 
-fn advice_on_settings(error: &ConnectionError) -> Option<&'static str> {
-    match error {
-        ConnectionError::ConnectionRefused(BadUserNamePassword | NotAuthorized) => {
-            Some("check --username and --password-file")
-        }
-        ConnectionError::Tls(TlsError::Io(it)) if it.kind() == std::io::ErrorKind::InvalidData => {
-            Some(
-                "its port must use TLS, with a certificate for this host that --broker-ca-file trusts",
-            )
-        }
-        _ => None,
+fn advice_on_settings(error: &Error) -> Option<&'static str> {
+    if error.downcast_ref() == Some(&BAD_LOGIN) {
+        return Some("check --username and --password-file");
     }
-}
-
-/// MQTT's rule. The library's own panics on a topic that begins with a letter outside ASCII.
-fn matches(filter: &str, topic: &str) -> bool {
-    let mut levels = topic.split('/');
-    for wanted in filter.split('/') {
-        if wanted == "#" {
-            return true;
-        }
-        if !levels.next().is_some_and(|level| wanted == "+" || wanted == level) {
-            return false;
-        }
-    }
-    levels.next().is_none()
+    let cause = error.downcast_ref::<std::io::Error>()?.get_ref()?;
+    let usual = "its port must use TLS, with a certificate that --broker-ca-file trusts, and whose \
+                 subjectAltName has this host";
+    let remedy = stillframe_client::certificate_remedy(&cause.to_string());
+    cause.is::<rustls::Error>().then_some(remedy.unwrap_or(usual))
 }
 
 #[cfg(test)]
@@ -182,19 +186,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_broker_is_found_however_it_was_typed() {
-        assert_eq!(address(" box:1884 ").unwrap(), ("box".into(), 1884, false));
-        assert_eq!(address("MQTTS://box/").unwrap(), ("box".into(), 8883, true));
-        assert_eq!(address("tcp://[::1]").unwrap(), ("[::1]".into(), 1883, false));
-        for bad in ["", "http://box", "mqtt://box/site", "mqtt://box:x", "mqtt://me:secret@box"] {
-            assert!(!format!("{:#}", address(bad).unwrap_err()).contains("secret"));
+    fn the_advice_on_a_certificate_names_its_fault() {
+        for (fault, remedy) in
+            [("CaUsedAsEndEntity", "CA:FALSE"), ("UnsupportedCertVersion", "version 3")]
+        {
+            let error = std::io::Error::other(rustls::Error::General(fault.into()));
+            assert!(advice_on_settings(&error.into()).unwrap().contains(remedy));
         }
     }
 
     #[test]
-    fn filters_match_whole_levels() {
-        let topics = ["ö", "ö/a", "ö/a/b", "öl/a"];
-        let matched = |filter| topics.map(|topic| u8::from(matches(filter, topic)));
-        assert_eq!(["ö/#", "+/a", "ö"].map(matched), [[1, 1, 1, 0], [0, 1, 0, 1], [1, 0, 0, 0]]);
+    fn a_broker_is_found_however_it_was_typed() {
+        assert_eq!(address(" box:1884 ").unwrap(), ("box".into(), 1884, false));
+        assert_eq!(address("MQTTS://box/").unwrap(), ("box".into(), 8883, true));
+        assert_eq!(address("tcp://[::1]").unwrap(), ("::1".into(), 1883, false));
+        for bad in ["", "http://box", "mqtt://box/site", "mqtt://box:x", "mqtt://me:secret@box"] {
+            assert!(!format!("{:#}", address(bad).unwrap_err()).contains("secret"));
+        }
     }
 }

@@ -1,13 +1,19 @@
 //! `stillframe mqtt`: keeps the newest message of each topic in a node's slot.
 //!
 //! [`broker`] listens and [`slot`] writes. They share only a [`mailbox`], so neither ever waits for the other.
+//! What they decide is in [`session`] and [`packing`], which have no I/O.
 
 // Those macros panic when the output is closed.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod backlog;
 mod broker;
+mod filter;
+mod link;
 mod mailbox;
+mod packing;
 mod retained;
+mod session;
 mod slot;
 mod value;
 
@@ -34,16 +40,18 @@ pub struct Bridge {
 impl Bridge {
     /// Runs until the broker or the node refuses something that no retry would mend.
     pub async fn run(self) -> Result<()> {
-        let mailbox = Mailbox::default();
+        let (login, mailbox) = (self.broker.login()?, Mailbox::default());
         let slot = slot::Slot {
             client: self.connection.client()?,
             heartbeat: Duration::from_millis(self.heartbeat_ms.into()),
             prints_acks: self.connection.json,
         };
+        // A broker repeats only retained messages, so an earlier run's others would be lost.
+        let mut saved = slot.read().await?;
+        saved.retain(|topic, _| self.broker.wants(topic));
         tokio::select! {
-            biased;
-            ended = self.broker.listen(&mailbox) => ended,
-            ended = slot.keep(&mailbox, |topic| self.broker.wants(topic)) => ended,
+            ended = self.broker.listen(&login, &mailbox, &saved) => ended,
+            ended = slot.keep(&mailbox, saved.clone()) => ended,
         }
     }
 }

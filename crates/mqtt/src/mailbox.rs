@@ -11,7 +11,6 @@ use crate::value::{Message, Topics, size};
 
 /// Far more than a slot holds, so that small messages still get in among many large ones.
 const WAITING_BYTES_MAX: usize = 64 * VALUE_BYTES_MAX;
-const REPORTED_TOPICS_MAX: usize = 100;
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
@@ -25,7 +24,11 @@ struct State {
     waiting: Topics,
     waiting_bytes: usize,
     /// Topics whose last message was left out. Each is reported once, until one of its own is saved.
+    /// The session follows only so many, which bounds this.
     reported: BTreeSet<String>,
+    /// Topics whose retained message has been reported on this connection.
+    doubted: BTreeSet<String>,
+    has_too_many_topics: bool,
 }
 
 impl Mailbox {
@@ -34,22 +37,20 @@ impl Mailbox {
     }
 
     pub fn set_connected(&self, is_connected: bool) {
+        self.state().doubted.clear();
         if std::mem::replace(&mut self.state().is_connected, is_connected) != is_connected {
             self.news.notify_one();
         }
     }
 
     /// A message replaces the one of its topic that waits.
-    pub fn put(&self, topic: String, payload: &[u8], is_retained: bool) {
-        if payload.len() > VALUE_BYTES_MAX {
-            return self.report_left_out(&topic, payload.len(), None);
-        }
-        let (message, mut state) = (Message::new(payload, is_retained), self.state());
+    pub fn put(&self, topic: String, message: Message) {
+        let mut state = self.state();
         let replaced = state.waiting.get(&topic).map_or(0, |old| size(&topic, old));
         let bytes = state.waiting_bytes - replaced + size(&topic, &message);
         if bytes > WAITING_BYTES_MAX {
             drop(state);
-            return self.report_left_out(&topic, payload.len(), None);
+            return self.report_left_out(&topic, size(&topic, &message), None);
         }
         state.waiting.insert(topic, message);
         state.waiting_bytes = bytes;
@@ -65,8 +66,7 @@ impl Mailbox {
 
     /// `refusal` is the node's, if its limit is below the usual one.
     pub fn report_left_out(&self, topic: &str, bytes: usize, refusal: Option<&str>) {
-        let reported = &mut self.state().reported;
-        if reported.len() < REPORTED_TOPICS_MAX && reported.insert(topic.into()) {
+        if self.state().reported.insert(topic.into()) {
             let usual = format!("a slot holds {VALUE_BYTES_MAX} bytes for all topics together");
             note!(
                 "error: a message of {topic:?}, which takes {bytes} bytes, makes the value too large: \
@@ -76,7 +76,25 @@ impl Mailbox {
         }
     }
 
-    pub fn forget_reports(&self, is_saved: impl Fn(&str) -> bool) {
-        self.state().reported.retain(|topic| !is_saved(topic));
+    pub fn report_doubt(&self, topic: &str) {
+        if self.state().doubted.insert(topic.into()) {
+            note!(
+                "error: the broker retains an earlier message of {topic:?} than the last that came. \
+                 The slot keeps the last, which is wrong if the earlier one was sent again unseen."
+            );
+        }
+    }
+
+    pub fn report_unfollowed(&self, topic: &str) {
+        if !std::mem::replace(&mut self.state().has_too_many_topics, true) {
+            note!(
+                "error: the filters match far more topics than a slot holds, so {topic:?} and every \
+                 further new topic are left out. Narrow --topic."
+            );
+        }
+    }
+
+    pub fn forget_report(&self, topic: &str) {
+        self.state().reported.remove(topic);
     }
 }

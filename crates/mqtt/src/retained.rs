@@ -1,56 +1,71 @@
-//! Tells news from repeats among the messages that a broker has retained.
+//! Tells news from repeats among the messages that a broker has retained for one topic.
 //!
-//! A broker sends those at each subscription, with no date. One that differs from what the slot has may
-//! have been sent while there was no connection, or long before a message that was not retained. Only
-//! what the broker had retained when the last connection ended can tell.
+//! A broker sends those at each subscription, with no date, and MQTT 3.1.1 does not say whether it has
+//! retained one that it passes on live. So a retained message is news only if it can be none of those
+//! that have come before: neither the one that was last retained, nor a live one since.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::collections::HashSet;
 
-/// More than fit in a slot.
-const TOPICS_MAX: usize = 8192;
+/// Stands for a payload.
+pub(crate) type Fingerprint = u64;
+/// That of an empty payload. It also stands for no retained message, since an empty one clears it.
+pub(crate) const EMPTY: Fingerprint = 0;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    News,
+    Known,
+    /// It came before the newest message. Whether it has been sent once more, nothing can tell.
+    Earlier,
+}
 
 #[derive(Default)]
 pub(crate) struct Retained {
-    hasher: RandomState,
-    /// By the hash of the topic.
-    topics: HashMap<u64, Topic>,
-    may_have_changed: bool,
-}
-
-#[derive(Default)]
-struct Topic {
-    /// The hash of the payload that the broker last gave as retained.
-    retained: Option<u64>,
-    /// Whether this connection has had a message of it, and so has missed none since.
-    is_followed: bool,
+    newest: Fingerprint,
+    /// What the broker last said that it retains.
+    held: Fingerprint,
+    /// The live messages since, any of which it may have retained.
+    live: HashSet<Fingerprint>,
+    has_forgotten: bool,
 }
 
 impl Retained {
-    pub fn reconnected(&mut self) {
-        self.topics.values_mut().for_each(|topic| topic.is_followed = false);
-        self.may_have_changed = false;
+    /// For a message that an earlier run has left in the slot.
+    pub fn inherited(newest: Fingerprint, was_retained: bool) -> Self {
+        Self { newest, held: if was_retained { newest } else { EMPTY }, ..Self::default() }
     }
 
-    pub fn is_news(&mut self, topic: &str, payload: &[u8], is_retained: bool) -> bool {
-        let name = self.hasher.hash_one(topic);
-        if self.topics.len() == TOPICS_MAX && !self.topics.contains_key(&name) {
-            return true;
-        }
-        let topic = self.topics.entry(name).or_default();
-        let was_followed = std::mem::replace(&mut topic.is_followed, true);
-        if !is_retained {
-            // MQTT 3.1.1 does not say whether the broker has retained a message that it passes on.
-            self.may_have_changed |= topic.retained.is_some() || !was_followed;
-            return true;
-        }
-        let hash = self.hasher.hash_one(payload);
-        topic.retained.replace(hash) != Some(hash) && !was_followed
+    pub fn note_live(&mut self, payload: Fingerprint) {
+        self.newest = payload;
+        self.live.insert(payload);
     }
 
-    /// Whether to subscribe again, to learn what the broker retains now.
-    pub fn take_doubt(&mut self) -> bool {
-        std::mem::take(&mut self.may_have_changed)
+    /// Takes what the broker retains now. That is no news unless a message `may_be_missed`.
+    pub fn judge(&mut self, payload: Fingerprint, may_be_missed: bool) -> Verdict {
+        let may_have_come =
+            payload == self.held || self.live.contains(&payload) || self.has_forgotten;
+        let verdict = match payload {
+            _ if payload == self.newest => Verdict::Known,
+            _ if may_be_missed && !may_have_come => Verdict::News,
+            EMPTY => Verdict::Known,
+            _ => Verdict::Earlier,
+        };
+        let newest = if verdict == Verdict::News { payload } else { self.newest };
+        *self = Self { newest, held: payload, ..Self::default() };
+        verdict
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held != EMPTY
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.live.len()
+    }
+
+    /// Frees memory. The next retained message could then be any that has come.
+    pub fn forget(&mut self) {
+        self.has_forgotten |= !std::mem::take(&mut self.live).is_empty();
     }
 }
 
@@ -58,15 +73,26 @@ impl Retained {
 mod tests {
     use super::*;
 
+    const OFF: Fingerprint = 1;
+    const ON: Fingerprint = 2;
+
     #[test]
     fn an_earlier_payload_is_news_again_only_if_the_broker_had_replaced_it() {
-        for (retained_at_last, is_news) in [("off", false), ("on", true)] {
+        for (retained_at_last, verdict) in [(OFF, Verdict::Earlier), (ON, Verdict::News)] {
             let mut retained = Retained::default();
-            assert!(retained.is_news("mode", b"off", true) && !retained.take_doubt());
-            assert!(retained.is_news("mode", b"on", false) && retained.take_doubt());
-            assert!(!retained.is_news("mode", retained_at_last.as_bytes(), true));
-            retained.reconnected();
-            assert_eq!(retained.is_news("mode", b"off", true), is_news);
+            assert_eq!(retained.judge(OFF, true), Verdict::News);
+            retained.note_live(ON);
+            assert_ne!(retained.judge(retained_at_last, true), Verdict::News);
+            assert_eq!(retained.judge(OFF, true), verdict);
         }
+    }
+
+    #[test]
+    fn a_forgotten_payload_does_not_come_back() {
+        let mut retained = Retained::default();
+        retained.note_live(OFF);
+        retained.note_live(ON);
+        retained.forget();
+        assert_eq!(retained.judge(OFF, true), Verdict::Earlier);
     }
 }

@@ -1,6 +1,6 @@
 //! Writes the slot, one update at a time. Messages that come meanwhile share the next.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use stillframe_cli::{note, say};
@@ -9,7 +9,27 @@ use stillframe_client::{Choice, Client, Error};
 
 use crate::Trouble;
 use crate::mailbox::Mailbox;
-use crate::value::{Topics, Value, size};
+use crate::packing::Packer;
+use crate::value::{self, Topics};
+
+/// The operator may raise a light site's limit, and only a longer write finds that out.
+const LIMIT_KEPT: Duration = Duration::from_secs(60);
+
+/// A lower limit than the usual one, as a refusal gave it.
+struct Limit {
+    bytes: usize,
+    refusal: String,
+    learnt_at: Instant,
+}
+
+impl Limit {
+    /// A light site names its limit. A proxy does not, so then a shorter write is tried.
+    fn after(refusal: String, refused_bytes: usize) -> Self {
+        let named = refusal.split_once("allows this light site ").map(|(_, rest)| rest);
+        let named = named.and_then(|rest| rest.split(':').next()?.parse().ok());
+        Self { bytes: named.unwrap_or(refused_bytes * 3 / 4), refusal, learnt_at: Instant::now() }
+    }
+}
 
 pub(crate) struct Slot {
     pub client: Client,
@@ -18,60 +38,60 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    pub async fn keep(&self, mailbox: &Mailbox, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
+    /// What an earlier run has left in the slot.
+    pub async fn read(&self) -> Result<Topics> {
         let status = persist(async || self.client.status().await).await?;
         ensure!(
             status.kind != Kind::Observer,
             "that node is an observer, and has no slot to write"
         );
-        // A broker repeats only retained messages, so an earlier run's others would be lost.
-        let mut value = persist(async || self.read(status.slot).await).await?;
-        value.topics.retain(|topic, _| is_wanted(topic));
+        let client = self.client.clone().with_slots(Choice::from_iter([status.slot]));
+        let view = persist(async || client.scan().await).await?;
+        let held = view.slot(status.slot).and_then(|slot| slot.value.as_deref());
+        Ok(value::decode(held.unwrap_or_default()))
+    }
+
+    pub async fn keep(&self, mailbox: &Mailbox, saved: Topics) -> Result<()> {
+        let (mut packer, mut limit) = (Packer::new(saved), None);
         loop {
-            let saved = value.topics.clone();
             tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
-            persist(async || self.write(mailbox, &mut value, &saved).await).await?;
-            mailbox.forget_reports(|topic| value.topics.get(topic) != saved.get(topic));
+            limit.take_if(|it: &mut Limit| it.learnt_at.elapsed() > LIMIT_KEPT);
+            persist(async || self.write(mailbox, &mut packer, &mut limit).await).await?;
         }
     }
 
-    /// What an earlier run has left in the slot.
-    async fn read(&self, own: u16) -> Result<Value, Error> {
-        let view = self.client.clone().with_slots(Choice::from_iter([own])).scan().await?;
-        let held = view.slot(own).and_then(|slot| slot.value.as_deref());
-        Ok(held.and_then(|held| serde_json::from_slice(held).ok()).unwrap_or_default())
-    }
-
-    /// Adds the news to `value`, and saves as much of that as the slot holds.
+    /// Saves as much of the news as the slot holds.
     async fn write(
         &self,
         mailbox: &Mailbox,
-        value: &mut Value,
-        saved: &Topics,
+        packer: &mut Packer,
+        limit: &mut Option<Limit>,
     ) -> Result<(), Error> {
-        let news;
-        (news, value.connected) = mailbox.take();
-        value.add(news);
+        let (news, is_connected) = mailbox.take();
+        packer.add(news);
         loop {
-            let bytes = value.encode_now();
-            let (excess, refusal) = match bytes.len().saturating_sub(VALUE_BYTES_MAX) {
-                0 => match self.client.update(bytes).await {
-                    // A light site has a lower limit.
-                    Err(Error::Refused { status: 413, message, .. })
-                        if !value.topics.is_empty() =>
-                    {
-                        (1, Some(message))
-                    }
-                    Ok(ack) if self.prints_acks => {
+            let packed = packer.pack(limit.as_ref().map_or(VALUE_BYTES_MAX, |it| it.bytes));
+            for (topic, bytes) in &packed.left_out {
+                mailbox.report_left_out(topic, *bytes, limit.as_ref().map(|it| &*it.refusal));
+            }
+            let bytes = value::encode_now(&packed.topics, is_connected);
+            let length = bytes.len();
+            match self.client.update(bytes).await {
+                Ok(ack) => {
+                    let saved = packer.note_saved(packed.topics);
+                    saved.iter().for_each(|topic| mailbox.forget_report(topic));
+                    if self.prints_acks {
                         say!("{}", serde_json::json!(ack));
-                        return Ok(());
                     }
-                    outcome => return outcome.map(drop),
-                },
-                excess => (excess, None),
-            };
-            for (topic, message) in value.shed(excess, saved) {
-                mailbox.report_left_out(&topic, size(&topic, &message), refusal.as_deref());
+                    return Ok(());
+                }
+                Err(Error::Refused { status: 413, message, .. }) if !packed.topics.is_empty() => {
+                    *limit = Some(Limit::after(message, length));
+                }
+                Err(error) => {
+                    packer.note_unknown_outcome(packed.topics);
+                    return Err(error);
+                }
             }
         }
     }

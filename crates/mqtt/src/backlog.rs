@@ -1,0 +1,55 @@
+//! Notices when the broker's queue for this connection has been long.
+//!
+//! A broker drops what does not fit that queue, and tells no one. The answer to a ping waits in the same
+//! queue, so the messages between a ping and its answer are at least all that were queued.
+
+/// A broker queues only once the socket's buffers are full, and those are larger than this.
+const LONG_BYTES: usize = 32 << 10;
+/// Below the usual limits of brokers, which are 100 or 1,000.
+const LONG_MESSAGES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    pings_unanswered: usize,
+    messages: usize,
+    bytes: usize,
+    /// How many of the messages were not retained ones.
+    live: usize,
+    was_used_this_tick: bool,
+}
+
+impl Backlog {
+    /// If the queue has been long, says whether live messages made it so. The count then starts over,
+    /// since the answers to pings may have been dropped too.
+    pub fn note_message(&mut self, bytes: usize, is_live: bool) -> Option<bool> {
+        self.messages += 1;
+        self.bytes += bytes;
+        self.live += usize::from(is_live);
+        let is_long = self.messages >= LONG_MESSAGES && self.bytes >= LONG_BYTES;
+        let long = is_long.then(|| std::mem::take(self));
+        self.was_used_this_tick = true;
+        long.map(|it| 2 * it.live > it.messages)
+    }
+
+    pub fn is_measuring(&self) -> bool {
+        self.pings_unanswered > 0
+    }
+
+    pub fn note_ping(&mut self) {
+        self.pings_unanswered += 1;
+    }
+
+    pub fn note_answer(&mut self) {
+        self.pings_unanswered = self.pings_unanswered.saturating_sub(1);
+        if !self.is_measuring() {
+            (self.messages, self.live, self.bytes) = (0, 0, 0);
+        }
+    }
+
+    /// After a tick with no message, an answer that is still missing was dropped.
+    pub fn tick(&mut self) {
+        if !std::mem::take(&mut self.was_used_this_tick) {
+            self.pings_unanswered = 0;
+        }
+    }
+}

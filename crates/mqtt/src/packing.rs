@@ -1,0 +1,142 @@
+//! Chooses which messages go into the slot, when not all of them fit.
+
+use crate::value::{Message, Topics, empty_bytes_max, size};
+
+/// Call `add` and `pack` for each write, and then say how it ended.
+pub(crate) struct Packer {
+    acknowledged: Topics,
+    /// What the last write that may have been saved had. No topic goes back from this.
+    sent: Topics,
+    /// The newest messages that are not known to be saved.
+    waiting: Topics,
+}
+
+pub(crate) struct Packed {
+    pub topics: Topics,
+    /// The topics whose newest messages are left out, and the bytes of each.
+    pub left_out: Vec<(String, usize)>,
+}
+
+fn bytes(topics: &Topics) -> usize {
+    // The last has no comma.
+    let sizes = topics.iter().map(|(topic, message)| size(topic, message));
+    empty_bytes_max() + sizes.sum::<usize>().saturating_sub(1)
+}
+
+impl Packer {
+    pub fn new(saved: Topics) -> Self {
+        Self { acknowledged: saved.clone(), sent: saved, waiting: Topics::new() }
+    }
+
+    pub fn add(&mut self, news: Topics) {
+        self.waiting.extend(news);
+    }
+
+    /// Topics that are in the slot come before new ones, and those that grow least come first.
+    pub fn pack(&mut self, limit: usize) -> Packed {
+        // A write that is over the limit cannot have been saved, unless the limit has fallen.
+        let base = if bytes(&self.sent) <= limit { &self.sent } else { &self.acknowledged };
+        let (mut topics, mut used, mut left_out) = (base.clone(), bytes(base), Vec::new());
+        let mut by_size = Vec::from_iter(base.iter().map(|(name, it)| (size(name, it), name)));
+        by_size.sort_unstable();
+        while let Some((size, topic)) = by_size.pop().filter(|_| used > limit) {
+            topics.remove(topic);
+            used -= size;
+            left_out.push((topic.clone(), size));
+        }
+
+        let mut news = Vec::from_iter(self.waiting.iter().map(|(topic, message)| {
+            (topics.get(topic).map_or(0, |old| size(topic, old)), size(topic, message), topic)
+        }));
+        news.sort_by_key(|&(old, new, _)| (old == 0, new as isize - old as isize));
+        // A retained message grows by its time when it is next sent live. No new topic takes that room.
+        let mut promised: usize = topics.values().map(Message::missing_time_bytes).sum();
+        for (old, new, topic) in news {
+            let message = &self.waiting[topic];
+            let kept = if old == 0 { promised + message.missing_time_bytes() } else { 0 };
+            let after = used + new - old - usize::from(topics.is_empty());
+            if after + kept <= limit {
+                (used, promised) = (after, promised.max(kept));
+                topics.insert(topic.clone(), message.clone());
+            } else {
+                left_out.push((topic.clone(), new));
+            }
+        }
+        // A topic that is not in the slot shows nothing wrong, so it can wait for its next message.
+        self.waiting.retain(|topic, _| topics.contains_key(topic));
+        Packed { topics, left_out }
+    }
+
+    pub fn note_unknown_outcome(&mut self, topics: Topics) {
+        self.sent = topics;
+    }
+
+    /// Returns the topics whose newest messages are now saved.
+    pub fn note_saved(&mut self, topics: Topics) -> Vec<String> {
+        let saved = self.waiting.extract_if(.., |topic, it| topics.get(topic) == Some(it));
+        let saved = saved.map(|(topic, _)| topic).collect();
+        (self.acknowledged, self.sent) = (topics.clone(), topics);
+        saved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::value::encode_now;
+
+    fn topics(lengths: &[(&str, usize)]) -> Topics {
+        let message = |length| Message::new(&vec![b'x'; length], Some(1_799_400_000_000));
+        lengths.iter().map(|&(topic, length)| (topic.into(), message(length))).collect()
+    }
+
+    fn left_out(packed: &Packed) -> Vec<&str> {
+        packed.left_out.iter().map(|(topic, _)| topic.as_str()).collect()
+    }
+
+    #[test]
+    fn what_has_grown_most_gives_way_and_its_last_saved_message_stays() {
+        let mut packer = Packer::new(topics(&[("large", 900), ("grows", 10)]));
+        let news = topics(&[("large", 901), ("grows", 500), ("new", 5)]);
+        let before = encode_now(&news, false).len();
+        packer.add(news);
+        let packed = packer.pack(before - 100);
+        assert_eq!(left_out(&packed), ["grows"]);
+        assert!(packed.topics == topics(&[("large", 901), ("grows", 10), ("new", 5)]));
+        assert_eq!(encode_now(&packed.topics, false).len(), before - 490);
+
+        assert_eq!(left_out(&Packer::new(packed.topics).pack(before - 491)), ["large"]);
+    }
+
+    #[test]
+    fn what_fits_while_connected_also_fits_in_an_outage() {
+        let news = topics(&[("a", 10), ("b", 20)]);
+        for (is_connected, count) in [(true, 1), (false, 2)] {
+            let mut packer = Packer::new(Topics::new());
+            packer.add(news.clone());
+            assert_eq!(packer.pack(encode_now(&news, is_connected).len()).topics.len(), count);
+        }
+    }
+
+    #[test]
+    fn a_slot_that_is_full_of_retained_messages_has_room_for_their_times() {
+        let mut packer = Packer::new(Topics::new());
+        packer.add((100..999).map(|it| (format!("t{it}"), Message::new(b"xx", None))).collect());
+        let full = packer.pack(4000).topics;
+        let live = topics(&Vec::from_iter(full.keys().map(|topic| (topic.as_str(), 2))));
+        assert!(packer.note_saved(full).len() > 80);
+        packer.add(live.clone());
+        assert!(packer.pack(4000).topics == live);
+    }
+
+    #[test]
+    fn a_topic_does_not_go_back_from_a_write_that_may_have_been_saved() {
+        let mut packer = Packer::new(topics(&[("a", 1)]));
+        packer.add(topics(&[("a", 2)]));
+        let packed = packer.pack(200);
+        packer.note_unknown_outcome(packed.topics);
+        packer.add(topics(&[("a", 300)]));
+        assert!(packer.pack(200).topics == topics(&[("a", 2)]));
+        assert!(packer.pack(500).topics == topics(&[("a", 300)]));
+    }
+}

@@ -1,0 +1,253 @@
+//! A session against a model of a broker, with seeded cuts, backlogs, restarts and cleared messages.
+
+use std::collections::VecDeque;
+
+use rumqttc::{SubAck, UnsubAck};
+
+use super::*;
+use crate::filter::matches;
+
+/// Like Mosquitto, the model drops any packet that finds its queue full.
+const QUEUE_PACKETS_MAX: usize = 200;
+
+#[derive(Default)]
+struct World {
+    session: Session,
+    retained: BTreeMap<String, String>,
+    subscriptions: BTreeSet<String>,
+    to_broker: VecDeque<Packet>,
+    to_bridge: VecDeque<Packet>,
+    slot: Topics,
+    doubts: BTreeSet<String>,
+    dropped: usize,
+    fetched: BTreeMap<String, usize>,
+}
+
+impl World {
+    fn connected() -> Self {
+        let mut world = Self::default();
+        world.restart_bridge();
+        world.drain();
+        world
+    }
+
+    fn restart_bridge(&mut self) {
+        self.session = Session::new(vec!["#".into()], &self.slot);
+        self.cut();
+    }
+
+    /// Loses all that is on its way. The next connection subscribes when the broker next reads.
+    fn cut(&mut self) {
+        self.to_broker.clear();
+        self.to_bridge.clear();
+        self.subscriptions.clear();
+        self.session.begin();
+        self.collect();
+    }
+
+    fn queue(&mut self, packet: Packet) {
+        match self.to_bridge.len() {
+            QUEUE_PACKETS_MAX => self.dropped += 1,
+            _ => self.to_bridge.push_back(packet),
+        }
+    }
+
+    fn queue_message(&mut self, topic: &str, payload: &str, retain: bool) {
+        let message = Publish::new(topic, QoS::AtMostOnce, payload);
+        self.queue(Packet::Publish(Publish { retain, ..message }));
+    }
+
+    fn publish(&mut self, topic: &str, payload: &str, retain: bool) {
+        if retain {
+            self.retained.insert(topic.into(), payload.into());
+            self.retained.retain(|_, payload| !payload.is_empty());
+        }
+        if self.subscriptions.iter().any(|filter| matches(filter, topic)) {
+            self.queue_message(topic, payload, false);
+        }
+    }
+
+    fn flood(&mut self) {
+        (0..QUEUE_PACKETS_MAX).for_each(|_| self.publish("cells", &"x".repeat(1000), false));
+    }
+
+    fn broker_reads(&mut self) {
+        match self.to_broker.pop_front() {
+            Some(Packet::Subscribe(wish)) => {
+                let codes = vec![SubscribeReasonCode::Success(QoS::AtMostOnce); wish.filters.len()];
+                self.queue(Packet::SubAck(SubAck::new(wish.pkid, codes)));
+                for filter in wish.filters {
+                    let mut retained = self.retained.clone();
+                    retained.retain(|topic, _| matches(&filter.path, topic));
+                    for (topic, payload) in retained {
+                        self.queue_message(&topic, &payload, true);
+                        *self.fetched.entry(topic).or_default() += 1;
+                    }
+                    self.subscriptions.insert(filter.path);
+                }
+            }
+            Some(Packet::Unsubscribe(wish)) => {
+                assert!(!wish.topics.is_empty());
+                self.subscriptions.retain(|filter| !wish.topics.contains(filter));
+                self.queue(Packet::UnsubAck(UnsubAck::new(wish.pkid)));
+            }
+            Some(_) => self.queue(Packet::PingResp),
+            None => {}
+        }
+    }
+
+    fn bridge_reads(&mut self) {
+        if let Some(packet) = self.to_bridge.pop_front() {
+            self.session.handle(packet, 1).unwrap();
+            self.collect();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.session.tick();
+        self.collect();
+    }
+
+    fn collect(&mut self) {
+        for output in std::mem::take(&mut self.session.outputs) {
+            match output {
+                Output::Send(packet) => self.to_broker.push_back(packet),
+                Output::News(topic, message) => drop(self.slot.insert(topic, message)),
+                Output::Doubt(topic) => drop(self.doubts.insert(topic)),
+                _ => {}
+            }
+        }
+    }
+
+    fn drain(&mut self) {
+        for _ in 0..100_000 {
+            if self.to_broker.is_empty() && self.to_bridge.is_empty() {
+                return;
+            }
+            self.broker_reads();
+            self.bridge_reads();
+        }
+        panic!("the two never fall silent");
+    }
+
+    fn settle(&mut self) {
+        for _ in 0..6 {
+            self.drain();
+            self.tick();
+        }
+        self.drain();
+    }
+
+    fn shown(&self, topic: &str) -> &str {
+        self.slot.get(topic).and_then(|message| message.payload()[1]).unwrap_or_default()
+    }
+}
+
+/// `kept` is always retained, and sometimes cleared. `mixed` is retained by chance. Their payloads rise.
+/// `switch` is always retained, and has only two.
+#[test]
+fn each_topic_ends_at_its_newest_message_and_never_goes_back() {
+    let (mut dropped, mut cleared) = (0, 0);
+    for seed in 0..1500 {
+        let (mut dice, mut world) = (fastrand::Rng::with_seed(seed), World::connected());
+        let mut highest = BTreeMap::<_, String>::new();
+        for step in 0..dice.usize(..300) {
+            let payload = format!("m{step:03}");
+            match dice.u8(..60) {
+                0 => world.cut(),
+                1 => world.flood(),
+                2 => world.settle(),
+                3 | 4 => world.tick(),
+                5..9 => world.publish("kept", &payload, true),
+                9..15 => world.publish("mixed", &payload, dice.bool()),
+                15..19 => world.publish("switch", ["on", "off"][dice.usize(..2)], true),
+                // A new process knows only the slot, which does not say what was retained before.
+                19 if world
+                    .retained
+                    .get("mixed")
+                    .is_none_or(|it| **it >= *world.shown("mixed")) =>
+                {
+                    world.restart_bridge();
+                }
+                19..40 => world.broker_reads(),
+                _ => world.bridge_reads(),
+            }
+            for topic in ["kept", "mixed"] {
+                let before = highest.insert(topic, world.shown(topic).into()).unwrap_or_default();
+                assert!(*world.shown(topic) >= *before, "seed {seed}: {topic} went back");
+            }
+        }
+        world.settle();
+        let retained = |topic| world.retained.get(topic).map_or("", String::as_str);
+        assert_eq!(world.shown("kept"), retained("kept"), "seed {seed}");
+        let floor = highest.get("mixed").map_or("", String::as_str).max(retained("mixed"));
+        assert!(world.shown("mixed") >= floor, "seed {seed}");
+        let is_named = world.doubts.contains("switch");
+        assert!(world.shown("switch") == retained("switch") || is_named, "seed {seed}");
+        assert!(!world.doubts.contains("kept"), "seed {seed}");
+
+        cleared += usize::from(!retained("kept").is_empty());
+        if dice.bool() {
+            world.cut()
+        } else {
+            world.flood()
+        };
+        world.publish("kept", "", true);
+        world.settle();
+        assert_eq!(world.shown("kept"), "", "seed {seed}");
+        dropped += world.dropped;
+    }
+    assert!(dropped > 1000 && cleared > 1000, "{dropped} dropped, {cleared} cleared");
+}
+
+#[test]
+fn a_message_that_was_retained_between_two_others_does_not_come_back() {
+    for wait in [World::settle, World::bridge_reads] {
+        let mut world = World::connected();
+        for (payload, retain) in [("idle", false), ("charging", true), ("fault", false)] {
+            world.publish("mode", payload, retain);
+            wait(&mut world);
+        }
+        world.cut();
+        world.settle();
+        assert_eq!(world.shown("mode"), "fault");
+    }
+}
+
+#[test]
+fn a_switch_that_goes_back_in_an_outage_is_followed_with_no_tick_before_it() {
+    let mut world = World::connected();
+    world.publish("switch", "off", true);
+    world.settle();
+    world.publish("switch", "on", true);
+    world.drain();
+    world.cut();
+    world.publish("switch", "off", true);
+    world.drain();
+    assert_eq!(world.shown("switch"), "off");
+}
+
+#[test]
+fn unchanged_messages_are_not_fetched_again_and_again() {
+    let mut world = World::default();
+    (0..150).for_each(|it| world.publish(&format!("setting{it}"), &"x".repeat(1000), true));
+    world.restart_bridge();
+    for charge in 0..50 {
+        world.publish("charge", &format!("at {charge}"), true);
+        world.settle();
+    }
+    // So many are a backlog, after which each is looked at once more.
+    assert_eq!((world.shown("charge"), world.fetched["setting7"]), ("at 49", 2));
+}
+
+#[test]
+fn a_message_that_is_dropped_from_a_survey_is_not_taken_for_cleared() {
+    let mut world = World::connected();
+    for number in 0..2 * QUEUE_PACKETS_MAX {
+        world.publish(&format!("setting{number}"), &"x".repeat(1000), true);
+        world.drain();
+    }
+    world.cut();
+    world.settle();
+    assert!(world.dropped > 0 && !world.slot.values().any(Message::is_empty));
+}
