@@ -92,7 +92,10 @@ class Agent:
         """Whether `call` got its answer. An outage is logged once for each kind in `tally`."""
         try:
             await call()
-        except (stillframe.Unavailable, stillframe.OutcomeUnknown) as error:
+        except stillframe.StillframeError as error:
+            # Of all refusals, only that of a light site which must wait passes by itself.
+            if isinstance(error, stillframe.Refused) and error.code != "rate_limited":
+                raise
             outcome = f"{call.__name__} {type(error).__name__} {error.code}"
             if not self.tally[outcome]:
                 log.warning("%s: %s", outcome, error)

@@ -14,3 +14,19 @@
 **Retained messages were wrong at first.** Each one that differed from the slot replaced it. So after `old` was retained and `new` was sent without that flag, a restart of the broker set the slot back.
 Skipping any payload that had been retained before is wrong too: a switch that goes off, on, and off again while the bridge is cut off would stay on. MQTT 3.1.1 does not say whether a live message was retained.
 So the bridge subscribes again at its next ping, only to learn what the broker retains. A change in the last 5 s of a connection can still be misjudged.
+
+## The rewrite
+
+Twelve bugs came mostly from guesses about what is retained, and from the library's event loop. `Session` now decides, with no I/O, and is tested against a model of a broker.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| The connection | The library's packets on a plain socket | Its event loop, which mixes two connections and hangs up during a long message |
+| Is a retained message news? | Only if it is neither the last that was retained, nor any live one since | Remembering only the first, which let old messages return |
+| Learning what is retained | A brief subscription to each changed topic by name | Every filter again, which fetched all that is retained every 5 s |
+| Dropped messages | Every filter again, after a backlog | QoS 1, which a full queue drops too |
+| The protocol | 3.1.1, as promised | MQTT 5, which marks retained live messages, but which not every broker speaks |
+
+**Three drafts were wrong.** The model found that a stale answer to a ping could end each survey and begin the next for ever, so a lost survey now waits for a tick. Reckoning with the longer `false` did not save a full light site, since the bridge learns its limit only from a refusal, so `true` is now padded. A ping after every message was needless.
+
+**What stays open.** A device that retains `online`, sends `offline` unretained, and retains `online` again in an outage looks exactly like one that sent nothing. The slot keeps `offline`, and an error names the topic. A session that the broker keeps, with QoS 1, might tell them apart, and has not been tried. Only Mosquitto was tried as a real broker.

@@ -66,6 +66,14 @@ async def test_a_claim_is_never_repeated_once_its_give_back_was_sent() -> None:
     assert [b"amount" in body for body in bodies] == [True, False, False]
 
 
+async def test_a_claim_is_repeated_after_a_light_sites_rate_limit() -> None:
+    grant = {"granted": True, "slot": 0, "pool": "line", "period": PERIOD, "amount": 6, "id": "bid"}
+    early = reply(429, b'{"error": "rate_limited", "message": "write again later"}')
+    with scripted(early, reply(200, msgspec.json.encode(grant))) as (url, _):
+        async with AsyncClient(url, timeout=PATIENCE) as node:
+            assert await Agent(node, bytes).reserve(PERIOD, 6)
+
+
 def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
     fleet, slot = Fleet(), Slot(0, 4, b"new")
     for shown in Slot(0, 2, b"old"), slot:

@@ -177,6 +177,22 @@ def test_every_topic_that_is_left_out_is_named(site: Site) -> None:
     wait_for("every name", lambda: all(f'"site/{it}"' in site.said() for it in range(120)))
 
 
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_an_outage_erases_nothing_from_a_full_light_site(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/offer", b"x")
+    value = site.value_once(lambda value: value["topics"])
+    room = 256 - len(json.dumps(value, separators=(",", ":")))
+    site.publish("site/offer", b"x" * room)
+    site.value_once(lambda value: len(value["topics"]["site/offer"]["text"]) == room)
+    site.publish("site/offer", b"x" * (room + 1))
+    site.value_once(
+        lambda value: len(value["topics"]["site/offer"]["text"]) > room or "large" in site.said()
+    )
+    site.kill(BROKER)
+    assert list(site.value_once(lambda value: not value["connected"])["topics"]) == ["site/offer"]
+
+
 def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     with site.cluster.killed(0):

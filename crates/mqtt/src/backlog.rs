@@ -31,6 +31,11 @@ impl Backlog {
         long.map(|it| 2 * it.live > it.messages)
     }
 
+    /// A few messages are no long queue, so they are not worth a ping.
+    pub fn needs_ping(&self) -> bool {
+        !self.is_measuring() && self.messages >= LONG_MESSAGES / 4
+    }
+
     pub fn is_measuring(&self) -> bool {
         self.pings_unanswered > 0
     }

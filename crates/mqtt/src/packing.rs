@@ -1,6 +1,6 @@
 //! Chooses which messages go into the slot, when not all of them fit.
 
-use crate::value::{Message, Topics, empty_bytes_max, size};
+use crate::value::{Message, Topics, empty_bytes, size};
 
 /// Call `add` and `pack` for each write, and then say how it ended.
 pub(crate) struct Packer {
@@ -20,7 +20,7 @@ pub(crate) struct Packed {
 fn bytes(topics: &Topics) -> usize {
     // The last has no comma.
     let sizes = topics.iter().map(|(topic, message)| size(topic, message));
-    empty_bytes_max() + sizes.sum::<usize>().saturating_sub(1)
+    empty_bytes() + sizes.sum::<usize>().saturating_sub(1)
 }
 
 impl Packer {
@@ -111,10 +111,12 @@ mod tests {
     #[test]
     fn what_fits_while_connected_also_fits_in_an_outage() {
         let news = topics(&[("a", 10), ("b", 20)]);
-        for (is_connected, count) in [(true, 1), (false, 2)] {
+        let length = encode_now(&news, true).len();
+        assert_eq!(encode_now(&news, false).len(), length);
+        for (limit, count) in [(length - 1, 1), (length, 2)] {
             let mut packer = Packer::new(Topics::new());
             packer.add(news.clone());
-            assert_eq!(packer.pack(encode_now(&news, is_connected).len()).topics.len(), count);
+            assert_eq!(packer.pack(limit).topics.len(), count);
         }
     }
 

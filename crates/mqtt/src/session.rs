@@ -180,7 +180,7 @@ impl Session {
             link.needs_full_survey |= is_live;
             link.survey.iter_mut().for_each(|survey| survey.may_lack_answers = true);
         }
-        if !link.backlog.is_measuring() {
+        if link.backlog.needs_ping() {
             self.ping();
         }
     }

@@ -15,6 +15,9 @@ use crate::value::{self, Topics};
 /// The operator may raise a light site's limit, and only a longer write finds that out.
 const LIMIT_KEPT: Duration = Duration::from_secs(60);
 
+/// An opening takes two writes, and a light site may have to wait long before each.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(600);
+
 /// A lower limit than the usual one, as a refusal gave it.
 struct Limit {
     bytes: usize,
@@ -45,10 +48,27 @@ impl Slot {
             status.kind != Kind::Observer,
             "that node is an observer, and has no slot to write"
         );
-        let client = self.client.clone().with_slots(Choice::from_iter([status.slot]));
-        let view = persist(async || client.scan().await).await?;
-        let held = view.slot(status.slot).and_then(|slot| slot.value.as_deref());
-        Ok(value::decode(held.unwrap_or_default()))
+        persist(async || self.take_over(status.slot).await).await
+    }
+
+    /// An earlier run's last write may still be on its way. An opening that keeps the value ends after it.
+    async fn take_over(&self, own: u16) -> Result<Topics, Error> {
+        let Some((seq, held)) = self.own_value(own).await? else { return Ok(Topics::new()) };
+        match self.client.keeping(seq).with_timeout(OPENING_TIMEOUT).update(held).await {
+            // The limit has fallen below that value, so only a shorter one can follow it.
+            Ok(_) | Err(Error::Refused { status: 413, .. }) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(self.own_value(own).await?.map(|(_, held)| value::decode(&held)).unwrap_or_default())
+    }
+
+    /// The slot's seq and value, unless an earlier key signed it. That one may have been a thief's.
+    async fn own_value(&self, own: u16) -> Result<Option<(u64, Vec<u8>)>, Error> {
+        let view = self.client.clone().with_slots(Choice::from_iter([own])).scan().await?;
+        let rekeyed = self.client.status().await?.rekeyed;
+        let first = rekeyed.iter().find(|key| key.slot == own).map_or(0, |key| key.from_seq);
+        let slot = view.slot(own).filter(|slot| slot.seq >= first);
+        Ok(slot.and_then(|slot| Some((slot.seq, slot.value.as_deref()?.to_vec()))))
     }
 
     pub async fn keep(&self, mailbox: &Mailbox, saved: Topics) -> Result<()> {

@@ -21,7 +21,11 @@ struct Value<T> {
 }
 
 pub(crate) fn encode_now(topics: &Topics, connected: bool) -> Vec<u8> {
-    serde_json::to_vec(&Value { at_ms: now_ms(), connected, topics }).expect(IN_MEMORY)
+    let mut bytes =
+        serde_json::to_vec(&Value { at_ms: now_ms(), connected, topics }).expect(IN_MEMORY);
+    // A space makes `true` as long as `false`, so what the node has taken also fits in an outage.
+    bytes.extend(connected.then_some(b' '));
+    bytes
 }
 
 /// Any other program's value has no topics.
@@ -29,8 +33,8 @@ pub(crate) fn decode(bytes: &[u8]) -> Topics {
     serde_json::from_slice(bytes).map(|value: Value<Topics>| value.topics).unwrap_or_default()
 }
 
-/// The most that a value takes besides its topics.
-pub(crate) fn empty_bytes_max() -> usize {
+/// What a value takes besides its topics.
+pub(crate) fn empty_bytes() -> usize {
     r#"{"at_ms":,"connected":false,"topics":{}}"#.len() + TIME_DIGITS
 }
 
