@@ -8,6 +8,6 @@
 
 **Fix.** The bridge takes the limit from the first refusal, and packs to it. It tries a longer write once a minute, in case the limit was raised.
 
-**Test.** `test_a_light_sites_limit_is_learnt_once`.
+**Test.** `one_refusal_is_enough_to_fill_a_light_site`.
 
 **Cost.** A raised limit is used up to a minute late.

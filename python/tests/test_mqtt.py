@@ -6,6 +6,7 @@ import json
 import os
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ class Site(Processes):
         super().__init__(self._launch_one)
         self.folder, self.cluster, (self.port, self.tls_port) = folder, cluster, ports
         self.flags = [f"--broker=mqtt://127.0.0.1:{self.port}", "--topic=site/#"]
+        self.heartbeat = "--heartbeat-ms=200"
         self.settings = [
             f"user {getpass.getuser()}",
             "per_listener_settings true",
@@ -39,7 +41,7 @@ class Site(Processes):
             return broker
         command = [self.cluster.program, "mqtt", f"--node={self.cluster.urls[-1]}", *self.flags]
         with (self.folder / "said").open("wb") as said:
-            return subprocess.Popen([*command, "--heartbeat-ms=200"], cwd=self.folder, stderr=said)
+            return subprocess.Popen([*command, self.heartbeat], cwd=self.folder, stderr=said)
 
     def _listens(self) -> bool:
         with socket.socket() as probe:
@@ -81,6 +83,15 @@ def site(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Site]:
         claims,
         Cluster(tmp_path / "cluster", 1, f"--light={light}", guests=light).serving() as cluster,
     ):
+        site = Site(tmp_path, cluster, ports)
+        yield site
+        site.kill_all()
+
+
+@pytest.fixture
+def one_of_four(tmp_path: Path) -> Iterator[Site]:
+    ports, claims = claim_ports(2)
+    with claims, Cluster(tmp_path / "cluster", 4).serving() as cluster:
         site = Site(tmp_path, cluster, ports)
         yield site
         site.kill_all()
@@ -206,6 +217,41 @@ def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> No
     site.publish("site/new", b"3")
     after = site.topics_with("site/new")
     assert after == before | {"site/new": after["site/new"]}
+
+
+def test_a_restart_does_not_undo_a_write_that_is_on_its_way(one_of_four: Site) -> None:
+    site, offers = one_of_four, [0]
+    site.heartbeat = "--heartbeat-ms=5000"
+    site.connect(BROKER, BRIDGE)
+    with site.cluster.client(0) as node:
+        views = node.watch()
+        next(views)
+        for turn in range(1, 7):
+            site.publish("site/offer", b"%d" % (2 * turn))
+            while offers[-1] < 2 * turn:
+                topics = json.loads(next(views).slots[-1].value or "")["topics"]
+                offers.append(topics.get("site/offer", {"json": 0})["json"])
+            # The sleeps only make the race likely.
+            with site.cluster.paused(1, 2):
+                site.publish("site/offer", b"%d" % (2 * turn + 1))
+                time.sleep(0.5)
+                site.kill(BRIDGE)
+                site.start(BRIDGE)
+                time.sleep(1)
+            site.connect()
+    assert offers == sorted(offers)
+
+
+def test_a_new_key_keeps_no_topic_of_the_old_one(one_of_four: Site) -> None:
+    site = one_of_four
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/offer", b"9000")
+    site.topics_with("site/offer")
+    site.kill(BRIDGE)
+    site.cluster.rekey(3)
+    site.connect(BRIDGE)
+    site.publish("site/charge", b"21")
+    assert list(site.topics_with("site/charge")) == ["site/charge"]
 
 
 def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) -> None:

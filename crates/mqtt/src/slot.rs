@@ -135,3 +135,18 @@ async fn persist<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Result<T
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::value::Message;
+
+    #[test]
+    fn one_refusal_is_enough_to_fill_a_light_site() {
+        let refusal = "the value has 9000 bytes, and the roster allows this light site 256: more";
+        let mut packer = Packer::new(Topics::new());
+        packer.add((100..600).map(|it| (format!("{it}"), Message::new(b"1", Some(1)))).collect());
+        let packed = packer.pack(Limit::after(refusal.into(), 9000).bytes);
+        assert!((226..=256).contains(&value::encode_now(&packed.topics, true).len()));
+    }
+}
