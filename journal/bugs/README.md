@@ -32,6 +32,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [agent-ends-at-rate-limit](agent-ends-at-rate-limit.md) | The example agent's `reserve` raised at a light site's rate limit |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
@@ -39,6 +40,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [mark-shed-at-roster-change](mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
 | [moved-site-takes-wrong-port](moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
+| [mqtt-cleared-message-stays](mqtt-cleared-message-stays.md) | A retained message that was cleared in an outage stayed |
+| [mqtt-frozen-topic](mqtt-frozen-topic.md) | A full slot showed an old charge, and no error named it |
+| [mqtt-old-message-returns](mqtt-old-message-returns.md) | A reconnection set a topic back to an old retained message |
+| [mqtt-outage-erases-topic](mqtt-outage-erases-topic.md) | An outage of the broker erased a full slot's largest topic |
 | [old-fleet-serves-beside-restart](old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
@@ -97,6 +102,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [abandoned-opening](abandoned-opening.md) | An opening that was given up on undid a later sale |
+| [agent-sells-after-give-back](agent-sells-after-give-back.md) | The example agent sold a claim for which it had sent a give-back |
 | [agent-stops-with-no-successor](agent-stops-with-no-successor.md) | An agent took itself for replaced, and its site was left with none |
 | [copy-outruns-far-original](copy-outruns-far-original.md) | A copy near the fleet signed before an original on a slow link could stop it |
 | [copy-stops-original](copy-stops-original.md) | A stray copy of a node stopped the original, or was not stopped |
@@ -104,6 +110,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [failed-fence-shuts-out](failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |
 | [fence-serves-twice](fence-serves-twice.md) | A late fenced update replaced a newer one that had timed out and was saved |
 | [late-update-undoes-newer](late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
+| [mqtt-lost-acknowledgment](mqtt-lost-acknowledgment.md) | A topic went back after a lost acknowledgment |
+| [mqtt-restart-undoes-write](mqtt-restart-undoes-write.md) | A restarted bridge undid its last write |
 | [opening-taken-for-step](opening-taken-for-step.md) | A second program's opening was taken for the first's late step, and dropped behind a 200 |
 | [overtaken-step-drops-update](overtaken-step-drops-update.md) | An overtaken step made a plain update give way to an older value |
 | [replaced-writer-still-writes](replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
@@ -171,6 +179,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
+| [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
+| [mqtt-limit-by-trial](mqtt-limit-by-trial.md) | At a full light site the bridge wrote every 25 s |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
@@ -248,8 +258,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [dotted-placeholder](dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [empty-file-is-staged](empty-file-is-staged.md) | An empty file was staged as the next release |
+| [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
 | [lines-exit-status](lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [lost-output-passes-for-success](lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
+| [mqtt-certificate-advice](mqtt-certificate-advice.md) | The bridge's advice on certificates misled |
+| [mqtt-signs-thiefs-topics](mqtt-signs-thiefs-topics.md) | After a new key, the bridge signed a thief's topics |
 | [old-file-called-forged](old-file-called-forged.md) | A genuine old roster file was called forged |
 | [page-search-opens-wrong-site](page-search-opens-wrong-site.md) | The page's search opened the wrong site |
 | [real-hosts-refused](real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
@@ -267,11 +280,18 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [closed-output-aborts](closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
 | [goaway-fails-unsent-requests](goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [large-alignment-stops-node](large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
+| [memory-kept-after-a-restart](memory-kept-after-a-restart.md) | The allocator kept what reading the log had taken |
+| [mqtt-connections-mixed](mqtt-connections-mixed.md) | The bridge took one connection's packets for the next's |
+| [mqtt-dropped-message-ignored](mqtt-dropped-message-ignored.md) | The bridge ignored a retained message that the broker had dropped |
+| [mqtt-ipv6-tls](mqtt-ipv6-tls.md) | `mqtts://[::1]` never connected |
+| [mqtt-large-message-blocks](mqtt-large-message-blocks.md) | One large retained message on a slow link blocked the bridge |
+| [mqtt-shared-filter](mqtt-shared-filter.md) | A restart with a shared filter emptied the slot |
 | [narrow-tunnel](narrow-tunnel.md) | Behind a tunnel that lost packets of 1,280 bytes, a site was ready and every operation failed |
+| [old-cbor2-spoils-values](old-cbor2-spoils-values.md) | The Python client returned bytes that nobody wrote |
 | [proxy-without-http2](proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [refused-stream-fails-lines](refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
 | [root-locks-the-node-out](root-locks-the-node-out.md) | A command run as root locked the node out of its log |
-| [memory-kept-after-a-restart](memory-kept-after-a-restart.md) | The allocator kept what reading the log had taken |
+| [setting-turns-token-off](setting-turns-token-off.md) | Any `--set` turned the package's token off |
 
 ## A test or a document was at fault
 
