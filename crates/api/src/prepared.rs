@@ -11,10 +11,12 @@ use crate::shown::{Name, Shown};
 /// A smaller view takes no time to encode, and a larger one too much memory to keep.
 const VIEW_BYTES: std::ops::Range<usize> = 64 << 10..4 << 20;
 
-/// All of a view's slots, as they follow an answer's opening.
+/// The slots that the node has of a view, as they follow an answer's opening.
 pub(crate) struct Encoded {
     view: Name,
     pub slots: Vec<u8>,
+    /// How many they are. A guest may have only a part of the view.
+    pub count: usize,
 }
 
 /// The view last encoded, in each format.
@@ -59,12 +61,12 @@ impl Prepared {
             return;
         }
         *self.last(format) = None;
-        let view = shown.name();
+        let (view, count) = (shown.name(), shown.numbers().count());
         let mut slots = Chunks::new(format, None, shown, None);
         let length = slots.remaining();
         if VIEW_BYTES.contains(&length) {
             let slots = slots.next(usize::MAX).expect("the view is not empty");
-            *self.last(format) = Some(Arc::new(Encoded { view, slots }));
+            *self.last(format) = Some(Arc::new(Encoded { view, slots, count }));
         }
     }
 }

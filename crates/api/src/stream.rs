@@ -75,7 +75,7 @@ impl Reader {
         let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
         let (length, chunks) = match prepared.get(self.format, &shown) {
             Some(encoded) if held.is_none() && beyond.is_none() => {
-                let opening = opening(self.format, preamble, shown.snapshot.view.slots());
+                let opening = opening(self.format, preamble, encoded.count);
                 let length = opening.len() + encoded.slots.len();
                 (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())
             }

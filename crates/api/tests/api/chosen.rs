@@ -1,9 +1,11 @@
 //! Scans and watches of chosen slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stillframe_client::{Client, Format, View};
 use stillframe_core::Snapshot;
+use stillframe_core::lattice::Part;
 
 use crate::fixture::{Served, ask, equivocation};
 use crate::snapshots::{after, random, refilled};
@@ -37,6 +39,21 @@ async fn every_way_to_scan_lists_just_the_chosen_slots() {
                 assert_part(&view, slots, &snapshot);
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_part_that_was_encoded_during_a_scan_of_all_slots_is_still_a_part() {
+    for format in [Format::Cbor, Format::Json] {
+        let mut node = Served::start(4).await;
+        let whole = refilled(&node.genesis, 40_000);
+        let part = Part { slots: [0, 1].into_iter().collect(), path: Default::default() };
+        let part = Arc::new(Snapshot { part: Some(part.into()), ..Snapshot::clone(&whole) });
+        node.inbox.advanced(part.clone());
+        let plain = |client: Client| client.with_values_ahead(false).with_format(format);
+        let (all, some) = (plain(node.client.clone()), plain(choosing(&node, "0-1")));
+        assert_eq!(node.showing(&whole, all.scan()).await.unwrap().slots.len(), 4);
+        assert_part(&node.showing(&part, some.scan()).await.unwrap(), "0-1", &whole);
     }
 }
 
