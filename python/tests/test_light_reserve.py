@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster
 from test_oversales import NOW, Sites, assert_room, sell_and_be_robbed
-from test_reserve import assert_rivals_leave_nothing, verify
+from test_reserve import assert_rivals_leave_nothing, run, verify
 
 from stillframe import Refused
 
@@ -65,6 +65,13 @@ def test_a_value_over_a_lowered_limit_is_named_as_the_cause(market: Cluster, sit
     with pytest.raises(Refused, match="256 bytes"):
         sites[4].reserve("line", NOW, 1)
     sites[4].update(bytes(100))
+    assert sites[4].reserve("line", NOW, 1)
+
+
+def test_an_idle_light_site_reserves_after_a_rival_joins(market: Cluster, sites: Sites) -> None:
+    assert sites[4].reserve("line", NOW, 1)
+    assert run(market, "keygen", "--dir=new")[0] == 0
+    market.change(0, "admit", "--light", f"{market.folder}/new/public.key")
     assert sites[4].reserve("line", NOW, 1)
 
 

@@ -44,6 +44,7 @@ def test_curl_reserves_and_is_told_what_is_wrong(market: Cluster) -> None:
         ({"amount": 1.5}, 400, "amount"),
         ({"amount": 2.0**53}, 400, "amount"),
         ({"period": 18.0, "amount": 4.0}, 200, '"period":18,"amount":4,'),
+        ({"period": 2.0**53 - 1}, 200, f'"period":{2**53 - 1},'),
         ({"period": -1}, 400, "period"),
         ({"ID": "a"}, 400, "ID"),
         ({"id": ""}, 400, "an id"),
@@ -172,6 +173,18 @@ def test_the_operator_makes_and_changes_pools(market: Cluster, sites: Sites) -> 
     market.change(0, "pool", "feeder", "--limit=70", "--free-from=2")
     assert [sites[0].free("feeder", period).limit for period in (1, 2)] == [50, 70]
     assert "Pool feeder: limit 70" in run(market, "roster", "show")[1]
+
+
+def test_only_the_pools_own_command_brings_a_limit_forward(market: Cluster, sites: Sites) -> None:
+    def limits() -> list[int]:
+        return [sites[0].free("line", period).limit for period in (200, 500, 1000)]
+
+    market.change(0, "pool", "line", "--site=3=1")
+    market.change(0, "pool", "line", "--limit=2000", "--free-from=1000")
+    market.change(0, "settle", "--free-from=105")
+    assert limits() == [LINE_KW, LINE_KW, 2000]
+    market.change(0, "pool", "line", "--limit=2000", "--free-from=500")
+    assert limits() == [LINE_KW, 2000, 2000]
 
 
 def test_a_limit_that_the_operator_did_not_sign_is_refused(tmp_path: Path) -> None:

@@ -57,7 +57,7 @@ pub struct NewTerms {
     /// Gives sites ratings of their own. 0 leaves a site out of the pool
     #[arg(long = "site", value_name = "SLOT=RATING", value_delimiter = ',', value_parser = pair::<NodeId>)]
     sites: Vec<(NodeId, Amount)>,
-    /// How many periods each site lists, before it counts in full in the oldest [default: 100]
+    /// How many periods each site lists, before it counts in full in the lowest [default: 200]
     #[arg(long, value_name = "COUNT")]
     periods: Option<u16>,
 }
@@ -88,12 +88,36 @@ impl NewTerms {
             ratings: old.ratings.into_iter().chain(self.sites.iter().copied()).collect(),
             periods: self.periods.unwrap_or(old.periods),
         };
+        let is_limit_alone =
+            self.rating.is_none() && self.sites.is_empty() && self.periods.is_none();
+        if let Some((pool, period)) =
+            roster.pools().named(&self.name).zip(word.period_for(&self.name))
+            && is_limit_alone
+            && self.limit == Some(old.limit)
+            && let Some(edit) = bring_forward(pool, period)?
+        {
+            return Ok(Edit::Pool(edit));
+        }
         ensure!(
             terms.limit <= old.limit || word.period_for(&self.name).is_some(),
             "a higher limit holds only from a period that you name: give --free-from"
         );
         Ok(Edit::Pool(PoolEdit::Set(terms)))
     }
+}
+
+/// The edit that makes the pool's limit hold from `period` on, unless it does already.
+fn bring_forward(pool: &Pool, period: Period) -> Result<Option<PoolEdit>> {
+    let open = pool.doubts.iter().filter(|it| it.is_on(period));
+    let (limits, doubts): (Vec<_>, Vec<_>) =
+        open.partition(|it| matches!(it.cause, Cause::Limit(_)));
+    let Some(since) = limits.first().map(|it| it.roster) else { return Ok(None) };
+    ensure!(
+        doubts.iter().all(|it| it.roster < since),
+        "a later change has put period {period} in doubt: name a later one, or end that doubt first \
+         with `stillframe roster settle`"
+    );
+    Ok(Some(PoolEdit::FreeFrom { pool: pool.terms.name.clone(), period, since }))
 }
 
 /// The operator's word that ends a doubt.
@@ -119,16 +143,16 @@ impl FreeFrom {
         latest(Some(pool)).or(latest(None))
     }
 
-    /// The edits that end the doubts which roster number `since` and later ones have cast.
+    /// The edits that end the doubts which roster number `since` and later ones have cast. They go
+    /// into one change, and move no limit that `roster` has.
     pub fn edits(&self, roster: &Roster, since: u32) -> Result<Vec<Edit>> {
         for name in self.free_from.iter().flat_map(|(name, _)| name) {
             ensure!(roster.pools().named(name).is_some(), "there is no pool {name} to be in doubt");
         }
-        let edit = |pool: &Pool| {
-            let (period, pool) = (self.period_for(&pool.terms.name)?, pool.terms.name.clone());
-            Some(Edit::Pool(PoolEdit::FreeFrom { pool, period, since }))
+        let edits = |pool: &Pool| {
+            Some(pool.settling(self.period_for(&pool.terms.name)?, since, roster.number() + 1))
         };
-        Ok(roster.pools().all().iter().filter_map(edit).collect())
+        Ok(roster.pools().all().iter().filter_map(edits).flatten().map(Edit::Pool).collect())
     }
 }
 
@@ -145,12 +169,16 @@ pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
         text.extend(
             ratings.iter().map(|(slot, it)| format!("  slot {slot} has a rating of {it}\n")),
         );
+        for (limit, end) in pool.timetable() {
+            let when = end.map_or("in EVERY period".into(), |it| format!("before period {it}"));
+            text += &format!("  The limit is at most {limit} {when}\n");
+        }
         let is_news = |it: &&_| was.is_none_or(|was| !was.doubts.contains(it));
         for doubt in pool.doubts.iter().filter(|it| it.free_from.is_none() || is_news(it)) {
             let what = match &doubt.cause {
                 Cause::Disaster => "nothing is granted".into(),
                 Cause::Key(slot) => format!("slot {slot} counts at its full rating"),
-                Cause::Limit(earlier) => format!("the limit is at most {earlier}"),
+                Cause::Limit(_) => continue,
                 Cause::Ratings(_) => "sites count for up to their earlier ratings".into(),
             };
             let when = doubt.free_from.map_or(

@@ -106,6 +106,7 @@ pub(crate) async fn reserve(
     let receipt = keys.and_then(|keys| {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let grant = Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms };
+        grant.is_proved_by(&sight.seen).then_some(())?;
         let receipt = Receipt::sign(grant, &sight.seen.roster, &sight.snapshot, keys)?;
         Some(BASE64.encode_to_string(encode(&receipt)))
     });
@@ -253,8 +254,8 @@ impl<'a> Visit<'a> {
         app.handle.check_limits(0, limit).await?;
         let (handle, me) = (&app.handle, app.handle.slot());
         let is_in_pool = || handle.roster().pools().of(me).any(|it| it.terms.name == pool);
-        // The node may be behind its client, or behind the change that put it in the pool.
-        if handle.highest_round() < self.demand.round() || !is_in_pool() {
+        // The node may be behind the change that put it in the pool.
+        if !is_in_pool() {
             self.scan(&chosen::none()).await?;
         }
         let roster = handle.roster();
@@ -263,21 +264,22 @@ impl<'a> Visit<'a> {
             let fresh = self.scan(&chosen::none()).await?;
             return Ok((Outcome::Refused(Refusal::Rating), Arc::new(fresh)));
         }
-        let rivals = handle.is_guest().then(|| sites_of(&roster, roster.pools().of(me)));
-        let _interest = handle.choose(Purpose::Updates, &rivals).await?;
-        let (clerk, scanned) = match app.reservations.clerk.get() {
-            Some(clerk) if !handle.is_guest() => (clerk, None),
-            _ => {
-                let fresh = self.scan(&rivals).await?;
-                // A light site's limit may have fallen below the value that the claim is signed with.
-                handle.check_limits(handle.value_bytes(), limit).await?;
-                let scanned = handle.is_guest().then(|| fresh.snapshot.clone());
-                (
-                    app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh)),
-                    scanned,
-                )
+        // Every call begins from a fresh view. It is above the caller's floor, and shows what another
+        // process with this key has been granted.
+        let (fresh, _interest) = loop {
+            let roster = handle.roster();
+            let rivals = handle.is_guest().then(|| sites_of(&roster, roster.pools().of(me)));
+            let interest = handle.choose(Purpose::Updates, &rivals).await?;
+            let fresh = self.scan(&rivals).await?;
+            // The scan may bring a guest word of a later roster, whose pools have more sites.
+            if fresh.seen.roster.pools().of(me).all(|it| fresh.seen.covers(it)) {
+                break (fresh, interest);
             }
         };
+        // A light site's limit may have fallen below the value that the claim is signed with.
+        handle.check_limits(handle.value_bytes(), limit).await?;
+        let scanned = fresh.snapshot.clone();
+        let clerk = app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh));
         let answer = async {
             let mut call = clerk.call(name, request, scanned).await;
             let patience = limit.mul_f64(PATIENT_SHARE).min(PATIENCE_MAX);
@@ -301,7 +303,8 @@ impl<'a> Visit<'a> {
             Ok(Ok((Outcome::Full, _))) => {
                 let message = format!(
                     "the site has no room to list this claim. It keeps at most {CLAIMS_A_PERIOD_MAX} \
-                     ids in a period: make fewer and larger claims, or leave out the id"
+                     ids in a period, and drops no later period for an earlier one: \
+                     make fewer and larger claims, or leave out the id"
                 );
                 Err(Failure::new(StatusCode::CONFLICT, "too_many_claims", message))
             }

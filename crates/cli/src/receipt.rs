@@ -56,7 +56,6 @@ pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
     let (cluster, number) = (hex::encode(roster.listing().cluster), seen.roster.number());
     let (round, limit, taken) = (seen.round, tally.limit, tally.taken());
     let holders = Vec::from_iter(tally.counts.iter().filter(|it| it.amount() > 0));
-    let had_room = tally.has_room_at(slot);
 
     let time = match time_ms < YEAR_10000_MS {
         true => humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms))
@@ -70,10 +69,6 @@ pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
          In that view {taken} of the limit of {limit} were taken, this claim included:\n"
     );
     words.extend(holders.iter().map(|it| holder(it.slot, it.amount(), it.basis.code())));
-    if !had_room {
-        words += "This is the answer to a repeated call, and that view has NO ROOM for a new grant. It \
-                  shows only that the site had marked the claim as granted: the first receipt shows why.\n";
-    }
     words += &format!("Cluster {cluster}, roster number {number}.\n");
     let sites = holders.iter().map(
         |it| serde_json::json!({"slot": it.slot, "amount": it.amount(), "basis": it.basis.code()}),
@@ -81,7 +76,7 @@ pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
     let json = serde_json::json!({
         "verified": true, "slot": slot, "pool": pool, "period": period, "amount": amount, "id": id,
         "time_ms": time_ms, "round": round, "signers": signers, "quorum": quorum, "limit": limit,
-        "taken": taken, "had_room": had_room, "sites": Vec::from_iter(sites), "cluster": cluster,
+        "taken": taken, "had_room": true, "sites": Vec::from_iter(sites), "cluster": cluster,
         "roster": number,
     });
     Ok((words, json))

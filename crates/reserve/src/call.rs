@@ -35,7 +35,7 @@ pub enum Outcome {
     OtherAmount(Amount),
     /// There is no such claim to give back.
     Unknown,
-    /// The site cannot list one more id.
+    /// The site has no room to list the claim.
     Full,
 }
 

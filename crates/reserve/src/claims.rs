@@ -1,6 +1,7 @@
 //! What one site says that it may have been granted. The encoding is part of the disk format.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stillframe_kernel::NodeId;
@@ -12,6 +13,9 @@ use crate::{Amount, Period};
 
 /// The most claims that a site lists one by one in one period of a pool.
 pub const CLAIMS_A_PERIOD_MAX: usize = 512;
+
+/// No pool has a number with this bit. A book under such a number is the [`Book::note`] of another.
+const NOTE: u16 = 1 << 15;
 
 /// A hash of a claim's id. It also orders rivals of one age, differently in each period.
 pub(crate) type Tag = [u8; 8];
@@ -77,35 +81,57 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// Adds the oldest claim that no call can repeat to `summed`, if there is one.
-    fn sum_one(&mut self) -> bool {
-        let found = self.claims.iter().position(|it| !it.is_repeatable && it.since().is_none());
-        found.map(|at| self.summed = sum([self.summed, self.claims.remove(at).amount])).is_some()
+    fn is_empty(&self) -> bool {
+        self.summed == 0 && self.claims.is_empty()
     }
 }
 
 /// All of a site's claims on one pool.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Book {
-    /// In the order in which they were first claimed, so that wild periods leave like any other.
-    pages: Vec<Page>,
+pub(crate) struct Book {
+    /// In the order in which they were first claimed.
+    pub pages: Vec<Page>,
     dropped: Dropped,
+    /// So many pages at the front have only an earlier key's claims.
+    #[serde(skip)]
+    pub of_earlier_key: usize,
 }
 
 impl Book {
-    /// C4: drops the oldest period that `may_go`, if there is one.
-    fn drop_one(&mut self, may_go: impl Fn(Period) -> bool) -> bool {
-        let Some(at) = self.pages.iter().position(|page| may_go(page.period)) else { return false };
-        let period = self.pages.remove(at).period;
+    /// C4: the site counts at its full rating in that period from now on.
+    pub fn drop_period(&mut self, period: Period) {
+        self.remove(period);
         let listed = Vec::from_iter(self.pages.iter().map(|page| page.period));
         self.dropped.add(period, &listed);
-        true
+    }
+
+    pub fn remove(&mut self, period: Period) -> Option<Page> {
+        let at = self.pages.iter().position(|page| page.period == period)?;
+        self.of_earlier_key -= usize::from(at < self.of_earlier_key);
+        Some(self.pages.remove(at))
+    }
+
+    /// Says that the first `count` pages are an earlier key's, in a form that every release reads as
+    /// a book and counts for nothing. Its hash makes it void if one that does not know it adds a claim
+    /// to those pages.
+    fn note(&self, count: usize) -> Option<Self> {
+        let hash = Digest::plain(&encode(self.pages.get(..count)?)).0;
+        let summed = Amount::from_le_bytes(std::array::from_fn(|at| hash[at]));
+        let page = Page { period: count as Period, summed, claims: Vec::new() };
+        Some(Self { pages: vec![page], ..Self::default() })
+    }
+
+    fn read_note(&mut self, note: Self) {
+        let count = note.pages.first().map_or(0, |page| page.period as usize);
+        if self.note(count) == Some(note) {
+            self.of_earlier_key = count;
+        }
     }
 }
 
 /// By the pool's number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Claims(BTreeMap<u16, Book>);
+pub(crate) struct Claims(pub BTreeMap<u16, Book>);
 
 impl Claims {
     /// `None` if no correct site wrote this.
@@ -117,8 +143,12 @@ impl Claims {
             book.dropped.0.len() <= SPANS_MAX
                 && book.pages.iter().all(|page| page.claims.len() <= CLAIMS_A_PERIOD_MAX)
         };
-        let (claims, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
-        (rest.is_empty() && claims.0.values().all(is_bounded)).then_some(claims)
+        let (mut claims, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        (rest.is_empty() && claims.0.values().all(is_bounded)).then_some(())?;
+        for (number, note) in claims.0.split_off(&NOTE) {
+            claims.0.entry(number - NOTE).and_modify(|book| book.read_note(note));
+        }
+        Some(claims)
     }
 
     /// C5: what is believed of a key that has been replaced or retired. A doubt covers all that it
@@ -127,28 +157,41 @@ impl Claims {
     pub fn decode_of_earlier_key(bytes: &[u8]) -> Self {
         let mut claims = Self::decode(bytes).unwrap_or_default();
         claims.0.values_mut().for_each(|book| book.dropped = Dropped::default());
-        claims.restage(|stage| if stage == Stage::GivenBack { stage } else { Stage::Unsure })
+        claims = claims.inherited();
+        for book in claims.0.values_mut() {
+            // Only a period's first page counts.
+            let mut periods = BTreeSet::new();
+            book.pages.retain(|page| periods.insert(page.period));
+            book.of_earlier_key = book.pages.len();
+            let listed = book.pages.iter_mut().flat_map(|page| &mut page.claims);
+            listed.for_each(|claim| claim.is_repeatable = false);
+        }
+        claims
     }
 
-    /// C3: what a process takes over from an earlier one, whose calls have ended with it.
-    pub fn inherited(self) -> Self {
-        self.restage(|stage| if let Stage::Asked(_) = stage { Stage::Unsure } else { stage })
-    }
-
-    fn restage(mut self, change: impl Fn(Stage) -> Stage) -> Self {
+    /// C3: what a process takes over from an earlier one, whose calls have ended with it. Even a
+    /// grant is unsure, since that one may have given it back in a write that is yet to land.
+    pub fn inherited(mut self) -> Self {
         for book in self.0.values_mut() {
             for page in &mut book.pages {
                 page.claims.retain(Claim::counts);
-                page.claims.iter_mut().for_each(|claim| claim.stage = change(claim.stage));
+                let held = page.claims.iter_mut().filter(|claim| claim.stage != Stage::GivenBack);
+                held.for_each(|claim| claim.stage = Stage::Unsure);
             }
-            book.pages.retain(|page| page.summed > 0 || !page.claims.is_empty());
+            let earlier = book.pages.iter().take(book.of_earlier_key);
+            book.of_earlier_key = earlier.filter(|page| !page.is_empty()).count();
+            book.pages.retain(|page| !page.is_empty());
         }
         self.0.retain(|_, book| *book != Book::default());
         self
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_allocvec(self).expect("writing to memory cannot fail")
+        let mut noted = Cow::Borrowed(self);
+        for (pool, book) in self.0.iter().filter(|(_, book)| book.of_earlier_key > 0) {
+            noted.to_mut().0.extend(book.note(book.of_earlier_key).map(|it| (pool | NOTE, it)));
+        }
+        encode(&*noted)
     }
 
     pub fn digest(&self) -> Digest {
@@ -173,55 +216,31 @@ impl Claims {
         self.page_mut(name)?.claims.iter_mut().find(|claim| claim.tag == name.tag)
     }
 
-    /// These and one more, if room can be made for it. Only periods that `may_go` are dropped.
-    pub fn with(
-        &self,
-        name: Name,
-        claim: Claim,
-        bytes_max: usize,
-        may_go: impl Fn(u16, Period) -> bool,
-    ) -> Option<Self> {
-        let mut more = self.clone();
-        if more.page_mut(name).is_none() {
-            let page = Page { period: name.period, ..Page::default() };
-            more.0.entry(name.pool).or_default().pages.push(page);
-        }
-        let page = more.page_mut(name)?;
-        (page.claims.len() < CLAIMS_A_PERIOD_MAX || page.sum_one()).then_some(())?;
-        page.claims.push(claim);
-        let may_go =
-            |pool, period| (pool, period) != (name.pool, name.period) && may_go(pool, period);
-        // An update has a roster's number besides.
-        while more.encode().len() + size_of::<u32>() > bytes_max {
-            more.shrink(may_go).then_some(())?;
-        }
-        Some(more)
-    }
-
-    fn shrink(&mut self, may_go: impl Fn(u16, Period) -> bool) -> bool {
-        let mut books = Vec::from_iter(&mut self.0);
-        let size = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
-        books.sort_by_key(|(_, book)| std::cmp::Reverse(size(book)));
-        books.iter_mut().flat_map(|(_, book)| &mut book.pages).any(Page::sum_one)
-            || books.into_iter().any(|(pool, book)| book.drop_one(|period| may_go(*pool, period)))
-    }
-
-    /// Drops the oldest periods of the pool that `may_go`, until only `most` of them are left.
-    pub fn trim(&mut self, pool: u16, most: usize, may_go: impl Fn(Period) -> bool) {
-        let Some(book) = self.0.get_mut(&pool) else { return };
-        for _ in most..book.pages.iter().filter(|page| may_go(page.period)).count() {
-            book.drop_one(&may_go);
-        }
+    /// The claim's page, which is made if need be, and is no longer an earlier key's alone.
+    pub fn own_page(&mut self, name: Name) -> &mut Page {
+        let book = self.0.entry(name.pool).or_default();
+        let found = book.pages.iter().position(|page| page.period == name.period);
+        let at = found.filter(|at| *at >= book.of_earlier_key).unwrap_or_else(|| {
+            let page = book.remove(name.period);
+            book.pages.push(page.unwrap_or(Page { period: name.period, ..Page::default() }));
+            book.pages.len() - 1
+        });
+        &mut book.pages[at]
     }
 
     /// Takes back a claim that was never granted.
     pub fn withdraw(&mut self, name: Name) {
         let Some(page) = self.page_mut(name) else { return };
         page.claims.retain(|claim| claim.tag != name.tag);
-        if page.summed == 0 && page.claims.is_empty() {
-            self.0.entry(name.pool).or_default().pages.retain(|page| page.period != name.period);
+        if page.is_empty() {
+            self.0.entry(name.pool).or_default().remove(name.period);
+            self.0.retain(|_, book| *book != Book::default());
         }
     }
+}
+
+fn encode(part: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_allocvec(part).expect("writing to memory cannot fail")
 }
 
 /// A liar's amounts can be any.

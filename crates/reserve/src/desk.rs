@@ -10,6 +10,7 @@ use stillframe_kernel::roster::pools::Pool;
 
 use crate::claims::{Claim, Claims, Stage};
 use crate::queue::{Plan, STALE_ROUNDS, age};
+use crate::room::Room;
 use crate::{Basis, CallId, Haste, Name, Outcome, Period, Refusal, Request, Seen, Tally};
 
 /// Numbers a desk's writes, from 1.
@@ -27,6 +28,15 @@ struct Case {
     haste: Haste,
 }
 
+/// A call that has had no effect yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Arrival {
+    call: CallId,
+    name: Name,
+    request: Request,
+    haste: Haste,
+}
+
 /// The only writer of one slot's claims, for the life of one process.
 ///
 /// Give it events, call [`Desk::advance`] with the highest view at hand, and then drain
@@ -38,13 +48,15 @@ pub struct Desk {
     claims: Claims,
     /// Its slot was void or garbled, so it cannot know what it has been granted.
     is_lost: bool,
+    /// Its claims cannot be made to fit their room, so it writes nothing.
+    is_overfull: bool,
     /// The number of the roster under which it last read its slot. No other signs its writes (C1).
     roster: u32,
     /// A later roster that it has seen, and the first write since then.
     crossing: Option<(u32, Edition)>,
     /// What its slot may show, if no other process has written there.
     traces: Vec<(Edition, Digest)>,
-    arrivals: VecDeque<(CallId, Name, Request)>,
+    arrivals: VecDeque<Arrival>,
     cases: BTreeMap<Name, Case>,
     written: Edition,
     saved: Edition,
@@ -60,20 +72,35 @@ impl Desk {
         desk
     }
 
-    /// Takes over the slot's claims, unless they are its own. Its calls then begin again.
+    /// Reads its slot under the roster of `fresh`.
     fn read_slot(&mut self, fresh: &Seen) {
-        let shown = fresh.claims(self.me);
+        self.take_over(fresh);
+        self.roster = fresh.roster.number();
+        self.traces = Vec::from_iter(fresh.claims(self.me).map(|it| (self.written, it.digest())));
+        self.cases.values_mut().for_each(|case| case.from = self.written + 1);
+    }
+
+    /// Takes over the slot's claims, unless they are its own. Its calls then begin again.
+    fn take_over(&mut self, seen: &Seen) {
+        let shown = seen.claims(self.me);
         let digest = shown.map(Claims::digest);
-        if !self.traces.iter().any(|(_, own)| Some(*own) == digest) {
-            self.is_lost = shown.is_none();
-            self.claims = shown.cloned().map(Claims::inherited).unwrap_or_default();
-            for (name, Case { calls, .. }) in std::mem::take(&mut self.cases) {
-                calls.into_iter().rev().for_each(|it| self.arrivals.push_front((it.0, name, it.1)));
+        if self.traces.iter().any(|(_, own)| Some(*own) == digest) {
+            return;
+        }
+        self.is_lost = shown.is_none();
+        self.claims = shown.cloned().map(Claims::inherited).unwrap_or_default();
+        // Only a thief lists a pool that the site has never been in, and nobody counts that.
+        let pools = BTreeSet::from_iter(seen.roster.pools().of(self.me).map(|it| it.number));
+        self.claims.0.retain(|pool, book| pools.contains(pool) || book.of_earlier_key == 0);
+        for (name, Case { calls, haste, .. }) in std::mem::take(&mut self.cases) {
+            for (call, request) in calls.into_iter().rev() {
+                self.arrivals.push_front(Arrival { call, name, request, haste });
             }
         }
-        self.roster = fresh.roster.number();
-        self.traces = Vec::from_iter(digest.map(|it| (self.written, it)));
-        self.cases.values_mut().for_each(|case| case.from = self.written + 1);
+        // A write of its own that is still under way lacks what it has just read.
+        self.is_changed = self.saved < self.written;
+        self.traces.retain(|(edition, _)| *edition > self.saved);
+        self.traces.extend(digest.map(|it| (self.saved, it)));
     }
 
     /// Whether it has read its slot under the roster of `seen`. The acknowledgment of a write that it
@@ -81,7 +108,13 @@ impl Desk {
     fn cross_to(&mut self, seen: &Seen) -> bool {
         let number = seen.roster.number();
         match self.crossing.filter(|(to, _)| *to == number) {
-            _ if number == self.roster => self.traces.retain(|(it, _)| *it >= self.saved),
+            _ if number == self.roster => {
+                self.traces.retain(|(it, _)| *it >= self.saved);
+                // C1: another process's write can land at any time.
+                if seen.claims(self.me).is_some() {
+                    self.take_over(seen);
+                }
+            }
             None => (self.crossing, self.is_changed) = (Some((number, self.written + 1)), true),
             Some((_, edition)) if edition <= self.saved => {
                 self.read_slot(seen);
@@ -94,16 +127,18 @@ impl Desk {
 
     /// The site must be in the pool, by the newest roster that the node knows.
     pub fn handle_call(&mut self, call: CallId, name: Name, request: Request) {
-        self.arrivals.push_back((call, name, request));
+        self.arrivals.push_back(Arrival { call, name, request, haste: Haste::Patient });
     }
 
     pub fn hurry(&mut self, name: Name, haste: Haste) {
         self.cases.entry(name).and_modify(|case| case.haste = haste.max(case.haste));
+        let waiting = self.arrivals.iter_mut().filter(|it| it.name == name);
+        waiting.for_each(|it| it.haste = haste.max(it.haste));
     }
 
     /// The caller has gone. An undecided claim that nobody else waits for is withdrawn.
     pub fn cancel(&mut self, call: CallId, name: Name) {
-        self.arrivals.retain(|(it, ..)| *it != call);
+        self.arrivals.retain(|it| it.call != call);
         let Some(case) = self.cases.get_mut(&name) else { return };
         case.calls.retain(|(it, _)| *it != call);
         if case.calls.is_empty() {
@@ -124,7 +159,7 @@ impl Desk {
 
     /// An update for the node.
     pub fn poll_write(&mut self) -> Option<(Edition, Bytes)> {
-        std::mem::take(&mut self.is_changed).then(|| {
+        (std::mem::take(&mut self.is_changed) && !self.is_overfull).then(|| {
             self.written += 1;
             let claims = self.claims.encode();
             self.traces.truncate(TRACES_MAX - 1);
@@ -138,30 +173,43 @@ impl Desk {
     }
 
     pub fn advance(&mut self, seen: &Seen) {
-        if !self.cross_to(seen) {
+        let has_read = self.cross_to(seen);
+        // C6: a thief may have left too much, or the site may have had more room as a voter. All that
+        // follows keeps claims within their room if they are now.
+        let room = Room { bytes: seen.roster.claims_bytes(self.me), is_awaited: &|_| false };
+        if self.is_changed || !self.arrivals.is_empty() {
+            self.is_overfull = !room.squeeze(&mut self.claims);
+        }
+        if self.is_overfull {
+            self.answers.extend(self.arrivals.drain(..).map(|it| (it.call, Outcome::Full)));
+        }
+        if !has_read {
             return;
         }
         let saved = self.cases.iter().filter(|(_, case)| case.from <= self.saved);
         let saved = Vec::from_iter(saved.map(|(name, _)| *name));
         by_period(seen, &saved, |pool, names| self.decide(seen, pool, names));
 
-        let mut new = BTreeSet::new();
-        while let Some((call, name, request)) = self.arrivals.front().copied() {
-            // The site has only just joined the pool, and its next acknowledgment will show that.
-            if !self.is_lost
-                && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool)
-            {
-                break;
-            }
+        let (mut new, mut waiting) = (BTreeSet::new(), VecDeque::new());
+        for arrival @ Arrival { call, name, haste, .. } in std::mem::take(&mut self.arrivals) {
             let is_new = self.claims.find(name).is_none();
-            match self.admit(call, name, request, seen) {
+            // The site has only just joined the pool, and its next acknowledgment will show that.
+            let is_early = !self.is_lost
+                && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool);
+            if is_early || is_new && !waiting.is_empty() && haste != Haste::Out {
+                waiting.push_back(arrival);
+                continue;
+            }
+            match self.admit(arrival, seen) {
                 // The calls before it may make room.
-                Err(Outcome::Full) if !self.cases.is_empty() => break,
+                Err(Outcome::Full) if !self.cases.is_empty() && haste != Haste::Out => {
+                    waiting.push_back(arrival);
+                }
                 Err(outcome) => self.answers.push_back((call, outcome)),
                 Ok(()) => new.extend(is_new.then_some(name)),
             }
-            self.arrivals.pop_front();
         }
+        self.arrivals = waiting;
         by_period(seen, &Vec::from_iter(new), |pool, names| {
             let plan = self.plan(seen, pool, names[0].period);
             names
@@ -171,13 +219,8 @@ impl Desk {
     }
 
     /// An error is the call's answer, and has had no effect.
-    fn admit(
-        &mut self,
-        call: CallId,
-        name: Name,
-        request: Request,
-        seen: &Seen,
-    ) -> Result<(), Outcome> {
+    fn admit(&mut self, arrival: Arrival, seen: &Seen) -> Result<(), Outcome> {
+        let Arrival { call, name, request, haste } = arrival;
         if self.is_lost {
             return Err(Outcome::Refused(Refusal::Lying));
         }
@@ -191,6 +234,7 @@ impl Desk {
                     return Err(Outcome::OtherAmount(claim.amount));
                 }
                 claim.is_repeatable = true;
+                self.claims.own_page(name);
             }
             (Request::Reserve { amount, is_repeatable }, None) => {
                 let claim = Claim {
@@ -199,10 +243,7 @@ impl Desk {
                     stage: Stage::Waiting(seen.round),
                     is_repeatable,
                 };
-                let may_go = |pool, period| !has_case(&self.cases, pool, period);
-                let bytes_max = seen.roster.claims_bytes(self.me);
-                self.claims =
-                    self.claims.with(name, claim, bytes_max, may_go).ok_or(Outcome::Full)?;
+                self.claims = self.claims_with(name, claim, seen).ok_or(Outcome::Full)?;
             }
             (Request::GiveBack { keep }, Some(claim)) => {
                 is_lowered = keep < claim.amount || claim.since().is_some();
@@ -215,11 +256,27 @@ impl Desk {
         }
         let case = self.cases.entry(name).or_default();
         case.calls.push((call, request));
+        case.haste = haste.max(case.haste);
         // A stream of repeats must not keep the first call from its answer.
         if case.from == 0 || is_lowered {
             (case.from, self.is_changed) = (self.written + 1, true);
         }
         Ok(())
+    }
+
+    /// C6: its claims and a new one, if there is room for that.
+    fn claims_with(&self, name: Name, claim: Claim, seen: &Seen) -> Option<Claims> {
+        let is_awaited = &|name| self.cases.contains_key(&name);
+        let room = Room { bytes: seen.roster.claims_bytes(self.me), is_awaited };
+        room.with(&self.claims, name, claim).or_else(|| {
+            // Each grant leaves room to spare, but a list that was taken over may have none. That is
+            // made once, for a claim that the pool has room for.
+            (self.cases.is_empty() && !room.has_spare(&self.claims)).then_some(())?;
+            let pool = seen.roster.pools().all().get(usize::from(name.pool))?;
+            let plan = self.plan(seen, pool, name.period);
+            (plan.own_room.min(plan.pool_room) >= Some(claim.amount)).then_some(())?;
+            room.with(&room.spared(&self.claims, name)?, name, claim)
+        })
     }
 
     /// `names` are of one period, and each has been saved as it is now.
@@ -229,8 +286,8 @@ impl Desk {
         let (has_room, mut has_granted) = (tally.has_room_at(me), false);
         for &name in names {
             let Some(claim) = self.claims.find(name) else {
-                // It was added to the period's sum while its caller gave it back.
-                self.close(name, Outcome::Unknown);
+                // The site's room has shrunk, and the claim was squeezed out.
+                self.close(name, Outcome::Refused(Refusal::Dropped));
                 continue;
             };
             let is_shown = tally.shows(me, name, claim.amount);
@@ -248,10 +305,11 @@ impl Desk {
                 None => self.step(name, plan.ahead.contains(&name.tag), seen.round),
             }
         }
-        // Only a grant pushes an older period out, so no number of refusals does.
+        // C6: only a grant pushes an older period out, so no number of refusals does.
         if has_granted {
-            let may_go = |it| it != period && !has_case(&self.cases, pool.number, it);
-            self.claims.trim(pool.number, usize::from(pool.terms.periods) - 1, may_go);
+            let is_awaited = &|name| names.contains(&name) || self.cases.contains_key(&name);
+            let room = Room { bytes: seen.roster.claims_bytes(me), is_awaited };
+            room.tidy(&mut self.claims, names[0], pool.terms.periods.into());
             self.is_changed = true;
         }
     }
@@ -259,7 +317,7 @@ impl Desk {
     /// The site knows its own claims better than the view does.
     fn plan(&self, seen: &Seen, pool: &Pool, period: Period) -> Plan {
         let claims = |slot| if slot == self.me { Some(&self.claims) } else { seen.claims(slot) };
-        let tally = Tally::by(seen.roster.slots(), claims, pool, period);
+        let tally = Tally::by(seen, claims, pool, period);
         let mut cases = cases_in(&self.cases, pool.number, period);
         Plan::of(&tally, self.me, seen.round, cases.all(|case| case.haste == Haste::Patient))
     }
@@ -321,10 +379,6 @@ fn by_period(seen: &Seen, names: &[Name], mut each: impl FnMut(&Pool, &[Name])) 
             each(pool, names);
         }
     }
-}
-
-fn has_case(cases: &BTreeMap<Name, Case>, pool: u16, period: Period) -> bool {
-    cases_in(cases, pool, period).next().is_some()
 }
 
 fn cases_in(

@@ -24,6 +24,17 @@ pub struct Grant {
     pub time_ms: u64,
 }
 
+impl Grant {
+    /// Whether a receipt on this view would prove it. A repeat is granted even if the pool has no room
+    /// by now.
+    pub fn is_proved_by(&self, seen: &Seen) -> bool {
+        seen.roster.pools().named(&self.pool).is_some_and(|pool| {
+            let name = Name::new(self.slot, pool.number, self.period, &self.id);
+            Tally::of(seen, pool, self.period).allows(self.slot, name, self.amount)
+        })
+    }
+}
+
 /// Proves the claims of a slot whose digest does not show that it has none.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Opening {
@@ -90,6 +101,11 @@ pub enum Flaw {
     NotCertified,
     #[error("site {0} did sign it, but the view that it names does not allow that grant")]
     NoRoom(NodeId),
+    #[error(
+        "its view has no room for that grant, and shows only site {0}'s word that an earlier one had: \
+         check the receipt of the first call with this id"
+    )]
+    OwnWord(NodeId),
 }
 
 impl Receipt {
@@ -145,9 +161,11 @@ impl Receipt {
         let seen = self.certified_claims(&roster, pool).ok_or(Flaw::NotCertified)?;
         let (tally, name) =
             (Tally::of(&seen, pool, period), Name::new(slot, pool.number, period, &self.grant.id));
-        let is_allowed = tally.has_room_at(slot) && tally.shows(slot, name, amount)
-            || tally.shows_granted(slot, name, amount);
-        is_allowed.then_some(seen).ok_or(Flaw::NoRoom(slot))
+        match tally.allows(slot, name, amount) {
+            true => Ok(seen),
+            false if tally.shows_granted(slot, name, amount) => Err(Flaw::OwnWord(slot)),
+            false => Err(Flaw::NoRoom(slot)),
+        }
     }
 
     fn certified_claims(&self, roster: &Arc<Roster>, pool: &Pool) -> Option<Seen> {

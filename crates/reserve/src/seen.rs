@@ -1,6 +1,6 @@
 //! Every site's claims in one certified view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stillframe_kernel::lattice::{Body, Round, Seq};
@@ -24,6 +24,7 @@ pub struct Seen {
     pub round: Round,
     /// A slot that is not here was not read.
     slots: BTreeMap<NodeId, Arc<Listing>>,
+    liars: BTreeSet<NodeId>,
 }
 
 impl Seen {
@@ -33,6 +34,7 @@ impl Seen {
             roster,
             round,
             slots: BTreeMap::new(),
+            liars: BTreeSet::new(),
         })
     }
 
@@ -52,7 +54,9 @@ impl Seen {
         let is_of_earlier_key = self.roster.pools().is_of_earlier_key(slot, seq)
             || body.is_some_and(|body| body.is_of_earlier_key);
         if body.is_none() && !is_of_earlier_key {
-            return self.disbelieve(slot);
+            let listing = Listing { bytes: Vec::new(), is_of_earlier_key, claims: None };
+            self.slots.insert(slot, Arc::new(listing));
+            return;
         }
         let bytes = body.unwrap_or_default().claims;
         let is_same = |it: &&Arc<Listing>| {
@@ -69,10 +73,9 @@ impl Seen {
         self.slots.insert(slot, listing);
     }
 
-    /// The slot's key has been caught lying, so its site counts at its full rating.
+    /// The slot's key has been caught lying, so its site counts for at least its full rating.
     pub fn disbelieve(&mut self, slot: NodeId) {
-        let listing = Listing { bytes: Vec::new(), is_of_earlier_key: false, claims: None };
-        self.slots.insert(slot, Arc::new(listing));
+        self.liars.insert(slot);
     }
 
     /// Whether it has read all of the pool's sites. Any other counts at its full rating.
@@ -82,6 +85,11 @@ impl Seen {
 
     /// `None` if they were not read, or cannot be believed.
     pub(crate) fn claims(&self, slot: NodeId) -> Option<&Claims> {
+        self.listed(slot).filter(|_| !self.liars.contains(&slot))
+    }
+
+    /// What the slot shows, even if it is a liar's.
+    pub(crate) fn listed(&self, slot: NodeId) -> Option<&Claims> {
         self.slots.get(&slot)?.claims.as_ref()
     }
 }

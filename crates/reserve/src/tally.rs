@@ -7,7 +7,8 @@ use stillframe_kernel::roster::pools::{Cause, Pool};
 use crate::claims::{Claim, Claims, Stage, sum};
 use crate::{Amount, Name, Period, Seen};
 
-/// Why a site counts as it does. On any basis but the first, that is its full rating.
+/// Why a site counts as it does. On any basis but the first, that is its full rating, or what it lists
+/// if that is more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
     Listed,
@@ -71,11 +72,11 @@ pub struct Tally<'a> {
 impl<'a> Tally<'a> {
     /// `pool` is one of the view's roster.
     pub fn of(seen: &'a Seen, pool: &Pool, period: Period) -> Self {
-        Self::by(seen.roster.slots(), |slot| seen.claims(slot), pool, period)
+        Self::by(seen, |slot| seen.claims(slot), pool, period)
     }
 
     pub(crate) fn by(
-        slots: usize,
+        seen: &'a Seen,
         claims_of: impl Fn(NodeId) -> Option<&'a Claims>,
         pool: &Pool,
         period: Period,
@@ -101,14 +102,15 @@ impl<'a> Tally<'a> {
             };
             // Listed claims count even if the operator has said that there are none.
             let ceiling = pool.highest_rating(slot);
-            let (base, claims) = match claims.and_then(|it| it.page(pool.number, period)) {
-                _ if basis != Basis::Listed => (full, &[][..]),
-                Some(page) => (page.summed, &page.claims[..]),
-                None => (0, &[][..]),
-            };
-            Count { slot, basis, rating, ceiling, base, claims }
+            let page = claims.or(seen.listed(slot)).and_then(|it| it.page(pool.number, period));
+            let (base, claims) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
+            let listed = Count { slot, basis, rating, ceiling, base, claims };
+            match basis {
+                Basis::Listed => listed,
+                _ => Count { base: full.max(listed.amount()), claims: &[], ..listed },
+            }
         };
-        Self { limit, is_lost, counts: pool.sites(slots).map(count).collect() }
+        Self { limit, is_lost, counts: pool.sites(seen.roster.slots()).map(count).collect() }
     }
 
     pub fn count(&self, slot: NodeId) -> Option<&Count<'a>> {
@@ -130,6 +132,11 @@ impl<'a> Tally<'a> {
         !self.is_lost
             && self.taken() <= self.limit
             && self.count(slot).is_some_and(is_within_rating)
+    }
+
+    /// C2: whether this view shows the claim, and has room for it.
+    pub fn allows(&self, slot: NodeId, name: Name, amount: Amount) -> bool {
+        self.shows(slot, name, amount) && self.has_room_at(slot)
     }
 
     /// Whether the site counts for this claim.

@@ -65,19 +65,18 @@ impl Clerk {
         Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
     }
 
-    /// The call has no effect until this returns. A light site follows no rounds, so it gives a
-    /// `scanned` view to begin from.
+    /// The call has no effect until this returns. It begins from the `scanned` view, or a later one.
     pub(super) async fn call(
         &self,
         name: Name,
         request: Request,
-        scanned: Option<Arc<Snapshot>>,
+        scanned: Arc<Snapshot>,
     ) -> Call<'_> {
         let place = self.places.clone().acquire_owned().await.expect("nothing closes it");
         let (id, (reply, answer)) =
             (self.next_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         let call = Call { clerk: self, id, name, answer };
-        scanned.into_iter().for_each(|view| call.send(Letter::Show(view)));
+        call.send(Letter::Show(scanned));
         call.send(Letter::Call(request, reply, place));
         call
     }

@@ -33,8 +33,8 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// A day of quarter hours, also when the clocks go back.
-    pub const PERIODS_DEFAULT: u16 = 100;
+    /// Today and tomorrow in quarter hours, also when the clocks go back.
+    pub const PERIODS_DEFAULT: u16 = 200;
     pub const PERIODS_MAX: u16 = 400;
 
     pub fn new(name: &str, limit: Amount, rating: Amount) -> Self {
@@ -64,6 +64,7 @@ pub enum PoolEdit {
     Set(Terms),
     /// The operator's word that `period` and all later ones are free of the doubts that roster
     /// number `since` and later ones have cast so far: nothing had been granted for them by then.
+    /// It also brings forward the limits that those rosters raised, so sign [`Pool::settling`].
     FreeFrom { pool: String, period: Period, since: u32 },
 }
 
@@ -113,6 +114,12 @@ pub struct Doubt {
     pub free_from: Option<Period>,
 }
 
+impl Doubt {
+    pub fn is_on(&self, period: Period) -> bool {
+        self.free_from.is_none_or(|first| period < first)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pool {
     /// Claims name it by this. A pool is never removed.
@@ -137,8 +144,46 @@ impl Pool {
     }
 
     pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
-        let is_on = move |it: &&Doubt| it.free_from.is_none_or(|first| period < first);
-        self.doubts.iter().filter(is_on).map(|doubt| &doubt.cause)
+        self.doubts.iter().filter(move |it| it.is_on(period)).map(|doubt| &doubt.cause)
+    }
+
+    /// The earlier limits that still hold, in rising order, each with the period in which it ends.
+    pub fn timetable(&self) -> Vec<(Amount, Option<Period>)> {
+        let mut steps = Vec::from_iter(self.doubts.iter().filter_map(|it| match it.cause {
+            Cause::Limit(limit) => Some((limit, it.free_from)),
+            _ => None,
+        }));
+        let end = |step: &(Amount, Option<Period>)| (step.1.is_none(), step.1);
+        steps.sort_by_key(|step| (step.0, std::cmp::Reverse(end(step))));
+        steps.dedup_by(|higher, lower| end(higher) <= end(lower));
+        steps
+    }
+
+    /// C5: the edits that free `period` and all later ones of the doubts on past grants from roster
+    /// number `since` on, and leave every period's limit as it is. They go into one change, and `next`
+    /// is the number of the first roster that this pool has not seen.
+    ///
+    /// A word that reaches back to a doubt also ends each limit that was raised since. Those are raised
+    /// again behind it, so that every release reads the same limits from the change.
+    pub fn settling(&self, period: Period, since: u32, next: u32) -> Vec<PoolEdit> {
+        let word =
+            |period, since| PoolEdit::FreeFrom { pool: self.terms.name.clone(), period, since };
+        let open = self.doubts.iter().filter(|it| it.roster >= since && it.is_on(period));
+        let (limits, doubts): (Vec<_>, Vec<_>) =
+            open.partition(|it| matches!(it.cause, Cause::Limit(_)));
+        let since = doubts.first().map_or(next, |it| it.roster);
+        let mut edits = vec![word(period, since)];
+        if limits.iter().any(|it| it.roster >= since) {
+            let set = |limit| PoolEdit::Set(Terms { limit, ..self.terms.clone() });
+            let mut ahead = self.timetable();
+            ahead.retain(|(_, end)| end.is_none_or(|end| period < end));
+            for (limit, end) in ahead {
+                edits.extend([set(limit), set(self.terms.limit.max(limit + 1))]);
+                edits.extend(end.map(|end| word(end, next)));
+            }
+            edits.push(set(self.terms.limit));
+        }
+        edits
     }
 }
 

@@ -1,5 +1,6 @@
 //! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
+mod lists;
 mod orders;
 mod receipts;
 mod waves;

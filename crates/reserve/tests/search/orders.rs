@@ -9,7 +9,7 @@ use stillframe_reserve::{Haste, Outcome, Request, STALE_ROUNDS};
 
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
-use crate::world::Step::{self, Age, Backup, Cancel, Change, Crash, Hurry, Steal, Telemetry};
+use crate::world::Step::{self, Age, Backup, Cancel, Change, Crash, Hurry, Steal, Swap, Telemetry};
 use crate::world::World;
 use crate::{LIMIT, RATING, give_back, reserve, terms};
 
@@ -220,4 +220,48 @@ fn a_changed_limit_or_rating_is_settled_upward() {
 fn nothing_that_a_disaster_may_have_lost_is_granted_again() {
     let operator = [Backup, Change(Disaster, None), Change(Settle, Some(2))];
     never_oversells(terms(), &[&[reserve(0, 1, 0, 6)], &[reserve(1, 1, 0, 6)], &operator]);
+}
+
+#[test]
+fn a_give_back_that_lands_after_a_crash_is_not_undone_by_a_repeat() {
+    let (call, back) = (reserve(0, 1, 0, 6), give_back(0, 1, 0, 0));
+    for first in [give_back(0, 1, 9, 0), reserve(0, 2, 0, 1)] {
+        let own = [call.clone(), back.clone(), Crash(0), first, call.clone()];
+        never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+    }
+}
+
+#[test]
+fn two_processes_with_one_key_erase_no_grant_if_they_run_in_turn() {
+    let own = [reserve(0, 2, 0, 1), Swap(0), reserve(0, 1, 0, 6), Swap(0), reserve(0, 2, 1, 1)];
+    never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+    let own = [reserve(0, 1, 0, 6), Swap(0), give_back(0, 1, 0, 0), Swap(0), reserve(0, 1, 0, 6)];
+    never_oversells(terms(), &[&own, &[reserve(1, 1, 0, 6)]]);
+}
+
+/// The world checks both at each change. This tries every run of four changes.
+#[test]
+fn no_doubt_frees_power_and_no_settling_moves_a_limit() {
+    fn go_on(world: &World, path: &[Step]) {
+        let changes = [
+            Change(Limit(12), Some(5)),
+            Change(Limit(14), Some(8)),
+            Change(Limit(16), None),
+            Change(Limit(9), None),
+            Change(Rating(2), Some(0)),
+            Change(Rating(1), None),
+            Change(Rekey(0), None),
+            Change(Retire(0), Some(4)),
+            Change(Settle, Some(2)),
+            Change(Settle, Some(6)),
+        ];
+        for step in changes.into_iter().filter(|it| path.len() < 4 && world.allows(it)) {
+            let (mut next, path) = (world.clone(), [path, std::slice::from_ref(&step)].concat());
+            next.take(0, &step).unwrap_or_else(|broken| panic!("{broken}, after {path:?}"));
+            go_on(&next, &path);
+        }
+    }
+    let mut fleet = Fleet::new(3, terms());
+    assert_eq!(fleet.call(reserve(0, 1, 0, 6)), Outcome::Granted);
+    go_on(&fleet.world, &[]);
 }

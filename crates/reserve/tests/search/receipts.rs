@@ -3,11 +3,13 @@
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
 use stillframe_kernel::lattice::{Ballot, Body, Certificate, Entry, Version, View};
+use stillframe_kernel::roster::pools::Terms;
 use stillframe_kernel::roster::{Listing, Member};
 use stillframe_kernel::{Roster, Snapshot};
-use stillframe_reserve::{Flaw, Grant, Receipt};
+use stillframe_reserve::{Flaw, Grant, Receipt, Tally};
 
-use crate::world::{Step, World};
+use crate::waves::Fleet;
+use crate::world::{Change, Step, World};
 use crate::{reserve, terms};
 
 fn keys(slot: u8) -> SecretKeys {
@@ -115,4 +117,23 @@ fn a_rivals_digest_does_not_pass_for_that_of_a_bare_value() {
     bytes.splice(at..at + opening.len(), encode(&(snapshot.view.0[1].digest, &b""[..])));
     let forged: Receipt = borsh::from_slice(&bytes).unwrap();
     assert_eq!(forged.check(&roster()).err(), Some(Flaw::NotCertified));
+}
+
+#[test]
+fn a_sites_own_mark_of_a_grant_proves_nothing() {
+    let mut liar = Fleet::new(3, Terms::new("line", 500, 500));
+    liar.call(reserve(0, 1, 0, 500));
+    let snapshot = certified(vec![liar.body(0).unwrap(), "idle".into(), "idle".into()]);
+    assert_eq!(receipt(&snapshot, 500).check(&roster()).err(), Some(Flaw::OwnWord(0)));
+}
+
+/// A receipt holds no evidence, so its check counts the liar by its list.
+#[test]
+fn a_proven_liar_counts_for_no_less_than_in_a_receipt() {
+    let mut fleet = Fleet::new(3, terms());
+    fleet.call(reserve(0, 1, 0, 6));
+    fleet.take(Step::Change(Change::Rating(1), Some(0)));
+    let mut seen = fleet.world.view.seen();
+    seen.disbelieve(0);
+    assert_eq!(Tally::of(&seen, &seen.roster.pools().all()[0], 1).taken(), 6);
 }

@@ -15,7 +15,7 @@ use crate::world::{Call, World};
 use crate::{LIMIT, RATING, give_back, reserve, terms};
 
 pub struct Fleet {
-    world: World,
+    pub world: World,
     steps: u64,
 }
 
@@ -24,7 +24,7 @@ impl Fleet {
         Self { world: World::new(sites, terms), steps: 0 }
     }
 
-    fn take(&mut self, step: Step) -> u64 {
+    pub fn take(&mut self, step: Step) -> u64 {
         self.steps += 1;
         if self.world.allows(&step) {
             self.world.take(self.steps, &step).unwrap();
@@ -50,7 +50,7 @@ impl Fleet {
     }
 
     /// How many waves it took until every call had ended.
-    fn finish(&mut self) -> usize {
+    pub fn finish(&mut self) -> usize {
         let mut waves = 0;
         while self.world.calls.values().any(|(_, outcome)| outcome.is_none()) {
             self.wave();
@@ -72,7 +72,7 @@ impl Fleet {
         self.world.view.slots[usize::from(site)].1.clone()
     }
 
-    fn free(&self, period: u64) -> u64 {
+    pub fn free(&self, period: u64) -> u64 {
         self.world.view.free(period)
     }
 }
@@ -270,7 +270,7 @@ fn a_new_key_sells_again_whatever_a_thief_left() {
 
 #[test]
 fn each_doubt_lasts_until_the_period_that_the_operator_names() {
-    for (change, in_doubt, after) in [(Retire(2), 4, 10), (Disaster, 0, 10), (Limit(20), 10, 20)] {
+    for (change, in_doubt, after) in [(Retire(2), 4, 10), (Disaster, 0, 10), (Limit(20), 10, 10)] {
         let mut fleet = Fleet::new(3, terms());
         fleet.take(Change(change, None));
         // This word is only about its own change.

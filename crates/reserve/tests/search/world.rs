@@ -1,12 +1,12 @@
 //! A few sites with real desks, drafts and rosters, on an ideal store that keeps only its promises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys};
-use stillframe_kernel::lattice::{Body, Draft, Round, Seq};
+use stillframe_kernel::lattice::{Body, CLAIMS_BYTES_MAX, Draft, Round, Seq};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, Member};
 use stillframe_kernel::{NodeId, Roster};
@@ -21,6 +21,7 @@ pub enum Change {
     Retire(NodeId),
     Limit(Amount),
     Rating(Amount),
+    Periods(u16),
     /// A restart from the view of the last [`Step::Backup`], or from the empty one.
     Disaster,
     /// It only names a period, for every earlier doubt.
@@ -49,6 +50,8 @@ pub enum Step {
     /// A new process reserves in the view of the last [`Step::Backup`], whose roster has ended, and
     /// only then meets the fleet.
     Stray(NodeId),
+    /// The site's process is paused, and a second with its key goes on, or starts.
+    Swap(NodeId),
     /// The site stops for good.
     Die(NodeId),
     /// A thief of the site's first key stops its node, and saves these claims or makes the slot void.
@@ -96,6 +99,28 @@ impl View {
     pub fn free(&self, period: Period) -> Amount {
         Tally::of(&self.seen(), &self.roster.pools().all()[0], period).free()
     }
+
+    /// Casting a doubt frees nothing, and settling one changes no limit.
+    fn check_change(
+        &self,
+        before: &Self,
+        change: Change,
+        free_from: Option<Period>,
+    ) -> Result<(), String> {
+        let seen = [before.seen(), self.seen()];
+        for period in (0..10).chain([Period::MAX]) {
+            let [old, new] =
+                seen.each_ref().map(|it| Tally::of(it, &it.roster.pools().all()[0], period));
+            let is_in_doubt = change != Change::Settle && free_from.is_none_or(|it| period < it);
+            if is_in_doubt && new.free() > old.free() {
+                return Err(format!("a doubt frees power in period {period}"));
+            }
+            if !matches!(change, Change::Limit(_)) && new.limit != old.limit {
+                return Err(format!("the limit of period {period} has moved"));
+            }
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Hash)]
@@ -120,6 +145,8 @@ impl Process {
 #[derive(Clone, Hash)]
 struct Site {
     process: Option<Process>,
+    /// The desk of a process that is paused, and its last write.
+    paused: Option<(Desk, Edition)>,
     orphan: Option<Bytes>,
     has_lost_first_key: bool,
 }
@@ -133,6 +160,8 @@ pub struct World {
     /// By period, site and id: what callers were granted, and the least that they have asked to keep.
     granted: BTreeMap<(Period, NodeId, u32), Amount>,
     kept: BTreeMap<(Period, NodeId, u32), Amount>,
+    /// The calls that came after the last give-back.
+    repeats: BTreeSet<u64>,
     /// Each limit that was raised, with the period from which it no longer holds.
     limits: Vec<(Amount, Period)>,
     /// Periods in which a thief hid a grant while another was made. No rule can mend those.
@@ -149,10 +178,10 @@ impl World {
         let slots = vec![(0, Some(Bytes::new())); sites];
         let view = Arc::new(View { roster: Arc::new(roster), round: 0, slots, robbed: None });
         let process = Some(Process::start(&view));
-        let site = Site { process, orphan: None, has_lost_first_key: false };
-        let (calls, granted, kept, limits, spoilt) = Default::default();
+        let site = Site { process, paused: None, orphan: None, has_lost_first_key: false };
+        let (calls, granted, kept, repeats, limits, spoilt) = Default::default();
         let (backup, sites) = (view.clone(), vec![site; sites]);
-        Self { view, backup, sites, calls, granted, kept, limits, spoilt }
+        Self { view, backup, sites, calls, granted, kept, repeats, limits, spoilt }
     }
 
     /// What the store can do next for this site, besides show it a view.
@@ -175,6 +204,7 @@ impl World {
                 site(id).process.is_some()
             }
             Step::Look(id) | Step::Cancel(id) | Step::Hurry(id, _) => self.waiting(*id).count() > 0,
+            Step::Swap(id) => self.due(*id).is_none() && self.waiting(*id).count() == 0,
             Step::Surface(id) => site(id).orphan.is_some(),
             Step::Steal(id, _) => !site(id).has_lost_first_key,
             Step::Change(Change::Rekey(id) | Change::Retire(id), _) => {
@@ -199,14 +229,19 @@ impl World {
                 if let Request::GiveBack { keep } = call.request {
                     let kept = self.kept.entry((call.period, call.site, call.id)).or_insert(keep);
                     *kept = keep.min(*kept);
+                    self.repeats.clear();
+                } else if self.kept.contains_key(&(call.period, call.site, call.id)) {
+                    self.repeats.insert(number);
                 }
                 self.calls.insert(number, (call, None));
                 let (fresh, process) = (self.view.clone(), self.process(call.site));
-                let desk = process.desk.get_or_insert_with(|| {
+                // Each call begins with a scan. A stray process gets its own from its ended roster.
+                if process.desk.is_none() || process.view.roster.number() == fresh.roster.number() {
                     process.view = fresh;
                     process.certified.iter_mut().for_each(|(_, view)| *view = None);
-                    Desk::open(call.site, &process.view.seen())
-                });
+                }
+                let desk =
+                    process.desk.get_or_insert_with(|| Desk::open(call.site, &process.view.seen()));
                 desk.handle_call(
                     number,
                     Name::new(call.site, 0, call.period, &call.id.to_string()),
@@ -237,13 +272,24 @@ impl World {
                 self.stop(id).process = Some(Process { desk, ..Process::start(&self.backup) });
                 return self.take(number, &crate::reserve(id, 9, 0, 1));
             }
+            Step::Swap(id) => {
+                let (desk, written) = self.sites[usize::from(id)].paused.take().unzip();
+                let woken =
+                    Process { desk, written: written.unwrap_or(0), ..Process::start(&self.view) };
+                let Process { desk, written, .. } = std::mem::replace(self.process(id), woken);
+                self.sites[usize::from(id)].paused = desk.map(|desk| (desk, written));
+            }
             Step::Die(id) => _ = self.stop(id),
             Step::Steal(id, body) => {
                 self.stop(id);
                 Arc::make_mut(&mut self.view).robbed = Some(id);
                 self.show(id, body);
             }
-            Step::Change(change, free_from) => self.change(change, free_from),
+            Step::Change(change, free_from) => {
+                let before = self.view.clone();
+                self.change(change, free_from);
+                return self.view.check_change(&before, change, free_from);
+            }
             Step::Backup => self.backup = self.view.clone(),
             Step::Age(rounds) => Arc::make_mut(&mut self.view).round += rounds,
             Step::Sign(id) => {
@@ -303,6 +349,7 @@ impl World {
         let Some(desk) = &mut process.desk else { return Ok(()) };
         desk.advance(&process.view.seen());
         if let Some((edition, update)) = desk.poll_write() {
+            assert!(Body::of(&update).claims.len() <= CLAIMS_BYTES_MAX, "too large a write");
             process.draft.take(update);
             (process.written, process.has_unsigned) = (edition, true);
         }
@@ -312,6 +359,10 @@ impl World {
             if let (Outcome::Granted, Request::Reserve { amount, .. }) = (outcome, call.request) {
                 let period = call.period;
                 self.granted.insert((period, id, call.id), amount);
+                // A program that has no disk sells it, unless it has given it back since it asked.
+                if self.repeats.contains(&number) {
+                    self.kept.remove(&(period, id, call.id));
+                }
                 self.check(period, id)?;
             }
         }
@@ -348,14 +399,8 @@ impl World {
 
     fn change(&mut self, change: Change, free_from: Option<Period>) {
         let old = self.view.roster.pools().all()[0].terms.limit;
-        match change {
-            Change::Limit(new) if new > old => {
-                self.limits.push((old, free_from.unwrap_or(Period::MAX)))
-            }
-            Change::Settle => {
-                self.limits.iter_mut().for_each(|it| it.1 = it.1.min(free_from.unwrap()))
-            }
-            _ => {}
+        if matches!(change, Change::Limit(new) if new > old) {
+            self.limits.push((old, free_from.unwrap_or(Period::MAX)));
         }
         let roster = follow(&self.view.roster, change, free_from);
         let slots =
@@ -368,7 +413,7 @@ impl World {
         let ended = match change {
             Change::Rekey(id) | Change::Retire(id) => id..id + 1,
             Change::Disaster => self.ids(),
-            Change::Limit(_) | Change::Rating(_) | Change::Settle => 0..0,
+            Change::Limit(_) | Change::Rating(_) | Change::Periods(_) | Change::Settle => 0..0,
         };
         for id in ended {
             let process = self.view.roster.keys(id).map(|_| Process::start(&self.view));
@@ -385,7 +430,7 @@ fn follow(roster: &Roster, change: Change, free_from: Option<Period>) -> Arc<Ros
     thread_local!(static KNOWN: std::cell::RefCell<Known> = Default::default());
     let make = || {
         let (number, terms) = (roster.number() + 1, roster.pools().all()[0].terms.clone());
-        let (pool, since) = (terms.name.clone(), if change == Change::Settle { 0 } else { number });
+        let since = if change == Change::Settle { 0 } else { number };
         let edit = match change {
             Change::Rekey(id) => {
                 let member = roster.listing().members[usize::from(id)].clone();
@@ -397,10 +442,12 @@ fn follow(roster: &Roster, change: Change, free_from: Option<Period>) -> Arc<Ros
             Change::Retire(id) => Some(Edit::Retire(id)),
             Change::Limit(limit) => Some(Edit::Pool(PoolEdit::Set(Terms { limit, ..terms }))),
             Change::Rating(rating) => Some(Edit::Pool(PoolEdit::Set(Terms { rating, ..terms }))),
+            Change::Periods(periods) => Some(Terms { periods, ..terms }.into()),
             Change::Disaster => Some(Edit::Restart { view: Digest::default(), weight: 0 }),
             Change::Settle => None,
         };
-        let word = free_from.map(|period| Edit::Pool(PoolEdit::FreeFrom { pool, period, since }));
+        let word = free_from.map(|period| roster.pools().all()[0].settling(period, since, number));
+        let word = word.into_iter().flatten().map(Edit::Pool);
         let signed = roster.propose(edit.into_iter().chain(word).collect()).sign(&operator());
         Arc::new(roster.follow(&[signed]).unwrap())
     };

@@ -1,0 +1,158 @@
+//! Which claims are merged and which periods are dropped, so that a site's list stays small (C6).
+//!
+//! No node knows what time a period stands for. But periods rise with time, and one that has just
+//! been granted is open, so each choice is made from that one. A wrong choice never oversells.
+
+use std::cmp::Reverse;
+
+use stillframe_kernel::roster::pools::Terms;
+
+use crate::claims::{Book, CLAIMS_A_PERIOD_MAX, Claim, Claims, Page, sum};
+use crate::{Name, Period};
+
+/// No market is open further ahead than this many periods.
+const REACH: u64 = Terms::PERIODS_MAX as u64;
+
+/// The bytes that a site has for its claims.
+pub(crate) struct Room<'a> {
+    pub bytes: usize,
+    /// Whether a call waits for the claim, which then keeps its place and its period.
+    pub is_awaited: &'a dyn Fn(Name) -> bool,
+}
+
+impl Room<'_> {
+    pub fn holds(&self, claims: &Claims) -> bool {
+        claims.0.is_empty() || size(claims) <= self.bytes
+    }
+
+    /// Whether a twentieth is left for undecided claims, so that they need push nothing out.
+    pub fn has_spare(&self, claims: &Claims) -> bool {
+        size(claims) <= self.bytes - self.bytes / 20
+    }
+
+    /// `claims` and one more, if that fits with no period dropped, and its grant could make the spare
+    /// room again.
+    pub fn with(&self, claims: &Claims, name: Name, claim: Claim) -> Option<Claims> {
+        let mut more = claims.clone();
+        let page = more.own_page(name);
+        (page.claims.len() < CLAIMS_A_PERIOD_MAX || self.sum_one(name.pool, page)).then_some(())?;
+        page.claims.push(claim);
+        (self.has_spare(&more) || self.holds(&more) && self.spared(&more, name).is_some())
+            .then_some(more)
+    }
+
+    /// `claims` with their spare room, if that can be made for the sake of the claim `name`.
+    pub fn spared(&self, claims: &Claims, name: Name) -> Option<Claims> {
+        let mut fewer = claims.clone();
+        while !self.has_spare(&fewer) {
+            self.shrink(&mut fewer, Some(name)).then_some(())?;
+        }
+        Some(fewer)
+    }
+
+    /// After the grant of `name`: keeps `periods` periods up to its own, and all later ones.
+    pub fn tidy(&self, claims: &mut Claims, name: Name, periods: usize) {
+        let mut fewer = claims.clone();
+        let book = fewer.0.entry(name.pool).or_default();
+        let own = sorted(&book.pages[book.of_earlier_key..]);
+        if let Some(first) = own.iter().rev().filter(|it| **it <= name.period).nth(periods - 1) {
+            let past = book.pages.iter().filter(|it| it.period < *first);
+            for period in sorted(past.filter(|it| self.may_go(name.pool, it))) {
+                book.drop_period(period);
+            }
+        }
+        // A span can take more bytes than the period that it stands for.
+        let fewer = self.spared(&fewer, name).unwrap_or(fewer);
+        if self.holds(&fewer) {
+            *claims = fewer;
+        }
+    }
+
+    /// Makes claims fit that were written with more room, and says whether it could.
+    pub fn squeeze(&self, claims: &mut Claims) -> bool {
+        while !self.holds(claims) {
+            if !self.shrink(claims, None) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives up one claim or period, from the largest book that can. An earlier key's go first.
+    fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
+        let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
+            (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
+        }));
+        let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
+        books.sort_by_cached_key(|(_, book, _)| Reverse(weight(book)));
+        let sum_in = |pool, pages: &mut [Page]| pages.iter_mut().any(|it| self.sum_one(pool, it));
+        books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
+            || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
+            || books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages))
+            || books.iter_mut().any(|(pool, it, open)| self.drop_own(*pool, it, *open))
+    }
+
+    /// Adds the oldest claim that no call can repeat or waits for to the page's sum, if there is one.
+    fn sum_one(&self, pool: u16, page: &mut Page) -> bool {
+        let is_done = |it: &Claim| {
+            let name = Name { pool, period: page.period, tag: it.tag };
+            !it.is_repeatable && it.since().is_none() && !(self.is_awaited)(name)
+        };
+        let found = page.claims.iter().position(is_done);
+        found.map(|at| page.summed = sum([page.summed, page.claims.remove(at).amount])).is_some()
+    }
+
+    fn may_go(&self, pool: u16, Page { period, claims, .. }: &Page) -> bool {
+        !claims.iter().any(|it| (self.is_awaited)(Name { pool, period: *period, tag: it.tag }))
+    }
+
+    /// C5: a doubt covers what that key was granted. So a period of its choice that may lie ahead
+    /// leaves no span, which could come to cover the site's future.
+    fn drop_of_earlier_key(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
+        let pages = book.pages[..book.of_earlier_key].iter().filter(|it| self.may_go(pool, it));
+        match pages.map(|it| it.period).filter(|it| Some(*it) != open).min() {
+            Some(period) if Some(period) < open => book.drop_period(period),
+            Some(period) => _ = book.remove(period),
+            None => return false,
+        }
+        true
+    }
+
+    /// Drops a wild period, or else the lowest, but none that comes soon after the `open` one. A book
+    /// in which no call names such a period goes by the last that it began.
+    fn drop_own(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
+        let Some(now) = open.or(book.pages.last().map(|it| it.period)) else { return false };
+        let pages = book.pages.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it));
+        let periods = sorted(pages);
+        let (earlier, later) = periods.split_at(periods.partition_point(|it| *it <= now));
+        // One period alone does not show how far apart periods are.
+        let lone = later.first().filter(|it| later.len() == 1 && **it - now > REACH);
+        let chosen = first_wild(now, later).or(earlier.first()).or(lone);
+        chosen.map(|period| book.drop_period(*period)).is_some()
+    }
+}
+
+/// An update has a roster's number besides.
+fn size(claims: &Claims) -> usize {
+    claims.encode().len() + size_of::<u32>()
+}
+
+fn sorted<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<Period> {
+    let mut periods = Vec::from_iter(pages.into_iter().map(|it| it.period));
+    periods.sort_unstable();
+    periods
+}
+
+/// The first of the rising periods that is beyond [`REACH`] from `now`. Callers may count in steps of
+/// any size, such as 900 for seconds, so it takes the largest step that meets each period so far.
+fn first_wild(now: Period, later: &[Period]) -> Option<&Period> {
+    let mut step = 0;
+    later.iter().find(|period| {
+        step = common_divisor(step, **period - now);
+        (**period - now) / step > REACH
+    })
+}
+
+fn common_divisor(a: u64, b: u64) -> u64 {
+    if a == 0 { b } else { common_divisor(b % a, a) }
+}

@@ -1,0 +1,163 @@
+//! What a site keeps on its list: through days of trading, when it is full, and after a thief.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use stillframe_kernel::lattice::{Body, CLAIMS_BYTES_MAX};
+use stillframe_kernel::roster::pools::Terms;
+use stillframe_reserve::Outcome::{Full, Granted, Kept, Refused};
+use stillframe_reserve::{Amount, CLAIMS_A_PERIOD_MAX, Period, Refusal, Request};
+
+use crate::waves::Fleet;
+use crate::world::Call;
+use crate::world::Change::{Periods, Rekey};
+use crate::world::Step::{self, Change, Crash, Steal};
+use crate::{give_back, reserve};
+
+const NOW: Period = 2_000_000;
+
+fn market(periods: u16) -> Fleet {
+    Fleet::new(3, Terms { periods, ..Terms::new("line", 1000, 600) })
+}
+
+fn without_id(period: Period, id: u32) -> Step {
+    let request = Request::Reserve { amount: 200, is_repeatable: false };
+    Step::Call(Call { site: 0, period, id, request })
+}
+
+/// Site 0 has sold 4 in more periods than it has room for. Gives those that it still lists.
+fn full_market() -> (Fleet, Range<Period>) {
+    let mut fleet = market(Terms::PERIODS_MAX);
+    for (period, id) in (NOW..NOW + 200).flat_map(|period| (0..4).map(move |id| (period, id))) {
+        assert_eq!(fleet.call(reserve(0, period, id, 1)), Granted);
+    }
+    let first = (NOW..).find(|it| fleet.free(*it) == 996).unwrap();
+    assert!((NOW + 1..NOW + 100).contains(&first));
+    (fleet, first..NOW + 200)
+}
+
+#[test]
+fn today_and_tomorrow_stay_for_sale_through_a_week_of_bids_in_any_order() {
+    for (seed, step) in [(1, 1), (2, 900_000)] {
+        let (mut fleet, mut rng) = (market(Terms::PERIODS_DEFAULT), fastrand::Rng::with_seed(seed));
+        let mut sold = [0; 8 * 96];
+        for day in 0..7 {
+            // Each period is bid for on the day before, and on its own day.
+            let mut open = Vec::from_iter(day * 96..(day + 2) * 96);
+            rng.shuffle(&mut open);
+            let period = |at: usize| (NOW + at as u64) * step;
+            for &at in &open {
+                assert_eq!(fleet.call(reserve(0, period(at), day as u32, 200)), Granted);
+                sold[at] += 200;
+            }
+            assert_eq!(fleet.call(reserve(0, rng.u64(1 << 60..), 0, 1)), Granted);
+            for at in open {
+                assert_eq!(fleet.free(period(at)), 1000 - sold[at], "day {day}, period {at}");
+            }
+        }
+        assert_eq!(fleet.call(reserve(0, NOW * step, 9, 1)), Refused(Refusal::Dropped));
+    }
+}
+
+#[test]
+fn claims_that_are_refused_or_cancelled_push_nothing_off_a_full_list() {
+    let (mut fleet, listed) = full_market();
+    (listed.start..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 601)));
+    fleet.finish();
+    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 1)));
+    fleet.take(Step::Cancel(0));
+    fleet.finish();
+    assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
+}
+
+#[test]
+fn a_full_list_drops_no_later_period_for_an_earlier_one() {
+    let (mut fleet, listed) = full_market();
+    let answers = Vec::from_iter((4..14).map(|id| fleet.call(reserve(0, listed.start, id, 1))));
+    assert_eq!(answers.last(), Some(&Full));
+    assert!(listed.clone().skip(1).all(|it| fleet.free(it) == 996));
+    assert_eq!(fleet.call(reserve(0, listed.end, 0, 1)), Granted);
+}
+
+#[test]
+fn wild_periods_that_fill_a_list_make_way_for_open_ones() {
+    for step in [1, 900_000] {
+        let (mut fleet, mut rng) = (market(Terms::PERIODS_MAX), fastrand::Rng::with_seed(3));
+        (0..500).for_each(|_| _ = fleet.call(reserve(0, rng.u64(1 << 60..), 0, 1)));
+        let mut open = (NOW..NOW + 192).map(|it| it * step);
+        open.clone().for_each(|it| assert_eq!(fleet.call(reserve(0, it, 0, 1)), Granted));
+        assert!(open.all(|it| fleet.free(it) == 999));
+    }
+}
+
+#[test]
+fn claims_stay_within_their_size_when_fewer_periods_are_listed() {
+    let (mut fleet, period) =
+        (Fleet::new(3, Terms::new("line", 1 << 20, 1 << 20)), |at| (NOW + u64::from(at)) * 900_000);
+    (0..96 * 8).for_each(|at| assert_eq!(fleet.call(without_id(period(at / 8), at)), Granted));
+    fleet.take(Change(Periods(80), None));
+    (96..99).for_each(|at| assert_eq!(fleet.call(without_id(period(at), 0)), Granted));
+}
+
+#[test]
+fn a_claim_is_not_merged_while_it_is_given_back() {
+    let (mut fleet, most) =
+        (Fleet::new(3, Terms::new("line", 1 << 20, 1 << 20)), CLAIMS_A_PERIOD_MAX as u32);
+    (0..most).for_each(|id| assert_eq!(fleet.call(without_id(1, id)), Granted));
+    let back = fleet.take(give_back(0, 1, 0, 0));
+    assert_eq!(fleet.call(without_id(1, most)), Granted);
+    assert_eq!(fleet.world.calls[&back].1, Some(Kept(0)));
+}
+
+/// A book as a thief would encode it, with a sum of 1 in each of the periods.
+fn book(pool: u16, periods: impl IntoIterator<Item = Period>) -> Vec<u8> {
+    let pages = Vec::from_iter(periods.into_iter().map(|period| (period, 1 as Amount, 0_u8)));
+    postcard::to_allocvec(&(pool, pages, 0_u8)).unwrap()
+}
+
+fn entry(books: &[Vec<u8>]) -> Bytes {
+    let claims = [postcard::to_allocvec(&books.len()).unwrap(), books.concat()].concat();
+    Body { claims: &claims, ..Body::default() }.encode()
+}
+
+fn rob(fleet: &mut Fleet, left: Bytes, free_from: Period) {
+    fleet.take(Steal(0, Some(left)));
+    fleet.take(Change(Rekey(0), Some(free_from)));
+}
+
+#[test]
+fn a_new_key_gives_back_a_claim_that_a_thief_has_padded_to_the_limit() {
+    let mut fleet = market(100);
+    assert_eq!(fleet.call(reserve(0, 7, 0, 100)), Granted);
+    let own = Body::of(&fleet.body(0).unwrap()).claims[1..].to_vec();
+    let sizes = (0..4).flat_map(|first| (2000..2200).map(move |last| first..last));
+    let mut padded = sizes.map(|periods| entry(&[own.clone(), book(1, periods)]));
+    rob(&mut fleet, padded.find(|it| Body::of(it).claims.len() == CLAIMS_BYTES_MAX).unwrap(), 100);
+    assert_eq!(fleet.call(give_back(0, 7, 0, 0)), Kept(0));
+}
+
+#[test]
+fn a_thief_neither_fills_a_new_keys_room_nor_closes_its_future() {
+    let powers = (2..17).map(|it| NOW * 5_u64.pow(it));
+    let trap = [NOW - 1, NOW + 999_999].into_iter().chain(powers).chain(0..99);
+    let sizes = (0..4).flat_map(|first| (2000..2200).map(move |last| first..last));
+    let mut padded = sizes.map(|periods| entry(&[book(0, periods)]));
+    for left in [
+        entry(&Vec::from_iter((0..511).map(|it| book(2000 + it, [1 << 63])))),
+        entry(&[book(0, trap.clone())]),
+        entry(&[book(0, trap.chain((0..1200).map(|it| NOW + 1_000_000 + 2 * it)))]),
+        padded.find(|it| Body::of(it).claims.len() == CLAIMS_BYTES_MAX).unwrap(),
+    ] {
+        let mut fleet = market(100);
+        rob(&mut fleet, left, NOW);
+        // A call under a later roster begins with a write of the claims as they are.
+        fleet.call(give_back(0, NOW, 0, 0));
+        fleet.take(Change(Periods(Terms::PERIODS_DEFAULT), None));
+        for period in NOW..NOW + 300 {
+            (0..4).for_each(|id| assert_eq!(fleet.call(reserve(0, period, id, 1)), Granted));
+            fleet.take(Crash(0));
+        }
+        assert!((NOW + 200..NOW + 300).all(|it| fleet.free(it) == 996));
+        assert_eq!([NOW + 500, NOW + 1_000_001].map(|it| fleet.free(it)), [1000; 2]);
+    }
+}
