@@ -161,3 +161,20 @@ fn a_thief_neither_fills_a_new_keys_room_nor_closes_its_future() {
         assert_eq!([NOW + 500, NOW + 1_000_001].map(|it| fleet.free(it)), [1000; 2]);
     }
 }
+
+#[test]
+fn a_new_key_makes_a_thiefs_list_fit_before_it_writes() {
+    let mut fleet = market(100);
+    assert_eq!(fleet.call(reserve(0, 7, 0, 100)), Granted);
+    let own = Body::of(&fleet.body(0).unwrap()).claims.to_vec();
+    // The thief puts more pages behind the site's one page.
+    let padded = |periods: Range<Period>| {
+        let head = postcard::to_allocvec(&(0_u16, periods.clone().count() + 1)).unwrap();
+        let pages = periods.flat_map(|it| postcard::to_allocvec(&(it, 1_u8, 0_u8)).unwrap());
+        entry(&[[head, own[3..own.len() - 1].to_vec(), pages.collect(), vec![0]].concat()])
+    };
+    let mut lists = (8..12).flat_map(|first| (2000..2200).map(move |last| first..last)).map(padded);
+    rob(&mut fleet, lists.find(|it| Body::of(it).claims.len() == CLAIMS_BYTES_MAX).unwrap(), NOW);
+    fleet.call(give_back(0, 7, 0, 0));
+    assert_eq!(fleet.call(reserve(0, NOW, 0, 1)), Granted);
+}

@@ -196,6 +196,11 @@ fn a_repeat_gets_the_same_answer_until_the_claim_is_given_back() {
 
 #[test]
 fn no_number_of_wild_periods_stops_a_site_or_frees_a_sale() {
+    // A list has room for about the first number.
+    [300, 600].into_iter().for_each(sell_among_wild_periods);
+}
+
+fn sell_among_wild_periods(count: u64) {
     const NOW: u64 = 2_000_000;
     let hashes = (0..20).map(|seed| -> Box<dyn FnMut(u64) -> u64> {
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -211,7 +216,7 @@ fn no_number_of_wild_periods_stops_a_site_or_frees_a_sale() {
     let lists = std::iter::repeat_n(8, 9).chain(std::iter::repeat(99));
     for (mut wild, periods) in kinds.into_iter().chain(hashes).zip(lists) {
         let mut fleet = Fleet::new(3, Terms { periods, ..terms() });
-        let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..300).map(&mut wild));
+        let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..count).map(&mut wild));
         let mut sold = BTreeSet::new();
         for period in periods.chain((0..100).map(|it| NOW + 2 * it)) {
             let is_granted = fleet.call(reserve(0, period, 0, 5)) == Granted;
