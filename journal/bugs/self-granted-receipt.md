@@ -4,8 +4,10 @@
 
 **Cause.** The check took the signer's own mark of a grant for proof.
 
-**Fix.** It passes only a view that has room. A node gives no receipt for a repeat on any other.
+**Fix.** It passes only a view that has room, and a node signs a receipt on no other.
 
 **Tests.** `a_sites_own_mark_of_a_grant_proves_nothing`.
 
-**Cost.** A receipt that 0.4.0 gave for such a repeat no longer verifies. The first call's does.
+**Cost.** 0.4.0 also signed for a repeated call on a view with no room, and its `verify` added `NO ROOM`. Such a receipt is now refused, with advice to check the first call's. Every receipt of 0.4.0 that shows room still verifies.
+
+No check can keep the others. Suppose that A is granted 600 of 1,000, B then asks for 600, and A's call is repeated. The view shows A's claim as granted and B's as asked. It shows just the same if B was granted first, has not yet saved its mark, and A lies. A liar can also sign in any release's form, so the form tells nothing.

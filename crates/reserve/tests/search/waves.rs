@@ -219,9 +219,9 @@ fn sell_among_wild_periods(count: u64) {
         let periods = (0..50).map(|it| NOW - 150 + 3 * it).chain((0..count).map(&mut wild));
         let mut sold = BTreeSet::new();
         for period in periods.chain((0..100).map(|it| NOW + 2 * it)) {
-            let is_granted = fleet.call(reserve(0, period, 0, 5)) == Granted;
-            assert!(is_granted || period.abs_diff(NOW) > 200, "period {period}");
-            sold.insert(period);
+            let outcome = fleet.call(reserve(0, period, 0, 5));
+            assert!(outcome == Granted || period.abs_diff(NOW) > 200, "period {period}");
+            sold.extend((outcome != Outcome::Full).then_some(period));
         }
         assert!(sold.iter().all(|period| fleet.free(*period) <= 5));
         assert_eq!(fleet.call(reserve(0, NOW, 1, 1)), Refused(Refusal::Dropped));
