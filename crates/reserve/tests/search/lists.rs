@@ -178,3 +178,12 @@ fn a_new_key_makes_a_thiefs_list_fit_before_it_writes() {
     fleet.call(give_back(0, 7, 0, 0));
     assert_eq!(fleet.call(reserve(0, NOW, 0, 1)), Granted);
 }
+
+#[test]
+fn the_future_stays_open_although_a_site_lists_only_wild_periods() {
+    let (mut fleet, wild) = (market(1), |at: Period| (1 << 60) + 10 * at);
+    let between = (0..15).rev().map(|at| wild(at) + 5);
+    for period in [NOW - 1].into_iter().chain((0..16).map(wild)).chain(between).chain([1, 2, NOW]) {
+        assert_eq!(fleet.call(reserve(0, period, 0, 1)), Granted, "period {period}");
+    }
+}
