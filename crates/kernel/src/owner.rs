@@ -1,17 +1,15 @@
 //! Signs this member's updates (R1) and acknowledges them (R2, R17).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::crypto::{Digest, SecretKeys, Statement};
 use crate::dating::is_timely;
-use crate::lattice::{Body, Draft, Entry, Round, Seq, SignedEntry, has_seq, seq_of};
+use crate::lattice::{Draft, Entry, Round, Seq, SignedEntry, has_seq, seq_of};
 use crate::waiting::Waiting;
-use crate::{
-    Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time, VALUE_BYTES_MAX,
-};
+use crate::{Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time};
 
 /// An entry that this process has signed.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +25,8 @@ struct Signed {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Owner {
     waiting: Waiting,
+    /// Those of them that set a value.
+    waiting_values: BTreeSet<RequestId>,
     newest: Draft,
     /// The number of the last update that was a value.
     last_value: u64,
@@ -58,8 +58,9 @@ impl Tenure<'_> {
 impl Owner {
     /// An owner for a later roster, with the updates that wait here.
     pub fn take_updates(&mut self) -> Self {
-        let Self { waiting, newest, last_value, is_held, .. } = std::mem::take(self);
-        Self { waiting, newest, last_value, is_held, ..Self::default() }
+        let Self { waiting, waiting_values, newest, last_value, is_held, .. } =
+            std::mem::take(self);
+        Self { waiting, waiting_values, newest, last_value, is_held, ..Self::default() }
     }
 
     fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
@@ -83,16 +84,31 @@ impl Owner {
         self.shown_in(snapshot).is_some()
     }
 
-    pub fn take(&mut self, request: RequestId, value: Bytes) {
-        assert!(Body::fits(&value, VALUE_BYTES_MAX), "the driver refuses oversized values");
+    /// Refuses an update that no entry could hold. That has no effect, and is never acknowledged.
+    pub fn take(&mut self, request: RequestId, value: Bytes) -> bool {
+        if !Draft::can_take(&value) {
+            return false;
+        }
         self.waiting.push(request);
         if self.newest.take(value) {
             self.last_value = self.waiting.last();
+            self.waiting_values.insert(request);
         }
+        true
     }
 
     pub fn cancel(&mut self, request: RequestId) {
         self.waiting.cancel(request);
+        self.note_ended(request);
+    }
+
+    /// C1: a value is signed only while a call waits for it. Afterwards, another process with this key
+    /// may save a newer one, which the old value must not replace.
+    fn note_ended(&mut self, request: RequestId) {
+        self.waiting_values.remove(&request);
+        if self.waiting_values.is_empty() {
+            self.newest.forget_value();
+        }
     }
 
     /// R1, R11: one entry a round, from the floor on, while the roster has seqs.
@@ -166,12 +182,14 @@ impl Owner {
             let (seq, superseded, snapshot) =
                 (shown.entry.seq, update < shown.value, snapshot.clone());
             tenure.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
+            self.note_ended(request);
         }
         self.uncovered.retain(|it| it.entry.seq > last.entry.seq);
     }
 }
 
 impl Kernel {
+    /// One that is [too long](Draft::can_take) has no effect, and gets no answer.
     pub fn handle_update(&mut self, request: RequestId, value: Bytes) {
         self.owner.take(request, value);
     }

@@ -2,11 +2,11 @@
 
 use stillframe_kernel::crypto::{Digest, encode};
 use stillframe_kernel::lattice::{
-    Batch, Body, Entry, Seal, Seq, View, ViewTree, Warrant, annex_of, seq_of,
+    Batch, Body, CLAIMS_BYTES_MAX, Entry, Seal, Seq, View, ViewTree, Warrant, annex_of, seq_of,
 };
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::FIRST_OBSERVER;
-use stillframe_kernel::{Effect, NodeId, Quorate};
+use stillframe_kernel::{Effect, NodeId, Quorate, VALUE_BYTES_MAX};
 
 use crate::member::Member;
 use crate::refusals::{ballot_for, view_of};
@@ -38,6 +38,31 @@ fn one_view_acknowledges_a_claim_and_the_value_after_it() {
     let second = *owner.kernel.sign_update(world::NOW).unwrap().entry();
     let effects = effects_of(owner, &[first, second]);
     assert_eq!(effects.iter().filter(|it| matches!(it, Effect::Updated { .. })).count(), 2);
+}
+
+#[test]
+fn a_claim_is_signed_with_a_value_only_while_a_call_waits_for_that() {
+    for (is_saved, is_given_up) in [(false, false), (true, false), (false, true)] {
+        let mut owner = Member::voting(OWNER, 4);
+        owner.kernel.handle_update(1, vec![1].into());
+        let first = *owner.kernel.sign_update(world::NOW).unwrap().entry();
+        is_given_up.then(|| owner.kernel.cancel_update(1));
+        let view = view_of(is_saved.then_some(first).as_slice());
+        owner.adopt(ballot_for(5, &view, None), &view);
+        owner.kernel.handle_update(2, Body::setting_claims(0, &[2]));
+        let second = owner.kernel.sign_update(world::NOW).unwrap();
+        assert_eq!(*second.value(), world::body((!is_saved && !is_given_up).then_some(1), 2));
+    }
+}
+
+#[test]
+fn an_update_that_no_entry_can_hold_is_refused_and_harms_no_other() {
+    let (mut owner, most) = (Member::voting(OWNER, 4), [1; CLAIMS_BYTES_MAX]);
+    owner.kernel.handle_update(1, Body::setting_claims(0, &most));
+    owner.kernel.handle_update(2, Body::setting_claims(0, &[2; CLAIMS_BYTES_MAX + 1]));
+    owner.kernel.handle_update(3, vec![3; VALUE_BYTES_MAX + 1].into());
+    let signed = owner.kernel.sign_update(world::NOW).unwrap();
+    assert_eq!(Body::of(signed.value()), Body { claims: &most, ..Body::default() });
 }
 
 #[test]
