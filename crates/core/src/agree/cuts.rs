@@ -18,7 +18,7 @@ use crate::base::{Base, stagger};
 use crate::context::doubled;
 use crate::crypto::Digest;
 use crate::fetch::Need;
-use crate::lattice::{Cut, LIVE_ROUNDS, Places, Round};
+use crate::lattice::{Batch, Cut, LIVE_ROUNDS, Places, Round};
 use crate::members::Members;
 use crate::message::Proposal;
 use crate::spread::Evidence;
@@ -55,6 +55,12 @@ fn leap(rank: u32) -> (u32, bool) {
 pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
     let (steps, lands) = leap(rank);
     stagger(if lands { steps } else { rank }, step)
+}
+
+/// Whether the batch lists a number that is no owner's slot, so that the kernel would refuse its cut (R3). Such a
+/// cut goes as soon as its list is known. The list itself may be sound, since a hand-over's has annexes.
+fn has_stranger(base: &Base, batch: &Batch) -> bool {
+    batch.entries().iter().any(|entry| !base.cx.roster.owners().contains(entry.slot))
 }
 
 /// H10, G6. A relay may have spoilt this node's copy of a signature, so it is fetched from the cutter.
@@ -451,6 +457,11 @@ impl Cuts {
     ) {
         let Offer { proposal: Proposal { cut, places, .. }, .. } = &self.offers[&cutter];
         let (cut, holders) = (*cut, Members::from_iter([cutter]));
+        if stock.batches.batch(base, cut.batch).is_some_and(|it| has_stranger(base, &it)) {
+            self.first.take_if(|first| first.cut == cut);
+            self.offers.remove(&cutter);
+            return;
+        }
         let need = Need {
             batch: cut.batch,
             places: Some(places),

@@ -111,11 +111,15 @@ impl Pool {
         &self.occupied
     }
 
+    /// A number that is no slot has none. Peers choose the numbers in batches and views.
+    fn items(&self, slot: NodeId) -> &[Item] {
+        self.slots.get(usize::from(slot)).map_or(&[], Vec::as_slice)
+    }
+
     /// With no digest, any entry at this slot and seq will do.
     pub fn find(&self, slot: NodeId, seq: Seq, digest: Option<Digest>) -> Option<&Arc<Held>> {
         let is_it = |entry: &Entry| entry.seq == seq && digest.is_none_or(|it| it == entry.digest);
-        let items = self.slots.get(usize::from(slot))?;
-        items.iter().map(|item| &item.held).find(|held| is_it(held.entry()))
+        self.items(slot).iter().map(|item| &item.held).find(|held| is_it(held.entry()))
     }
 
     /// The slot's highest entry that a batch of `round` may hold.
@@ -125,7 +129,7 @@ impl Pool {
 
     /// The same, among those that had arrived by `at`.
     pub fn newest_by(&self, slot: NodeId, round: Round, at: Time) -> Option<&Arc<Held>> {
-        let items = self.slots[usize::from(slot)].iter();
+        let items = self.items(slot).iter();
         let held =
             items.filter(|item| item.is_ripe && item.arrived_at <= at).map(|item| &item.held);
         held.filter(|held| may_cut(held.entry().seq, round) && held.verdict() != Some(false))
@@ -250,8 +254,8 @@ impl Pool {
             sender.into_iter().for_each(|it| base.ban(it));
             return None;
         }
+        let items = self.slots.get_mut(usize::from(slot))?;
         self.occupied.insert(slot);
-        let items = &mut self.slots[usize::from(slot)];
         let is_ripe = held.value().len() <= LARGE_BYTES_MIN || base.cx.grid.is_flat();
         let (is_ripe, due_in) = (is_ripe && !is_light, round_of(seq));
         let item = Item { held: held.clone(), arrived_at: base.cx.now, is_ripe, due_in, sender };
@@ -271,7 +275,7 @@ impl Pool {
 
     /// A light site's entry may be cut from `round` on.
     pub fn ripen_light(&mut self, entry: &Entry, round: Round) {
-        let mut items = self.slots[usize::from(entry.slot)].iter_mut();
+        let mut items = self.slots.get_mut(usize::from(entry.slot)).into_iter().flatten();
         if let Some(item) = items.find(|item| item.held.entry() == entry && !item.is_ripe) {
             (item.is_ripe, item.due_in) = (true, round.max(item.due_in));
             self.changes += 1;
@@ -280,7 +284,7 @@ impl Pool {
 
     /// Whether the slot has an entry that raises `view`, and that a cut of `round` should have had.
     pub fn has_overdue(&self, slot: NodeId, view: &View, round: Round) -> bool {
-        self.slots[usize::from(slot)].iter().any(|Item { held, is_ripe, due_in, .. }| {
+        self.items(slot).iter().any(|Item { held, is_ripe, due_in, .. }| {
             let is_fit = may_cut(held.entry().seq, round) && held.verdict() != Some(false);
             *is_ripe && *due_in <= round && is_fit && view.is_raised_by(held.entry())
         })
@@ -338,7 +342,7 @@ impl Pool {
     /// Drops the slot's entries that have turned out to be forged. Correct relays check what they send, so
     /// whatever else their senders brought goes too, unless it has been checked.
     pub fn drop_forged(&mut self, base: &mut Base, slot: NodeId) {
-        let items = &mut self.slots[usize::from(slot)];
+        let Some(items) = self.slots.get_mut(usize::from(slot)) else { return };
         for forged in Vec::from_iter(items.extract_if(.., |it| it.held.verdict() == Some(false))) {
             base.pace.note_trouble(base.cx.now);
             (self.changes, self.purges) = (self.changes + 1, self.purges + 1);
