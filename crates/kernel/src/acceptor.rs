@@ -67,6 +67,11 @@ impl Contents {
         self.hash
     }
 
+    /// [`Ballot::is_for`], with the hash that is at hand.
+    pub fn is_view_of(&self, ballot: &Ballot) -> bool {
+        self.hash == ballot.view && self.view.weight() == ballot.weight
+    }
+
     /// Its entries, without their signatures.
     pub fn items(&self) -> impl Iterator<Item = Arc<Held>> {
         Held::all_of(&self.view, &self.values)
@@ -152,7 +157,7 @@ impl Acceptor {
     }
 
     pub fn voted_contents(&self, ballot: &Ballot) -> Option<Arc<Contents>> {
-        self.earlier.iter().find(|it| it.hash == ballot.view).cloned()
+        self.earlier.iter().find(|it| it.is_view_of(ballot)).cloned()
     }
 
     fn live(&self) -> impl Iterator<Item = &Sealed> {
@@ -280,14 +285,14 @@ impl Kernel {
             .rev()
             .filter(|picks| acceptor.joined(picked(*picks)).weight() == ballot.weight)
             .map(|picks| Arc::new(Contents::join(snapshot, picked(picks))))
-            .find(|contents| contents.hash == ballot.view)
+            .find(|contents| contents.is_view_of(ballot))
     }
 
     /// Makes the certified view the snapshot. False if it is no higher, or `contents` are another's.
     pub fn adopt(&mut self, now: Time, certified: &Certified, contents: &Contents) -> bool {
         let is_higher = certified.height() > self.snapshot().height();
         let is_ours = certified.roster == self.roster.digest();
-        if !is_higher || !is_ours || contents.hash != certified.ballot.view {
+        if !is_higher || !is_ours || !contents.is_view_of(&certified.ballot) {
             return false;
         }
         self.check_overrun_against(&contents.view);

@@ -156,7 +156,7 @@ impl Rebuild {
     fn snapshot(&self, held: &Snapshot) -> Option<Snapshot> {
         let (mut view, certificate) = (self.view.clone(), self.target.clone());
         held.view.entries().for_each(|entry| _ = view.join(&entry));
-        (view.hash() == certificate.ballot.view).then_some(())?;
+        certificate.ballot.is_for(&view).then_some(())?;
         Some(Snapshot {
             certificate,
             values: view.values(|it| self.find(held, it)).ok()?,

@@ -8,7 +8,7 @@ use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::{Digest, Signature, Statement};
 use crate::lattice::{
-    Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
+    Ballot, Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
 };
 use crate::members::Members;
 use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
@@ -204,15 +204,15 @@ impl Quorate {
 
     /// Whether `batch` is what the quorum signed.
     pub fn is_for(&self, roster: &Roster, batch: &Batch) -> bool {
-        let is_its_view = |hash: Digest| {
+        let is_its_view = |ballot: Ballot| {
             let mut view = View::empty(roster.previous().map_or(0, Roster::slots));
             let mut entries = batch.entries().iter();
             entries.all(|entry| entry.slot == entry.cell() && view.join(entry))
-                && view.hash() == hash
+                && ballot.is_for(&view)
         };
         batch.id() == self.seal.warrant.batch()
             && match self.seal.warrant {
-                Warrant::HandOver { ballot, .. } => is_its_view(ballot.view),
+                Warrant::HandOver { ballot, .. } => is_its_view(ballot),
                 Warrant::Cut(_) | Warrant::Format2 { .. } => true,
             }
     }
@@ -325,7 +325,7 @@ impl HandOver {
         certificate: Certificate,
         contents: Arc<Contents>,
     ) -> Option<Self> {
-        (contents.hash() == certificate.ballot.view && certificate.is_hand_over_to(roster))
+        (contents.is_view_of(&certificate.ballot) && certificate.is_hand_over_to(roster))
             .then_some(Self { certificate, contents })
     }
 

@@ -51,7 +51,7 @@ pub struct Clients {
     pub loads: Vec<Load>,
     pub(crate) values: Values,
     /// The processes that save only claims from now on, whatever their load becomes.
-    claimers: BTreeSet<Pid>,
+    pub claimers: BTreeSet<Pid>,
     views: BTreeMap<Digest, Arc<View>>,
     ticks: u64,
     rng: Rng,

@@ -263,7 +263,7 @@ impl Views {
                 let certified = known
                     .cloned()
                     .or_else(|| base.kernel.check_certificate(base.cx.now, &certificate));
-                let Some(certified) = certified.filter(|it| it.ballot.view == view.hash()) else {
+                let Some(certified) = certified.filter(|it| it.ballot.is_for(&view)) else {
                     base.ban(from);
                     return 0;
                 };

@@ -228,7 +228,7 @@ impl Site {
             self.fetch.ask_at = self.node.base.cx.now + NOTE_GAP;
             self.fetch.halvings = self.fetch.halvings.saturating_sub(2);
         }
-        if view.hash() != certificate.ballot.view {
+        if !certificate.ballot.is_for(&view) {
             return self.drop_offer(from);
         }
         let mut bytes = 0;

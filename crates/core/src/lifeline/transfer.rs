@@ -182,7 +182,7 @@ impl Transfer {
         let find = |&Entry { slot, seq, digest }: &Entry| {
             self.changes.get(&slot).cloned().or_else(|| kernel.find(slot, seq, Some(digest)))
         };
-        Contents::gather(view, find).ok().filter(|it| it.hash() == self.certified.ballot.view)
+        Contents::gather(view, find).ok().filter(|it| it.is_view_of(&self.certified.ballot))
     }
 
     /// Whether the rest will come, at the rate so far or that of the `last` view, in the time that an entry takes

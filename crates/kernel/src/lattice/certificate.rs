@@ -60,6 +60,12 @@ impl Ballot {
         }
     }
 
+    /// C1: whether `view` is the proposed one. Its hash is not enough, since a slot's digest can stand
+    /// for the slot and its annex together. A view that hides an annex in that way weighs less.
+    pub fn is_for(&self, view: &View) -> bool {
+        view.weight() == self.weight && view.hash() == self.view
+    }
+
     /// One from before disk format 4 gives only its roster's number, which a rival has too.
     pub fn names(&self, roster: &Roster) -> bool {
         *self == self.under(roster)

@@ -4,6 +4,8 @@ mod batch;
 mod body;
 mod certificate;
 mod entry;
+#[cfg(test)]
+mod hashes;
 mod path;
 mod seal;
 mod view;

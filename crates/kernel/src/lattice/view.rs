@@ -49,18 +49,16 @@ impl BorshSerialize for View {
     }
 }
 
-/// Refuses any annex that a join could not have made, so that a hash names one view.
+/// Refuses what [`View::with_annexes`] does, and a second encoding of any view.
 impl BorshDeserialize for View {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let head = u32::deserialize_reader(reader)?;
         let slots = (0..head & !HAS_ANNEXES).map(|_| Version::deserialize_reader(reader));
         let view = Self::of(slots.collect::<Result<_, _>>()?);
-        if head & HAS_ANNEXES == 0 {
-            return Ok(view);
-        }
-        let annexes = Vec::deserialize_reader(reader)?;
-        let view = view.with_annexes(annexes).filter(|it| !it.1.is_empty());
-        view.ok_or_else(|| io::Error::other("a view's annexes do not fit its slots"))
+        let has_annexes = head & HAS_ANNEXES != 0;
+        let annexes = if has_annexes { Vec::deserialize_reader(reader)? } else { Vec::new() };
+        let view = view.with_annexes(annexes).filter(|it| it.1.is_empty() != has_annexes);
+        view.ok_or_else(|| io::Error::other("no join can make this view"))
     }
 }
 
@@ -74,13 +72,15 @@ impl View {
         Self(slots, Vec::new())
     }
 
-    /// `None` unless the annexes are written, in order, and those of its slots.
+    /// `None` unless the annexes are written, in order, and those of its slots. C1: an unwritten slot
+    /// must also have no digest, since one could stand for that slot and an annex together.
     pub fn with_annexes(self, annexes: Vec<(NodeId, Version)>) -> Option<Self> {
         let is_valid = |(cell, version): &(NodeId, Version)| {
             is_annex(*cell) && usize::from(slot_of(*cell)) < self.slots() && version.seq > 0
         };
         let fits = annexes.is_sorted_by(|a, b| a.0 < b.0) && annexes.iter().all(is_valid);
-        fits.then_some(Self(self.0, annexes))
+        let hides_annex = self.0.iter().any(|it| it.seq == 0 && *it != Version::default());
+        (fits && !hides_annex).then_some(Self(self.0, annexes))
     }
 
     pub fn slots(&self) -> usize {
@@ -154,11 +154,13 @@ impl View {
         self.cells().map(entry).filter(|entry| entry.seq > 0)
     }
 
-    /// Looks up a value for each cell, or lists the entries for which there is none.
+    /// Looks up a value for each cell, or lists the entries for which there is none. Every digest needs
+    /// one, whatever its seq, so no view that hides an annex has all its values.
     pub fn values(&self, find: impl Fn(&Entry) -> Option<Bytes>) -> Result<Vec<Bytes>, Vec<Entry>> {
         let mut missing = Vec::new();
-        let value = |(slot, Version { seq, digest })| {
-            let entry = Some(Entry { slot, seq, digest }).filter(|it| !it.is_void() && seq > 0)?;
+        let value = |(slot, version @ Version { seq, digest })| {
+            let has_value = digest != Digest::VOID && version != Version::default();
+            let entry = has_value.then_some(Entry { slot, seq, digest })?;
             let value = find(&entry);
             missing.extend(value.is_none().then_some(entry));
             value

@@ -107,9 +107,7 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let mut view = View::empty(roster.slots());
     states.first()?.entries.iter().for_each(|entry| _ = view.join(entry));
     let certificate = states[0].snapshot.clone();
-    if view.hash() != certificate.ballot.view
-        || number_at(certificate.ballot.round) != roster.number()
-    {
+    if !certificate.ballot.is_for(&view) || number_at(certificate.ballot.round) != roster.number() {
         return None;
     }
     let snapshot =
@@ -143,7 +141,7 @@ fn whole_in(roster: &Roster, states: &[State], find: impl Fn(&Entry) -> Option<B
     let (mut view, certificate) = (View::empty(roster.slots()), states[last].snapshot.clone());
     states[..=last].iter().for_each(|state| join(&mut view, state));
     let mut whole = match view.values(&find) {
-        Ok(values) if view.hash() == certificate.ballot.view => {
+        Ok(values) if certificate.ballot.is_for(&view) => {
             Arc::new(Snapshot { certificate, view, values, part: None }).into()
         }
         _ => Salvage::default(),

@@ -123,8 +123,7 @@ impl Kernel {
     /// it had voted for the operator's view, so no scan takes the empty one for fresh. `None` unless
     /// `contents` are that view.
     pub fn restart_record(roster: &Roster, contents: &Contents) -> Option<Vec<u8>> {
-        let snapshot =
-            Certificate::restart(roster).filter(|it| it.ballot.view == contents.hash())?;
+        let snapshot = Certificate::restart(roster).filter(|it| contents.is_view_of(&it.ballot))?;
         let (values, entries) = (contents.values().to_vec(), contents.view().entries().collect());
         let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
         let trust = Trust::Sound;

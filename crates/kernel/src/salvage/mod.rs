@@ -195,7 +195,7 @@ impl Salvage {
             let earlier = (number != roster.number()).then(|| roster.earlier(number));
             let roster = earlier.as_ref().map_or(Some(roster), Option::as_ref)?;
             for it in all.views.iter().filter(|it| number_at(it.round()) == number) {
-                let is_its = it.view.hash() == it.certificate.ballot.view;
+                let is_its = it.certificate.ballot.is_for(&it.view);
                 (is_its && it.certificate.is_valid(roster)).then_some(())?;
             }
             for (_, sealed) in all.seals.iter().filter(|it| it.0 == number) {

@@ -3,6 +3,7 @@
 //! Each test runs an attack and its control, which lacks only the trigger. `--nocapture` prints their
 //! simulated times. Liars have the network on their side while they set up, and then it heals.
 
+mod cells;
 mod churn;
 mod climb;
 mod hand_overs;
