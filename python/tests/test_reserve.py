@@ -193,3 +193,30 @@ def test_a_limit_that_the_operator_did_not_sign_is_refused(tmp_path: Path) -> No
     roster = tmp_path / "roster.toml"
     roster.write_text(roster.read_text().replace("limit = 1234", "limit = 4321"))
     assert "has been edited" in run(cluster, "roster", "show")[1]
+
+
+def test_every_period_works_in_a_receipt_and_in_a_command(market: Cluster, sites: Sites) -> None:
+    for period in 2**53 + 1, 10**18, 2**60, 2**63 + 5:
+        claim = {"pool": "line", "period": str(period), "amount": 1, "id": "a"}
+        grant = sites[0].reserve("line", period, 1, id="a")
+        assert grant.period == period
+        for text in curl(market.urls[0], json.dumps(claim))[1], grant.to_json():
+            saved = json.loads(text, parse_int=lambda it: float(it) if len(it) > 15 else int(it))
+            status, words = verify(market, json.dumps(saved).encode())
+            assert (status, f"period {period}," in words) == (0, True), words
+    market.change(0, "pool", "line", "--limit=2000", f"--free-from={2**63 + 6}")
+    assert f"before period {2**63 + 6}" in run(market, "roster", "show")[1]
+    assert [sites[0].free("line", 2**63 + it).limit for it in (5, 6)] == [LINE_KW, 2000]
+
+
+def test_a_repeat_in_a_full_pool_gets_the_first_receipt(market: Cluster, sites: Sites) -> None:
+    first = sites[0].reserve("line", 1, SITE_KW, id="a")
+    market.change(0, "pool", "line", "--limit=1")
+    assert sites[0].reserve("line", 1, SITE_KW, id="a") == first
+    assert verify(market, first.to_json())[0] == 0
+
+
+def test_a_site_outside_a_pool_has_no_claim_to_give_back(market: Cluster, sites: Sites) -> None:
+    market.change(0, "pool", "feeder", "--limit=9", "--site=1=9")
+    with pytest.raises(Refused, match="lists no claim"):
+        sites[0].give_back("feeder", 1, "a")

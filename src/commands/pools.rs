@@ -131,9 +131,8 @@ pub struct FreeFrom {
 
 fn pool_and_period(text: &str) -> Result<(Option<String>, Period), &'static str> {
     let (pool, period) = text.split_once('=').map_or((None, text), |(pool, it)| (Some(pool), it));
-    // TOML has no larger integer.
-    let period = period.trim().parse().ok().filter(|period| i64::try_from(*period).is_ok());
-    Ok((pool.map(|it| it.trim().into()), period.ok_or("a period is a whole number below 2^63")?))
+    let period = period.trim().parse().map_err(|_| "a period is a whole number below 2^64")?;
+    Ok((pool.map(|it| it.trim().into()), period))
 }
 
 impl FreeFrom {

@@ -1,6 +1,7 @@
 //! The slots that a request has chosen, and the path that proves them.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use stillframe_client::Choice;
@@ -9,6 +10,7 @@ use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Path, ViewTree};
 use stillframe_core::members::Members;
 
+use crate::Handle;
 use crate::failure::Failure;
 
 /// `None` is every slot.
@@ -23,11 +25,15 @@ pub(crate) fn has(chosen: &Chosen, slot: u16) -> bool {
     chosen.as_ref().is_none_or(|chosen| chosen.contains(slot))
 }
 
-/// Refuses a choice unless a cluster of so many `slots` has all of it.
-pub(crate) fn among(slots: usize, choice: Option<&str>) -> Result<Chosen, Failure> {
+/// Refuses the choice of a request that waits for `limit`, unless the cluster has all of it.
+pub(crate) async fn read(
+    handle: &Handle,
+    choice: Option<&str>,
+    limit: Duration,
+) -> Result<Chosen, Failure> {
     let Some(text) = choice else { return Ok(None) };
     let choice: Choice = text.parse().map_err(no_such_slot)?;
-    check_last(slots, choice.iter().next_back())?;
+    handle.by_roster(limit, |it| check_last(it.slots(), choice.iter().next_back())).await?;
     Ok(Some(Arc::new(choice.iter().collect())))
 }
 

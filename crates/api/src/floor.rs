@@ -55,6 +55,11 @@ impl Demand {
         [(FLOOR_HEADER, Floor { round, ..self.floor }.to_string())]
     }
 
+    /// For an answer whose head leaves before its views: names the highest round that the node has.
+    pub fn naming_so_far(&self, app: &App) -> Naming {
+        self.naming(self.round().max(app.handle.highest_round()))
+    }
+
     /// A fresh view that is not below the floor. An update gives up its `turn` once it is known to
     /// have a long wait, since a proxy may have put other clients' updates behind it.
     pub async fn scan(

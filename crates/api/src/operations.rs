@@ -179,13 +179,12 @@ pub(crate) async fn scan(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let (limit, proof) = (query.timeout_ms.0, query.proof);
-    let chosen =
-        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
+    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && is_large()
     {
-        let (naming, node, slots) = (demand.naming(demand.round()), app.clone(), chosen.clone());
+        let (naming, node, slots) = (demand.naming_so_far(&app), app.clone(), chosen.clone());
         let scan = async move { fresh_view(&node, &mut demand, limit, &slots, proof).await };
         let items = ahead::answer(app.clone(), reader.account, wish, chosen, query.proof, scan);
         return Ok((naming, unbuffered(CBOR_SEQUENCE, items)));
@@ -249,8 +248,7 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let chosen =
-        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
+    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let _interest = app.handle.choose(Purpose::Updates, &chosen).await?;
@@ -281,8 +279,7 @@ pub(crate) async fn watch(
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let limit = query.timeout_ms.0;
-    let chosen =
-        app.handle.by_roster(|it| chosen::among(it.slots(), query.slots.as_deref())).await?;
+    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     // A guest holds no recent view of these slots until it asks for one.
     let interest = app.handle.choose(Purpose::Watch, &chosen).await?;
     if interest.is_some() {
@@ -295,7 +292,7 @@ pub(crate) async fn watch(
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
     Ok((
-        demand.naming(demand.round()),
+        demand.naming_so_far(&app),
         reader.follow(
             app.handle.clone(),
             interval,

@@ -1,6 +1,8 @@
 //! Reserve, give back, and read what is free.
 
 mod clerk;
+mod patience;
+mod receipts;
 
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::{Duration, SystemTime};
@@ -8,7 +10,6 @@ use std::time::{Duration, SystemTime};
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use stillframe_client::pools::{
@@ -16,37 +17,35 @@ use stillframe_client::pools::{
 };
 use stillframe_client::wire::{BEHIND, Problem};
 use stillframe_core::Roster;
-use stillframe_core::crypto::encode;
 use stillframe_core::members::Members;
 use stillframe_core::roster::pools::Pool;
 use stillframe_reserve::{
-    CLAIMS_A_PERIOD_MAX, Grant, Haste, Name, Outcome, Period, Receipt, Refusal, Request, Seen,
-    Tally,
+    CLAIMS_A_PERIOD_MAX, Grant, Name, Outcome, Period, Refusal, Request, Seen, Tally,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::IntoParams;
 
 use self::clerk::{Clerk, Sight};
+use self::receipts::Receipts;
 use crate::app::App;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
-use crate::handle::Purpose;
+use crate::handle::{Interest, Purpose};
 use crate::operations::{default_timeout, late};
 use crate::request::{Millis, Params, Upload};
 
-/// A call expects its rivals to step back for this much of its time, up to [`PATIENCE_MAX`].
-const PATIENT_SHARE: f64 = 0.4;
-const PATIENCE_MAX: Duration = Duration::from_secs(8);
-/// A call that still waits for rivals after this much of its time is refused, so that it ends with
-/// an answer and not with an unknown outcome.
-const CONTEST_SHARE: f64 = 0.75;
+/// A light site follows no rounds, so a call that waits there looks at its rivals this often.
+const LOOK_GAP: Duration = Duration::from_millis(100);
 /// An error names no more pools than this.
 const POOLS_NAMED_MAX: usize = 10;
 
 #[derive(Default)]
 pub(crate) struct Reservations {
     clerk: OnceLock<Clerk>,
+    receipts: Receipts,
+    /// One of a light site's calls looks at the rivals for all.
+    looking: tokio::sync::Mutex<()>,
     /// The claims in the last scan, most of which the next need not decode again.
     scanned: Mutex<Option<Seen>>,
 }
@@ -106,9 +105,7 @@ pub(crate) async fn reserve(
     let receipt = keys.and_then(|keys| {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let grant = Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms };
-        grant.is_proved_by(&sight.seen).then_some(())?;
-        let receipt = Receipt::sign(grant, &sight.seen.roster, &sight.snapshot, keys)?;
-        Some(BASE64.encode_to_string(encode(&receipt)))
+        app.reservations.receipts.of(grant, &sight, keys)
     });
     let (reason, message) = refusal.map(|it| (it.code().into(), it.to_string())).unzip();
     let granted = outcome == Outcome::Granted;
@@ -221,10 +218,13 @@ impl<'a> Visit<'a> {
         json.end().map(|()| request).map_err(|it| wrong(&it))
     }
 
-    /// A view with at least the `chosen` slots.
+    /// A certified view with at least the `chosen` slots.
     async fn scan(&mut self, chosen: &Chosen) -> Result<Sight, Failure> {
         let (app, deadline) = (self.app, self.start + self.limit);
-        let Ok(fresh) = timeout_at(deadline, self.demand.scan(app, chosen, &mut None)).await else {
+        // A grant may come to rest on it, and its receipt needs the certificate.
+        let scan =
+            async { app.handle.certified(self.demand.scan(app, chosen, &mut None).await?).await };
+        let Ok(fresh) = timeout_at(deadline, scan).await else {
             self.demand.check(self.limit)?;
             return Err(late(app, format!("No scan finished in {:?}.", self.limit)).await);
         };
@@ -234,6 +234,22 @@ impl<'a> Visit<'a> {
         })?;
         *last = Some(sight.seen.clone());
         Ok(sight)
+    }
+
+    /// A view with every site that shares a pool with this one. While `interest` is kept, a light site's
+    /// acknowledgments have those too.
+    async fn scan_rivals(&mut self, interest: &mut Option<Interest>) -> Result<Sight, Failure> {
+        let (handle, me) = (&self.app.handle, self.app.handle.slot());
+        loop {
+            let roster = handle.roster();
+            let rivals = handle.is_guest().then(|| sites_of(&roster, roster.pools().of(me)));
+            *interest = handle.choose(Purpose::Updates, &rivals).await?;
+            let fresh = self.scan(&rivals).await?;
+            // The scan may bring a guest word of a later roster, whose pools have more sites.
+            if fresh.seen.roster.pools().of(me).all(|it| fresh.seen.covers(it)) {
+                return Ok(fresh);
+            }
+        }
     }
 
     /// A grant, a refusal, or what is kept.
@@ -261,37 +277,45 @@ impl<'a> Visit<'a> {
         let roster = handle.roster();
         let name = Name::new(me, pool_in(&roster, pool)?.number, period, id);
         if !is_in_pool() {
+            if matches!(request, Request::GiveBack { .. }) {
+                return Err(unknown_claim());
+            }
             let fresh = self.scan(&chosen::none()).await?;
             return Ok((Outcome::Refused(Refusal::Rating), Arc::new(fresh)));
         }
         // Every call begins from a fresh view. It is above the caller's floor, and shows what another
         // process with this key has been granted.
-        let (fresh, _interest) = loop {
-            let roster = handle.roster();
-            let rivals = handle.is_guest().then(|| sites_of(&roster, roster.pools().of(me)));
-            let interest = handle.choose(Purpose::Updates, &rivals).await?;
-            let fresh = self.scan(&rivals).await?;
-            // The scan may bring a guest word of a later roster, whose pools have more sites.
-            if fresh.seen.roster.pools().of(me).all(|it| fresh.seen.covers(it)) {
-                break (fresh, interest);
-            }
-        };
+        let (asked, mut interest) = (Instant::now(), None);
+        let fresh = self.scan_rivals(&mut interest).await?;
+        let contest = patience::contest(&roster, pool_in(&roster, pool)?, asked.elapsed());
         // A light site's limit may have fallen below the value that the claim is signed with.
         handle.check_limits(handle.value_bytes(), limit).await?;
         let scanned = fresh.snapshot.clone();
         let clerk = app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh));
         let answer = async {
             let mut call = clerk.call(name, request, scanned).await;
-            let patience = limit.mul_f64(PATIENT_SHARE).min(PATIENCE_MAX);
-            for (wait, haste) in
-                [(patience, Haste::Impatient), (limit.mul_f64(CONTEST_SHARE), Haste::Out)]
-            {
-                match timeout_at(start + wait, &mut call.answer).await {
-                    Ok(answer) => return answer,
-                    Err(_) => call.hurry(haste),
+            let hurried = async {
+                for (wait, haste) in patience::steps(limit, contest) {
+                    match timeout_at(start + wait, &mut call.answer).await {
+                        Ok(answer) => return answer,
+                        Err(_) => call.hurry(haste),
+                    }
                 }
+                (&mut call.answer).await
+            };
+            let looks = async {
+                let _turn = app.reservations.looking.lock().await;
+                loop {
+                    sleep(LOOK_GAP).await;
+                    if let Ok(fresh) = self.scan_rivals(&mut interest).await {
+                        clerk.show(name, fresh.snapshot);
+                    }
+                }
+            };
+            tokio::select! {
+                answer = hurried => answer,
+                never = looks, if handle.is_guest() => never,
             }
-            (&mut call.answer).await
         };
         match timeout_at(start + limit, answer).await {
             Ok(Ok((Outcome::Unknown, _))) => Err(unknown_claim()),

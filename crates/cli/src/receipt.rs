@@ -31,6 +31,7 @@ struct Saved {
     granted: bool,
     slot: u16,
     pool: String,
+    #[serde(deserialize_with = "stillframe_client::pools::period::deserialize_saved")]
     period: u64,
     amount: u64,
     id: String,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Claim {
     pub pool: String,
     /// Any number, as long as all sites give the same one to the same span of time.
-    #[serde(deserialize_with = "whole")]
+    #[serde(deserialize_with = "period::deserialize")]
     pub period: u64,
     #[cfg_attr(feature = "utoipa", schema(minimum = 1))]
     #[serde(deserialize_with = "whole")]
@@ -49,6 +49,43 @@ fn whole<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
     whole.ok_or_else(|| serde::de::Error::custom(format!("{number} is not a whole number from 0")))
 }
 
+/// A period in JSON. JavaScript and jq round large numbers, so those can travel as text.
+pub mod period {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+    use serde_json::Value;
+
+    /// Whether a double holds it, and is printed with the same digits.
+    fn survives(period: u64) -> bool {
+        period as f64 as u64 == period && (period as f64).to_string() == period.to_string()
+    }
+
+    pub fn serialize<S: Serializer>(period: &u64, to: S) -> Result<S::Ok, S::Error> {
+        if survives(*period) { to.serialize_u64(*period) } else { to.collect_str(period) }
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+        match Value::deserialize(from)? {
+            Value::String(text) => (text.parse().ok().filter(|period| *period >= 1 << 53))
+                .ok_or_else(|| Error::custom("only a whole number from 2^53 on may be text")),
+            number => super::whole(number).map_err(Error::custom),
+        }
+    }
+
+    /// The same for an answer that another program has saved, perhaps as `1e+18`.
+    pub fn deserialize_saved<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+        let value = Value::deserialize(from)?;
+        let printed = value.as_f64().and_then(|it| it.to_string().parse().ok());
+        deserialize(value).or_else(|error| printed.ok_or(Error::custom(error)))
+    }
+
+    #[cfg(feature = "utoipa")]
+    pub(super) fn schema() -> utoipa::openapi::Object {
+        use utoipa::openapi::schema::{Object, SchemaType, Type};
+        Object::with_type(SchemaType::from_iter([Type::Integer, Type::String]))
+    }
+}
+
 /// Many programs number their bids.
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "an id is text or a whole number")]
@@ -83,6 +120,9 @@ pub struct Reservation {
     pub granted: bool,
     pub slot: u16,
     pub pool: String,
+    /// It is text if a reader that holds numbers as doubles would change it.
+    #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
     pub period: u64,
     pub amount: u64,
     /// The caller's, or else one that the node drew. Giving back takes it.
@@ -104,7 +144,7 @@ pub struct Reservation {
 #[serde(deny_unknown_fields)]
 pub struct GiveBack {
     pub pool: String,
-    #[serde(deserialize_with = "whole")]
+    #[serde(deserialize_with = "period::deserialize")]
     pub period: u64,
     #[serde(deserialize_with = "id")]
     #[cfg_attr(feature = "utoipa", schema(min_length = 1, max_length = 200))]

@@ -18,10 +18,14 @@ pub enum Request {
 pub enum Haste {
     #[default]
     Patient,
-    /// It takes what they leave.
+    /// It takes what they leave, but keeps its turn: slow ones have had no time to step back.
+    Firm,
+    /// It takes what they leave, and makes way for claims that fit there.
     Impatient,
     /// It would rather be refused than wait.
     Out,
+    /// It has no time to step back before it is refused.
+    Last,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

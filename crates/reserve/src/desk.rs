@@ -196,13 +196,13 @@ impl Desk {
             // The site has only just joined the pool, and its next acknowledgment will show that.
             let is_early = !self.is_lost
                 && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool);
-            if is_early || is_new && !waiting.is_empty() && haste != Haste::Out {
+            if is_early || is_new && !waiting.is_empty() && haste < Haste::Out {
                 waiting.push_back(arrival);
                 continue;
             }
             match self.admit(arrival, seen) {
                 // The calls before it may make room.
-                Err(Outcome::Full) if !self.cases.is_empty() && haste != Haste::Out => {
+                Err(Outcome::Full) if !self.cases.is_empty() && haste < Haste::Out => {
                     waiting.push_back(arrival);
                 }
                 Err(outcome) => self.answers.push_back((call, outcome)),
@@ -297,10 +297,11 @@ impl Desk {
                 self.close(name, Outcome::Granted);
                 continue;
             }
-            let is_asked = matches!(claim.stage, Stage::Asked(_));
-            match refusal(&tally, &plan, me, claim, self.cases[&name].haste == Haste::Out) {
+            let (is_asked, haste) =
+                (matches!(claim.stage, Stage::Asked(_)), self.cases[&name].haste);
+            match refusal(&tally, &plan, me, claim, haste >= Haste::Out) {
                 // It steps back first, so that its amount is free by the time its caller hears.
-                Some(_) if is_asked => self.step(name, false, seen.round),
+                Some(_) if is_asked && haste < Haste::Last => self.step(name, false, seen.round),
                 Some(refusal) => self.close(name, Outcome::Refused(refusal)),
                 None => self.step(name, plan.ahead.contains(&name.tag), seen.round),
             }
@@ -318,19 +319,24 @@ impl Desk {
     fn plan(&self, seen: &Seen, pool: &Pool, period: Period) -> Plan {
         let claims = |slot| if slot == self.me { Some(&self.claims) } else { seen.claims(slot) };
         let tally = Tally::by(seen, claims, pool, period);
-        let mut cases = cases_in(&self.cases, pool.number, period);
-        Plan::of(&tally, self.me, seen.round, cases.all(|case| case.haste == Haste::Patient))
+        let haste = cases_in(&self.cases, pool.number, period).map(|case| case.haste).max();
+        Plan::of(&tally, self.me, seen.round, haste.unwrap_or_default())
     }
 
     /// Has an undecided claim go ahead, or step back.
     fn step(&mut self, name: Name, is_ahead: bool, round: Round) {
-        if let Some((claim, case)) = self.claims.find(name).zip(self.cases.get_mut(&name))
-            && let Some(since) = claim.since()
-            && claim.counts() != is_ahead
-        {
-            let since = if age(since, round) < STALE_ROUNDS { since } else { round };
+        let Some((claim, case)) = self.claims.find(name).zip(self.cases.get_mut(&name)) else {
+            return;
+        };
+        let Some(since) = claim.since() else { return };
+        let is_stale = age(since, round) >= STALE_ROUNDS;
+        if claim.counts() != is_ahead {
+            let since = if is_stale { round } else { since };
             claim.stage = if is_ahead { Stage::Asked(since) } else { Stage::Waiting(since) };
             (case.from, self.is_changed) = (self.written + 1, true);
+        } else if is_stale && !is_ahead && case.haste > Haste::Patient {
+            // Rivals that take each other for dead would all go ahead at once.
+            (claim.stage, self.is_changed) = (Stage::Waiting(round), true);
         }
     }
 

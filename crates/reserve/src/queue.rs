@@ -10,7 +10,7 @@ use stillframe_kernel::lattice::Round;
 use stillframe_kernel::roster::first_round_at;
 
 use crate::claims::{Claim, Tag, sum};
-use crate::{Amount, Tally};
+use crate::{Amount, Haste, Tally};
 
 /// A site that has lost patience takes a claim that is undecided after this long for a dead site's.
 pub const STALE_ROUNDS: Round = 12;
@@ -22,7 +22,7 @@ pub(crate) fn age(since: Round, round: Round) -> Round {
 
 /// How one site's undecided claims on one period stand.
 pub(crate) struct Plan {
-    /// What the pool has left beside the claims that will stay, or `None` if those are over its limit.
+    /// What the pool has left beside the claims that are decided, or `None` if those are over its limit.
     pub pool_room: Option<Amount>,
     /// The same for the site's rating.
     pub own_room: Option<Amount>,
@@ -31,16 +31,27 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    pub fn of(tally: &Tally, me: NodeId, round: Round, haste: Haste) -> Self {
+        let mut plan = Self::by(tally, me, round, haste == Haste::Patient);
+        if haste == Haste::Firm {
+            let first = Self::by(tally, me, round, true).ahead;
+            let own = tally.count(me).into_iter().flat_map(|own| own.claims);
+            plan.ahead
+                .extend(own.filter(|it| it.counts() && first.contains(&it.tag)).map(|it| it.tag));
+        }
+        plan
+    }
+
     /// A site that is not patient expects no rival to step back, since a liar or a dead site will not.
-    pub fn of(tally: &Tally, me: NodeId, round: Round, is_patient: bool) -> Self {
+    fn by(tally: &Tally, me: NodeId, round: Round, is_patient: bool) -> Self {
         let is_queued = |slot: NodeId, claim: &Claim| {
             claim
                 .since()
                 .is_some_and(|since| slot == me || is_patient || age(since, round) < STALE_ROUNDS)
         };
         let stays = |slot: NodeId, claim: &Claim| claim.counts() && !is_queued(slot, claim);
-        let staying = tally.counts.iter().map(|site| site.amount_of(|it| stays(site.slot, it)));
-        let pool_room = tally.limit.checked_sub(sum(staying));
+        let decided = tally.counts.iter().map(|site| site.amount_of(|it| it.since().is_none()));
+        let pool_room = tally.limit.checked_sub(sum(decided));
         let own = tally.count(me);
         let own_room =
             own.and_then(|own| own.rating.checked_sub(own.unbounded(|it| stays(me, it))));

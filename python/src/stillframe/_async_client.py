@@ -17,7 +17,7 @@ from ._floors import named_in
 from ._lanes import Lane
 from ._newest import NewestView
 from ._order import Order
-from ._pools import Kept, Reservation, Room
+from ._pools import Kept, Reservation, Room, reservation_in
 from ._scans import Scans
 from ._transport import FilePath, Query, Transport
 from ._types import Ack, Issued, Status, UpdatedAnswer, View
@@ -206,7 +206,9 @@ class AsyncClient:
         Calls with the same pool, period and `id` are one claim, so repeat after `OutcomeUnknown`.
         """
         claim = {"pool": pool, "period": period, "amount": amount, "id": id, "receipt": receipt}
-        return await self._post(Reservation, "v1/reserve", claim, timeout)
+        answer = await self._post(dict[str, object], "v1/reserve", claim, timeout)
+        with self._transport.own_errors(self.timeout, value=b""):
+            return reservation_in(answer)
 
     async def give_back(
         self, pool: str, period: int, id: str, *, keep: int = 0, timeout: float | None = None

@@ -24,7 +24,17 @@ class Reservation(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def to_json(self) -> bytes:
         """The grant as `stillframe verify` reads it."""
-        return msgspec.json.encode(self)
+        # JavaScript and jq would round a larger number.
+        period = self.period if self.period < 2**53 else str(self.period)
+        return msgspec.json.encode(msgspec.to_builtins(self) | {"period": period})
+
+
+def reservation_in(answer: dict[str, object]) -> Reservation:
+    """A node sends a large period as text."""
+    period = answer.get("period")
+    if isinstance(period, str) and period.isdecimal():
+        period = int(period)
+    return msgspec.convert(answer | {"period": period}, Reservation)
 
 
 class Holder(msgspec.Struct, frozen=True):

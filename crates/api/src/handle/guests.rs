@@ -24,8 +24,8 @@ pub enum Purpose {
     Watch,
 }
 
-/// How long a refusal may wait for word of a later roster.
-const ROSTER_WAIT: Duration = Duration::from_secs(2);
+/// A refusal waits for word of a later roster for this much of its request's time.
+const ROSTER_SHARE: f64 = 0.75;
 
 /// A [`Command::Choose`] that lasts until this is dropped.
 pub(crate) struct Interest(Handle, RequestId);
@@ -66,16 +66,24 @@ impl Handle {
         Ok(request.map(|request| Interest(self.clone(), request)))
     }
 
-    /// What `check` says of the roster. An idle guest may have missed a change, so it polls before it refuses.
+    /// What `check` says of the roster, for a request that waits for `limit`. The node may have missed
+    /// a change, so it refuses only after a scan.
     pub(crate) async fn by_roster<T>(
         &self,
+        limit: Duration,
         check: impl Fn(&Roster) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        match check(&self.roster()) {
-            Err(_) if self.is_guest() => {}
-            outcome => return outcome,
+        if let Ok(allowed) = check(&self.roster()) {
+            return Ok(allowed);
         }
-        timeout(ROSTER_WAIT, self.scan_of(&chosen::none())).await.ok();
+        let unsure = |_| {
+            let message = "this node's roster does not allow the request, and no quorum said in time \
+                           whether there is a later one: `stillframe status` says why";
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message)
+        };
+        timeout(limit.mul_f64(ROSTER_SHARE), self.scan_of(&chosen::none()))
+            .await
+            .map_err(unsure)??;
         check(&self.roster())
     }
 
@@ -99,7 +107,7 @@ impl Handle {
             }
             _ => Ok(()),
         };
-        self.by_roster(fits).await?;
+        self.by_roster(limit, fits).await?;
         let newest = self.0.newest.borrow();
         if newest.evidence.iter().any(|proof| proof.0.entry.slot == slot) {
             let message = "this light site's key has signed two values for one seq, so the voters \

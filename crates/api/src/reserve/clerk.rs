@@ -76,9 +76,14 @@ impl Clerk {
         let (id, (reply, answer)) =
             (self.next_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
         let call = Call { clerk: self, id, name, answer };
-        call.send(Letter::Show(scanned));
+        self.show(name, scanned);
         call.send(Letter::Call(request, reply, place));
         call
+    }
+
+    /// Passes on a view that was scanned for the sake of that claim.
+    pub(super) fn show(&self, name: Name, scanned: Arc<Snapshot>) {
+        self.letters.send((CallId::MAX, name, Letter::Show(scanned))).ok();
     }
 }
 

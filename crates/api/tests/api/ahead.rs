@@ -228,3 +228,16 @@ async fn an_end_lists_only_what_has_changed_and_marks_come_and_go() {
         assert!(metered.take() < 1000 + usize::from(is_marked) * VALUE_BYTES);
     }
 }
+
+#[tokio::test]
+async fn a_head_that_leaves_before_its_view_gives_the_nodes_round_as_the_floor() {
+    let (node, ..) = with_a_view().await;
+    for head in ["GET /v1/scan\nAccept: application/cbor\nStillframe-Held: none", "GET /v1/watch"] {
+        let mut stream = crate::fixture::send(node.address, head, b"").await;
+        let mut answer = String::new();
+        while !answer.ends_with("\r\n\r\n") {
+            answer.push(stream.read_u8().await.unwrap().into());
+        }
+        assert!(answer.contains(&format!("stillframe-floor: {:032}.1\r", 0)), "{answer}");
+    }
+}

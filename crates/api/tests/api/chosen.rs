@@ -95,7 +95,10 @@ async fn a_wrong_choice_is_refused_before_anything_is_done() {
     let mut node = Served::start(4).await;
     for route in ["GET /v1/scan", "GET /v1/watch", "POST /v1/update-then-scan"] {
         for slots in ["0,4", "0-65535", "", "2-1"] {
-            let (status, answer) = ask(node.address, &format!("{route}?slots={slots}"), b"").await;
+            let head = format!("{route}?slots={slots}");
+            let call = ask(node.address, &head, b"");
+            let ((status, answer), queued) = crate::fences::drive(&mut node, &mut 1, call).await;
+            assert!(queued.is_empty());
             assert_eq!(
                 (status, answer["error"].as_str()),
                 (422, Some("no_such_slot")),
@@ -104,4 +107,15 @@ async fn a_wrong_choice_is_refused_before_anything_is_done() {
         }
     }
     assert!(node.inbox.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_scan_does_not_say_that_a_slot_is_lacking() {
+    let node = Served::start(4).await;
+    for route in ["GET /v1/scan", "GET /v1/watch", "POST /v1/update-then-scan"] {
+        for (slots, expected) in [("4", 503), ("2-1", 422)] {
+            let head = format!("{route}?slots={slots}&timeout_ms=20");
+            assert_eq!(ask(node.address, &head, b"").await.0, expected, "{head}");
+        }
+    }
 }

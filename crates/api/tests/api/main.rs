@@ -11,6 +11,7 @@ mod http2;
 mod marks;
 mod operations;
 mod refusals;
+mod reservations;
 mod salvages;
 mod snapshots;
 mod stuck;

@@ -46,6 +46,13 @@ impl Terms {
         self.ratings.get(&slot).copied().unwrap_or(self.rating)
     }
 
+    fn raise_ratings_to(&mut self, other: &Self) {
+        let rated = self.ratings.keys().chain(other.ratings.keys());
+        self.ratings =
+            rated.map(|it| (*it, self.rating_of(*it).max(other.rating_of(*it)))).collect();
+        self.rating = self.rating.max(other.rating);
+    }
+
     pub fn check(&self) -> Result<(), PoolError> {
         let is_plain = self.name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
         if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
@@ -126,16 +133,14 @@ pub struct Pool {
     pub number: u16,
     pub terms: Terms,
     pub doubts: Vec<Doubt>,
+    /// It has each site's highest rating so far, which a call looks up for every site.
+    highest: Terms,
 }
 
 impl Pool {
     /// The highest rating that the site has ever had.
     pub fn highest_rating(&self, slot: NodeId) -> Amount {
-        let earlier = self.doubts.iter().filter_map(|doubt| match &doubt.cause {
-            Cause::Ratings(terms) => Some(terms),
-            _ => None,
-        });
-        earlier.chain([&self.terms]).map(|terms| terms.rating_of(slot)).max().unwrap_or(0)
+        self.highest.rating_of(slot)
     }
 
     /// The sites that are in the pool or have been, of a roster with that many slots.
@@ -232,13 +237,15 @@ impl Pools {
             (PoolEdit::Set(_), None) if count == POOLS_MAX => return Err(PoolError::TooMany),
             (PoolEdit::Set(terms), None) => {
                 terms.check()?;
-                self.all.push(Pool { number: count as u16, terms: terms.clone(), doubts: vec![] });
+                let (terms, highest) = (terms.clone(), terms.clone());
+                self.all.push(Pool { number: count as u16, terms, doubts: vec![], highest });
             }
             (PoolEdit::Set(_), Some(_)) if roster == 0 => {
                 return Err(PoolError::Twice(name.clone()));
             }
             (PoolEdit::Set(terms), Some(pool)) => {
                 terms.check()?;
+                pool.highest.raise_ratings_to(terms);
                 let old = std::mem::replace(&mut pool.terms, terms.clone());
                 let mut rated = old.ratings.keys().chain(terms.ratings.keys());
                 let is_lowered = terms.rating < old.rating

@@ -123,7 +123,7 @@ fn rivals_end_as_well_through_a_change_of_the_roster() {
 fn a_repeated_id_claims_once_and_undoes_no_grant() {
     let (call, rival) = (reserve(0, 1, 0, 6), [reserve(1, 1, 0, 6)]);
     search(World::new(3, terms()), &[&[call.clone(), call.clone()], &rival], nobody_starves);
-    for end in [Cancel(0), Hurry(0, Haste::Out)] {
+    for end in [Cancel(0), Hurry(0, Haste::Out), Hurry(0, Haste::Last)] {
         never_oversells(terms(), &[&[call.clone(), Crash(0), call.clone(), end.clone()], &rival]);
         never_oversells(terms(), &[&[call.clone(), call.clone(), end], &rival]);
     }

@@ -45,8 +45,8 @@ impl Fleet {
         }
     }
 
-    fn lose_patience(&mut self) {
-        self.world.ids().for_each(|id| _ = self.take(Step::Hurry(id, Haste::Impatient)));
+    fn hurry(&mut self, haste: Haste) {
+        self.world.ids().for_each(|id| _ = self.take(Step::Hurry(id, haste)));
     }
 
     /// How many waves it took until every call had ended.
@@ -55,7 +55,7 @@ impl Fleet {
         while self.world.calls.values().any(|(_, outcome)| outcome.is_none()) {
             self.wave();
             waves += 1;
-            (waves == 10).then(|| self.lose_patience());
+            (waves == 10).then(|| self.hurry(Haste::Impatient));
             assert!(waves < 100, "a call never ends");
         }
         self.wave();
@@ -139,7 +139,7 @@ fn liars_that_never_step_back_keep_back_their_claims_and_no_more() {
         fleet.take(Steal(5, undecided(5, 2)));
         (0..4).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 5)));
         (0..waves).for_each(|_| fleet.wave());
-        fleet.lose_patience();
+        fleet.hurry(Haste::Impatient);
         (0..3).for_each(|_| fleet.wave());
         assert_eq!(fleet.world.sold(1, |_| true), 5);
     }
@@ -161,7 +161,12 @@ fn a_dead_sites_claim_counts_and_nobody_waits_for_it_for_ever() {
     fleet.take(reserve(0, 1, 0, 6));
     fleet.wave();
     fleet.take(Die(0));
-    assert_eq!(fleet.call(reserve(1, 1, 0, 5)), Refused(Refusal::Limit));
+    let call = fleet.take(reserve(1, 1, 0, 5));
+    for haste in [Haste::Impatient, Haste::Out] {
+        (0..20).for_each(|_| fleet.wave());
+        fleet.hurry(haste);
+    }
+    assert_eq!(fleet.world.calls[&call].1, Some(Refused(Refusal::Contested)));
     assert_eq!(fleet.call(reserve(1, 1, 1, 4)), Granted);
 }
 
@@ -287,4 +292,26 @@ fn each_doubt_lasts_until_the_period_that_the_operator_names() {
         assert_eq!([fleet.free(4), fleet.free(5)], [in_doubt, after]);
         assert_eq!(fleet.call(reserve(0, 5, 0, RATING)), Granted);
     }
+}
+
+#[test]
+fn the_first_of_slow_rivals_keeps_its_turn_and_wins_with_their_next_writes() {
+    for haste in [Haste::Patient, Haste::Firm] {
+        let mut fleet = Fleet::new(6, terms());
+        (0..6).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 6)));
+        fleet.take(Age(100));
+        fleet.hurry(haste);
+        (0..2).for_each(|_| fleet.wave());
+        assert_eq!(fleet.world.sold(1, |_| true), 6);
+    }
+}
+
+#[test]
+fn a_sites_highest_rating_is_known_without_a_walk_through_the_doubts() {
+    let mut fleet = Fleet::new(3, Terms { ratings: [(1, 2)].into(), ..terms() });
+    fleet.take(Change(Rating(9), None));
+    fleet.take(Change(Rating(1), None));
+    let mut pool = fleet.world.view.roster.pools().all()[0].clone();
+    pool.doubts.clear();
+    assert_eq!([0, 1].map(|slot| pool.highest_rating(slot)), [9, 2]);
 }
