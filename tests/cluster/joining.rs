@@ -1,6 +1,7 @@
 //! Sites join with one visit, and the operator applies a host list that names them.
 
 use std::fs;
+use std::net::TcpListener;
 
 use rustix::process::Signal;
 
@@ -42,8 +43,12 @@ impl Cluster {
 }
 
 async fn named_cluster() -> Cluster {
-    let mut cluster = Cluster::empty(4);
-    cluster.list(0..4, 7);
+    named_cluster_of(4).await
+}
+
+async fn named_cluster_of(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::empty(nodes);
+    cluster.list(0..nodes, 7);
     cluster
         .operate(&format!("init --hosts=hosts.csv --dir=. --api-port={}", cluster.ports.api(0)))
         .unwrap();
@@ -111,6 +116,7 @@ async fn a_site_that_waits_can_be_stopped_and_can_become_a_light_site() {
     assert_says(cluster.operate("join first.toml --dir=node-0").unwrap_err(), "not be overwritten");
     cluster.start(node);
     cluster.process(node).logs("waiting for the operator").await;
+    cluster.process(node).signal(Signal::HUP);
     cluster.process(node).signal(Signal::TERM);
     assert!(cluster.nodes[node].take().unwrap().exit().await.success());
 
@@ -133,4 +139,64 @@ fn a_name_that_is_another_sites_slot_is_not_guessed() {
     assert_says(retire("3").unwrap_err(), "slot:3 or name:3");
     assert_says(retire("slot:3").unwrap(), "slot 3 (4) is retired");
     assert_says(retire("name:3").unwrap(), "slot 2 (3) is retired");
+}
+
+#[tokio::test]
+async fn a_pending_period_is_not_carried_out_by_a_command_that_names_a_later_one() {
+    let cluster = named_cluster().await;
+    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    cluster.operate("roster retire 3 --free-from=100").unwrap();
+    // Feeder 8 gives the command edits of its own.
+    for (feeder, flags) in [(7, " --free-from=221"), (8, " --free-from=221"), (7, "")] {
+        cluster.list(0..3, feeder);
+        assert_says(cluster.apply(flags).unwrap_err(), "signed with --free-from line=100");
+    }
+    assert_says(cluster.operate("roster retire 2 --free-from=221").unwrap_err(), "line=100");
+    assert_says(cluster.apply(" --free-from=100").unwrap(), "with 3 voters");
+}
+
+#[tokio::test]
+async fn all_voters_are_replaced_by_way_of_the_first_with_one_dead() {
+    let mut cluster = named_cluster().await;
+    cluster.kill(3);
+    until("it is missed", async || !cluster.client(0).status().await.unwrap().has_vote_of(3)).await;
+    let new = Vec::from_iter((0..4).map(|_| cluster.visit()));
+    new.iter().for_each(|node| cluster.start(*node));
+    cluster.list(new.clone(), 7);
+    cluster.apply(" --retire --wait=60").unwrap();
+    for node in new {
+        cluster.ready(node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_row_keeps_its_port_and_no_rival_of_a_step_is_signed() {
+    let mut cluster = named_cluster().await;
+    fs::write(cluster.dir.path().join("hosts.csv"), "host,nodes\n127.0.0.1,4\n").unwrap();
+    assert_says(cluster.apply(" --dry-run").unwrap(), "of which 0 are new or changed");
+
+    // The plan stops halfway, since none of the new sites runs.
+    (0..6).for_each(|_| _ = cluster.visit());
+    cluster.list(0..10, 7);
+    let has_a_step = async || {
+        cluster.apply(" --wait=0").unwrap_err();
+        cluster.copy("node-0/roster.toml", "members.toml");
+        !cluster.operate("roster show --roster=members.toml").unwrap().contains("Roster 0 ")
+    };
+    until("a member has saved a step", has_a_step).await;
+    let rival = cluster.operate("roster move 1 --region=west --roster=members.toml");
+    assert_says(rival.unwrap_err(), "already signed");
+}
+
+#[tokio::test]
+async fn no_step_waits_for_dead_sites_that_the_plan_retires() {
+    let mut cluster = named_cluster_of(7).await;
+    [5, 6].into_iter().for_each(|node| cluster.kill(node));
+    let new = [cluster.visit(), cluster.visit()];
+    new.into_iter().for_each(|node| cluster.start(node));
+    cluster.list((0..5).chain(new), 7);
+    assert_says(cluster.apply(" --retire --wait=60").unwrap(), "with 7 voters");
+    for node in new {
+        cluster.ready(node).await;
+    }
 }

@@ -38,11 +38,16 @@ async fn no_version_is_signed_or_taken_that_the_voters_do_not_speak() {
     assert_says(cluster.operate("roster show").unwrap(), "Roster 0 ");
 
     cluster.sign_version(UNSPOKEN);
-    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "this program speaks only");
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "4 voters would be left behind");
+    let refusal = cluster.client(0).submit_roster(cluster.last_change("roster.toml")).await;
+    assert_says(refusal.unwrap_err().to_string(), "this program speaks only");
     // The way back is a switch like any other.
     assert_says(switch(WIRE_VERSION, "").unwrap_err(), "give --leave-behind 1");
     let said = switch(WIRE_VERSION, "--leave-behind=1 --dry-run").unwrap();
     assert_says(said, &format!("Wire version: {WIRE_VERSION}"));
+    // It leads through the pending switch, about which the voters are asked too.
+    let said = switch(WIRE_VERSION, "--leave-behind=1").unwrap_err();
+    assert_says(said, &format!("roster 1 would put wire version {UNSPOKEN} in force"));
     assert_eq!(cluster.client(0).status().await.unwrap().roster, 0);
 }
 

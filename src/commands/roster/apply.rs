@@ -4,16 +4,18 @@
 //! nothing more to sign, and goes on where the first has stopped.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use stillframe_cli::{Connection, say};
 use stillframe_client::{Error, Status};
 use stillframe_config::read_roster;
 use stillframe_core::Roster;
+use stillframe_core::roster::Edit;
 
 use super::{Operator, names, submit};
-use crate::commands::{PEER_PORT_DEFAULT, port};
+use crate::commands::port;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -25,9 +27,10 @@ pub struct Apply {
     /// A folder with the public.key of each new or re-keyed site, renamed HOST.key or HOST-PORT.key
     #[arg(long, value_name = "DIR")]
     pub keys: Option<PathBuf>,
-    /// The peer port of a host's first node; its others count up from there
-    #[arg(long, default_value_t = PEER_PORT_DEFAULT, value_parser = port())]
-    pub peer_port: u16,
+    /// The peer port of a host's first node; its others count up from there [default: a site's
+    /// present port, or 11400 on a new host]
+    #[arg(long, value_parser = port())]
+    pub peer_port: Option<u16>,
     /// Retire the voters that the table lacks
     #[arg(long)]
     pub retire: bool,
@@ -36,9 +39,26 @@ pub struct Apply {
     wait: u32,
     #[command(flatten)]
     pub connection: Connection,
+    /// The node's status from just before the plan is made. A dry run has none.
+    #[arg(skip)]
+    fleet: OnceLock<Box<Status>>,
 }
 
 impl Apply {
+    pub fn note_fleet(&self, status: Status) {
+        self.fleet.get_or_init(|| status.into());
+    }
+
+    /// Dead sites leave first, since they only raise the quorum. The node that takes the steps leaves last.
+    pub fn order(&self, edits: &mut [Edit]) {
+        let Some(status) = self.fleet.get() else { return };
+        edits.sort_by_key(|edit| match edit {
+            Edit::Retire(slot) if *slot == status.slot => 2,
+            Edit::Retire(slot) if !status.has_vote_of(*slot) => 0,
+            _ => 1,
+        });
+    }
+
     /// Submits each change of the file that is not in force yet.
     pub async fn carry_out(&self, operator: &Operator) -> Result<()> {
         let roster = read_roster(&operator.file.roster)?;
@@ -47,7 +67,7 @@ impl Apply {
         let first = (client.status().await?.roster + 1).min(roster.number()).max(1);
         for next in (first..=roster.number()).flat_map(|number| roster.earlier(number)) {
             let (number, began, mut said) = (next.number(), Instant::now(), String::new());
-            while let Some(why) = attempt(operator, &self.connection, &next).await? {
+            while let Some(why) = attempt(operator, &self.connection, &next, &roster).await? {
                 if began.elapsed() >= Duration::from_secs(self.wait.into()) {
                     bail!(
                         "Roster {number} still waits. {why} Run the same command again to go on."
@@ -68,16 +88,22 @@ impl Apply {
     }
 }
 
-/// Puts `next` in force, or says what may yet pass and keeps it out.
+/// Puts `next` in force, or says what may yet pass and keeps it out. The plan ends at `last`.
 async fn attempt(
     operator: &Operator,
     connection: &Connection,
     next: &Roster,
+    last: &Roster,
 ) -> Result<Option<String>> {
     let submitted = async {
         let client = operator.client(connection, next).await?;
-        match absentees(&client.status().await?, next) {
-            None => submit::one(&operator.file.roster, next, &client).await.map(|_| None),
+        let status = client.status().await?;
+        ensure!(
+            status.roster >= next.number() || !status.retired.contains(&status.slot),
+            "that node has been retired: run the same command with --node at a site that stays"
+        );
+        match absentees(&status, next, last) {
+            None => submit::one(&operator.file.roster, next, &client, None).await.map(|_| None),
             why => Ok(why),
         }
     };
@@ -88,10 +114,18 @@ async fn attempt(
 }
 
 /// Names the members that stay and cannot vote, if they have used up over half of the step's margin.
-fn absentees(status: &Status, next: &Roster) -> Option<String> {
-    let absent = Vec::from_iter(next.staying().iter().filter(|slot| !status.has_vote_of(*slot)));
+/// It waits for none that `last` drops. A site that has just been added may know only the voters that
+/// leave, so those stay until it votes.
+fn absentees(status: &Status, next: &Roster, last: &Roster) -> Option<String> {
+    let awaited = next.staying().iter().filter(|slot| last.voters().contains(*slot));
+    let absent = Vec::from_iter(awaited.filter(|slot| !status.has_vote_of(*slot)));
+    let would_strand = next.previous().is_some_and(|current| {
+        current.voters().iter().any(|id| !next.voters().contains(id) && status.has_vote_of(id))
+            && current.number() > 0
+            && absent.iter().any(|id| !current.staying().contains(*id))
+    });
     let margin = next.staying().len().saturating_sub(next.quorum());
-    (status.roster < next.number() && absent.len() > margin.div_ceil(2)).then(|| {
-        format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(next, &absent))
-    })
+    (status.roster < next.number() && (would_strand || absent.len() > margin.div_ceil(2))).then(
+        || format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(next, &absent)),
+    )
 }

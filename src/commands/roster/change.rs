@@ -18,7 +18,7 @@ use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
 use super::version::Switch;
-use super::{names, plan, shared, sites, submit};
+use super::{names, pending, plan, shared, sites, submit};
 use crate::commands::pools::{self, FreeFrom, NewTerms};
 
 const LEFT_OUT: &str = "LEFT OUT";
@@ -198,7 +198,7 @@ pub async fn run(command: &Command) -> Result<()> {
     // What is signed can only be withdrawn, so a wrong address or token must show first.
     let client =
         operator.client(&apply.connection, &read_roster_and_fate(&operator.file.roster)?.0).await?;
-    client.status().await.context("nothing was changed")?;
+    apply.note_fleet(client.status().await.context("nothing was changed")?);
     sign(command)?;
     apply.carry_out(operator).await
 }
@@ -225,7 +225,7 @@ async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -
     if !is_signed {
         sign(command)?;
     }
-    if signing.dry_run { Ok(()) } else { submit::all(operator, connection).await }
+    if signing.dry_run { Ok(()) } else { submit::all(operator, connection, Some(version)).await }
 }
 
 fn sign(command: &Command) -> Result<()> {
@@ -294,9 +294,14 @@ fn sign(command: &Command) -> Result<()> {
         Command::Apply { .. } => {
             plan::steps(&roster, &edits, &operator).context("nothing was changed")?
         }
+        Command::Settle { .. } => vec![edits],
         _ => guests::in_changes(edits),
     };
+    // A member's file may end at any step, and must not lead the key to sign a rival of the next.
+    let mut step_notes = Vec::new();
     for edits in steps {
+        step_notes
+            .extend((next.number() > roster.number()).then(|| Signed::after(&next, &key_path)));
         let (count, signed) = (edits.len(), next.propose(edits).sign(&operator));
         ensure!(
             encode(&signed).len() <= VALUE_BYTES_MAX,
@@ -307,6 +312,9 @@ fn sign(command: &Command) -> Result<()> {
     check_addresses(&next).context("nothing was changed")?;
     if let Command::Apply { .. } = command {
         remarks += &plan::outline(&roster, &next);
+    }
+    if !matches!(command, Command::Restart { .. }) {
+        remarks.extend(pending::remark(&roster, &fate));
     }
     let earlier = (from < roster.number()).then(|| roster.earlier(from)).flatten();
     if left_out > 0 {
@@ -335,7 +343,9 @@ fn sign(command: &Command) -> Result<()> {
             if is_restart { 0 } else { fate.unsubmitted + next.number() - roster.number() };
         replace_roster(path, &next, &fate)?;
         // The key may be on a medium that is read-only.
-        if let Err(error) = notes.iter().try_for_each(|note| note.record(&next, &summary)) {
+        if let Err(error) =
+            notes.iter().chain(&step_notes).try_for_each(|note| note.record(&next, &summary))
+        {
             note!("warning: nothing will stop this key from signing a rival: {error:#}");
         }
         let advice = match command {
@@ -376,8 +386,12 @@ fn edits(
     };
     let edits: Result<Vec<Edit>> = match command {
         Command::Apply { apply, word, .. } => {
-            let sites = sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port)?;
-            let edits = plan::edits(roster, &sites, apply.retire, remarks)?;
+            pending::check_word(roster, fate, word)?;
+            let known = Some(roster).filter(|_| apply.peer_port.is_none());
+            let port = apply.peer_port.unwrap_or(crate::commands::PEER_PORT_DEFAULT);
+            let sites = sites::read(&apply.hosts, apply.keys.as_deref(), port, known)?;
+            let mut edits = plan::edits(roster, &sites, apply.retire, remarks)?;
+            apply.order(&mut edits);
             let words = word.edits(roster, roster.number() + 1)?;
             Ok(if edits.is_empty() { edits } else { [edits, words].concat() })
         }
@@ -456,6 +470,12 @@ fn edits(
     else {
         return edits;
     };
+    // With no period, the change frees nothing. A restart's own doubt is on every site.
+    if matches!(command, Command::Retire { .. } | Command::Rekey { .. })
+        && !word.edits(roster, 0)?.is_empty()
+    {
+        pending::check_word(roster, fate, word)?;
+    }
     Ok([edits?, word.edits(roster, roster.number() + 1)?].concat())
 }
 

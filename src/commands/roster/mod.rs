@@ -7,6 +7,7 @@ mod guests;
 mod names;
 mod overlap;
 mod pass;
+mod pending;
 mod plan;
 mod restart;
 mod shared;

@@ -1,7 +1,7 @@
 //! The changes that make a roster's voters those of a host list, in steps that each leave a margin.
 
 use anyhow::{Result, ensure};
-use stillframe_config::check_addresses;
+use stillframe_config::{Address, check_addresses};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::members::Members;
 use stillframe_core::roster::labels::NAME;
@@ -24,7 +24,7 @@ pub fn edits(
     // Sites move first, since a new one may take an address that they leave.
     let (mut edits, mut additions, mut missing) = (Vec::new(), Vec::new(), Vec::new());
     let mut new_slots = roster.slots() as NodeId..;
-    for (Site { place, keys, key_file }, slot) in sites.iter().zip(&slots) {
+    for (Site { place, keys, key_file, keeps_port }, slot) in sites.iter().zip(&slots) {
         let Some(slot) = *slot else {
             missing.extend(keys.is_none().then_some(key_file.as_str()));
             additions.extend(keys.clone().map(|keys| Edit::Add(place.member(keys))));
@@ -35,6 +35,10 @@ pub fn edits(
         // The folder may still have a key that `roster rekey` has replaced.
         let keys = keys.clone().filter(|keys| !roster.has_ever_listed(&keys.signing));
         let mut new = place.member(keys.unwrap_or(old.keys.clone()));
+        if *keeps_port {
+            let port = old.address.parse::<Address>()?.port;
+            new.address = Address { port, ..place.address.clone() }.to_string();
+        }
         if new.region == old.region.to_lowercase() {
             new.region.clone_from(&old.region);
         }
@@ -99,7 +103,13 @@ pub fn steps(roster: &Roster, mut edits: &[Edit], operator: &SecretKeys) -> Resu
             staying + 1 >= voters || staying >= next.quorum() + last.faults().min(next.faults()) / 2
         };
         let mut bytes = CHANGE_HEAD_BYTES;
-        let counts = Vec::from_iter((1..=edits.len()).take_while(|count| {
+        // A joining site learns of its place from the voters that it knows, so they leave later.
+        let first_new =
+            edits.iter().position(|it| matches!(it, Edit::Add(_))).unwrap_or(edits.len());
+        let most = (first_new..edits.len()).find(|at| matches!(edits[*at], Edit::Retire(_)));
+        let most =
+            most.filter(|most| follow(*most).map_or(true, |it| check_addresses(&it).is_ok()));
+        let counts = Vec::from_iter((1..=most.unwrap_or(edits.len())).take_while(|count| {
             bytes += encode(&edits[count - 1]).len();
             bytes <= VALUE_BYTES_MAX
         }));

@@ -8,9 +8,9 @@ use stillframe_client::{Client, Error, Status};
 use stillframe_config::{note_refused, note_submitted, parse_certificate, read_roster};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
-use stillframe_core::roster::number_at;
+use stillframe_core::roster::{Edit, number_at};
 
-use super::{File, Operator};
+use super::{File, Operator, version};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -22,10 +22,11 @@ pub struct Args {
 }
 
 pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
-    all(operator, connection).await
+    all(operator, connection, None).await
 }
 
-pub async fn all(operator: &Operator, connection: &Connection) -> Result<()> {
+/// The voters have just been asked about the wire version `asked`.
+pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u16>) -> Result<()> {
     let (file, roster) = (&operator.file, read_roster(&operator.file.roster)?);
     let last = roster.changes().len().checked_sub(1).with_context(|| {
         format!("{} holds only the first roster, which is never submitted", file.roster.display())
@@ -38,7 +39,7 @@ pub async fn all(operator: &Operator, connection: &Connection) -> Result<()> {
         let next = roster.earlier(number).expect("it leads to the file's last");
         // The change before may have replaced the operator's key.
         let client = operator.client(connection, &roster).await?;
-        let status = one(&file.roster, &next, &client).await?;
+        let status = one(&file.roster, &next, &client, asked).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
         } else {
@@ -50,16 +51,32 @@ pub async fn all(operator: &Operator, connection: &Connection) -> Result<()> {
 }
 
 /// Submits the last change of `next`, and notes in the file what came of that.
-pub async fn one(path: &Path, next: &Roster, client: &Client) -> Result<Status> {
+pub async fn one(
+    path: &Path,
+    next: &Roster,
+    client: &Client,
+    asked: Option<u16>,
+) -> Result<Status> {
     let (number, signed) =
         (next.number(), next.changes().last().context("the first roster is never submitted")?);
     // No other command may submit it between this one's notes.
     let signer = Operator { file: File { roster: path.into() }, operator_key: None };
     let _turn = noted(signer.take_turn());
     let is_first_try = noted(note_submitted(path, next, None));
+    if asked != Some(next.wire_version())
+        && let Err(error) = check_switch(next, client).await
+    {
+        if is_first_try {
+            noted(note_refused(path, next));
+        }
+        return Err(error);
+    }
     let outcome = client.submit_roster(encode(signed)).await;
     // A 409 may be for a change that came into force long ago.
-    let is_refusal = |status| matches!(status, 400..=408 | 410..=499 | 503);
+    let is_behind = outcome.is_err() && client.status().await.is_ok_and(|it| it.roster < number);
+    let is_restart = matches!(signed.change.edits[..], [Edit::Restart { .. }, ..]);
+    let is_refusal =
+        |status| matches!(status, 400..=499 | 503) && (status != 409 || is_behind && !is_restart);
     if is_first_try && matches!(outcome, Err(Error::Refused { status, .. }) if is_refusal(status)) {
         noted(note_refused(path, next));
     }
@@ -71,6 +88,21 @@ pub async fn one(path: &Path, next: &Roster, client: &Client) -> Result<Status> 
         noted(note_submitted(path, next, Some(&certificate)));
     }
     Ok(status)
+}
+
+/// H13: a switch of the wire version may have been signed long ago, and voters may have gone back since.
+async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
+    let (number, version) = (next.number(), next.wire_version());
+    let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
+    if !edits.any(|it| matches!(it, Edit::Version(_))) || client.status().await?.roster >= number {
+        return Ok(());
+    }
+    version::ask_voters(next, version, None, client).await.with_context(|| {
+        format!(
+            "roster {number} would put wire version {version} in force. Run `stillframe roster \
+             version {version}` to go on with that, or `stillframe roster withdraw` to call it off"
+        )
+    })
 }
 
 /// The file may be on a medium that is read-only.

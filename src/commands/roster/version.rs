@@ -31,48 +31,57 @@ pub struct Switch {
 }
 
 impl Switch {
-    /// Succeeds if enough voters of `roster` have just signed that they speak the version.
     pub async fn ask_voters(&self, roster: &Roster, client: &Client) -> Result<()> {
-        let challenge = keys::random();
-        let mut words = BTreeMap::new();
-        for _ in 0..REQUESTS_MAX {
-            let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
-            words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
-            if words.len() == roster.voters().len() {
-                break;
-            }
-        }
-        let (version, voters) = (self.version, roster.voters().len());
-        let mut behind = BTreeMap::<_, Vec<_>>::new();
-        for voter in roster.voters().iter() {
-            let why = match words.get(&voter) {
-                Some(versions) if versions.contains(version) => continue,
-                Some(versions) => format!("Speak only {versions}"),
-                None => "Gave no signed answer".into(),
-            };
-            behind.entry(why).or_default().push(voter);
-        }
-        let (count, faults) = (behind.values().map(Vec::len).sum::<usize>(), roster.faults());
-        say!(
-            "{} of {voters} voters have signed that they speak wire version {version}.",
-            voters - count
-        );
-        for (why, voters) in behind {
-            say!("  {why}: {}.", names::some_of(roster, &voters));
-        }
-        ensure!(
-            count <= faults,
-            "{count} voters would be left behind, and the fleet tolerates {faults}: upgrade or start \
-             them first. Nothing was changed"
-        );
-        ensure!(
-            count <= self.leave_behind.unwrap_or(faults / 10),
-            "{count} voter(s) would be left behind: upgrade or start them first, or give \
-             --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
-            faults - count
-        );
-        Ok(())
+        ask_voters(roster, self.version, self.leave_behind, client).await
     }
+}
+
+/// Succeeds if enough voters of `roster` have just signed that they speak `version`.
+pub async fn ask_voters(
+    roster: &Roster,
+    version: u16,
+    leave_behind: Option<usize>,
+    client: &Client,
+) -> Result<()> {
+    let challenge = keys::random();
+    let mut words = BTreeMap::new();
+    for _ in 0..REQUESTS_MAX {
+        let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
+        words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
+        if words.len() == roster.voters().len() {
+            break;
+        }
+    }
+    let voters = roster.voters().len();
+    let mut behind = BTreeMap::<_, Vec<_>>::new();
+    for voter in roster.voters().iter() {
+        let why = match words.get(&voter) {
+            Some(versions) if versions.contains(version) => continue,
+            Some(versions) => format!("Speak only {versions}"),
+            None => "Gave no signed answer".into(),
+        };
+        behind.entry(why).or_default().push(voter);
+    }
+    let (count, faults) = (behind.values().map(Vec::len).sum::<usize>(), roster.faults());
+    say!(
+        "{} of {voters} voters have signed that they speak wire version {version}.",
+        voters - count
+    );
+    for (why, voters) in behind {
+        say!("  {why}: {}.", names::some_of(roster, &voters));
+    }
+    ensure!(
+        count <= faults,
+        "{count} voters would be left behind, and the fleet tolerates {faults}: upgrade or start \
+             them first. Nothing was changed"
+    );
+    ensure!(
+        count <= leave_behind.unwrap_or(faults / 10),
+        "{count} voter(s) would be left behind: upgrade or start them first, or give \
+             --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
+        faults - count
+    );
+    Ok(())
 }
 
 /// The node that was asked may lie, so only the voter's own signature counts.

@@ -1,0 +1,48 @@
+//! Changes that are signed but not shown to be in force, and that a later command carries out too.
+
+use anyhow::{Result, ensure};
+use stillframe_core::Roster;
+use stillframe_core::handover::Fate;
+use stillframe_core::roster::Edit;
+use stillframe_core::roster::pools::{Cause, PoolEdit};
+
+use crate::commands::pools::FreeFrom;
+
+/// Refuses if one of them frees a period that `word` does not. A key goes on selling until the change
+/// that ends it is in force, so the period that was signed with that change may be too early by now.
+pub fn check_word(roster: &Roster, fate: &Fate, word: &FreeFrom) -> Result<()> {
+    let words = word.edits(roster, 0)?;
+    for pool in roster.pools().all() {
+        let name = &pool.terms.name;
+        let given = words.iter().find_map(|edit| match edit {
+            Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) if pool == name => Some(*period),
+            _ => None,
+        });
+        for doubt in pool.doubts.iter().filter(|it| it.roster > fate.in_force()) {
+            let is_on_a_site = matches!(doubt.cause, Cause::Key(_) | Cause::Ratings(_));
+            let Some(signed) = doubt.free_from.filter(|_| is_on_a_site) else { continue };
+            ensure!(
+                given.is_some_and(|given| given <= signed),
+                "nothing was changed: roster {} was signed with --free-from {name}={signed}, and \
+                 would be carried out too. If that period may have gone on sale since, run \
+                 `stillframe roster withdraw` and then this command. If not, give that period again",
+                doubt.roster
+            );
+        }
+    }
+    Ok(())
+}
+
+/// A line for the summary of a change that follows `roster`.
+pub fn remark(roster: &Roster, fate: &Fate) -> Option<String> {
+    let last = roster.earlier(roster.number().checked_sub(fate.unsubmitted)?)?;
+    let version = (last.wire_version() != roster.wire_version())
+        .then(|| format!(", with wire version {}", roster.wire_version()));
+    (fate.unsubmitted > 0).then(|| {
+        format!(
+            "  PENDING: {} earlier change(s) will come into force first{}.\n",
+            fate.unsubmitted,
+            version.unwrap_or_default()
+        )
+    })
+}
