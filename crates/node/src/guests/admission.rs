@@ -1,8 +1,10 @@
 //! A site that has run `stillframe join` waits here until the operator adds it.
 //!
 //! It knocks at voters as a guest does. They tell it nothing until they list its key, and then send
-//! the changes that its file lacks. It checks those against the operator's key, so it trusts no voter.
+//! the changes that its file lacks. It checks those against the operator's key, and trusts no one voter
+//! that they are in force.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::guest::{Ask, Errand, ToGateway, ToGuest};
 use stillframe_core::roster::{Member, SigningKey};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -48,6 +51,8 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let admitted = tokio::task::LocalSet::new().block_on(&runtime, async {
             let interruption = crate::interruption()?;
+            // There is nothing to reload yet. The handler stays for the life of the process.
+            let _reloads = signal(SignalKind::hangup())?;
             tracing::info!("{STATUS}");
             anyhow::Ok(tokio::select! {
                 admitted = knock_until_listed(&known, &key, (&tls, &routes)) => Some(admitted),
@@ -57,7 +62,7 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         })?;
         runtime.shutdown_background();
         let Some((roster, certificate)) = admitted else { return Ok(false) };
-        let fate = Fate { certificate: Some(certificate), ..Fate::default() };
+        let fate = Fate { certificate: certificate.or(fate.certificate), ..Fate::default() };
         replace_roster(&folder.roster(), &roster, &fate)?;
     }
     std::fs::remove_file(folder.joining())?;
@@ -76,29 +81,46 @@ async fn feed_watchdog() {
     }
 }
 
+/// Returns the roster that lists `key`, with its certificate if it has one yet.
+///
+/// It may be unable to make one without this site. A correct voter shows only a roster that it has
+/// entered, on a hand-over or a certificate, so the word of more than f will do as well (H9).
 async fn knock_until_listed(
     known: &Roster,
     key: &SigningKey,
     way: Way<'_>,
-) -> (Roster, Certificate) {
-    let (voters, mut gap) = (Vec::from_iter(known.voters().iter()), Duration::ZERO);
+) -> (Roster, Option<Certificate>) {
+    let (mut voters, mut gap) = (Vec::from_iter(known.voters().iter()), Duration::ZERO);
+    voters.sort_by_cached_key(|_| u64::from_le_bytes(keys::random()));
+    let (mut shown, mut hurried) = (HashMap::new(), 0);
     loop {
-        let voter = voters[usize::from_le_bytes(keys::random()) % voters.len()];
+        voters.rotate_left(1);
+        let voter = voters[0];
         let news = ask(known, known.listing().members[usize::from(voter)].clone(), way).await;
-        if let Some(news) = news.filter(|(roster, _)| lists(roster, key)) {
-            return news;
+        if let Some((roster, certificate)) = news.filter(|(roster, _)| lists(roster, key)) {
+            if shown.insert(voter, roster.digest()).is_none() {
+                // The fleet may be waiting, so the others are asked with no gap.
+                hurried = voters.len();
+            }
+            let witnesses = shown.values().filter(|it| **it == roster.digest()).count();
+            if certificate.is_some() || witnesses > known.faults() {
+                return (roster, certificate);
+            }
         }
-        gap = GAP_MAX.min(gap + GAP_STEP);
-        sleep(gap).await;
+        hurried = hurried.saturating_sub(1);
+        if hurried == 0 {
+            gap = GAP_MAX.min(gap + GAP_STEP);
+            sleep(gap).await;
+        }
     }
 }
 
-/// The roster that `voter` proves to be in force, if it will say.
+/// The roster that `voter` says it is under, if it will say, and any certificate that proves it.
 async fn ask(
     known: &Roster,
     voter: Member,
     (tls, routes): Way<'_>,
-) -> Option<(Roster, Certificate)> {
+) -> Option<(Roster, Option<Certificate>)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let dialler = Dialler {
         tls: tls.clone(),
@@ -127,7 +149,8 @@ async fn ask(
         match message {
             ToGuest::Change(change) => roster = roster.follow(&[*change]).ok()?,
             ToGuest::InForce(certificate) => {
-                return certificate.proves(&roster).then_some((roster, *certificate));
+                let proof = certificate.proves(&roster).then_some(*certificate);
+                return Some((roster, proof));
             }
             _ => return None,
         }
