@@ -8,6 +8,8 @@
 
 **Fix.** Dead sites leave first, and the node that takes the steps last. No step waits for a site that the plan drops. Running voters leave only once the sites that were just added vote. A site keeps its port.
 
+**Tried.** Taking the dead from the node's status, which missed sites that had just died. The voters are now asked afresh, which can take 4 s.
+
 **Test.** `all_voters_are_replaced_by_way_of_the_first_with_one_dead`, `no_step_waits_for_dead_sites_that_the_plan_retires`, `a_row_keeps_its_port_and_no_rival_of_a_step_is_signed`.
 
 **Cost.** A plan may have one more step. A dry run asks no node, so its order may differ.

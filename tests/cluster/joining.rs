@@ -1,7 +1,6 @@
 //! Sites join with one visit, and the operator applies a host list that names them.
 
 use std::fs;
-use std::net::TcpListener;
 
 use rustix::process::Signal;
 

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use stillframe_cli::{Connection, say};
-use stillframe_client::{Error, Status};
-use stillframe_config::read_roster;
-use stillframe_core::Roster;
+use stillframe_client::{Client, Error, Status};
+use stillframe_config::{keys, read_roster};
 use stillframe_core::roster::Edit;
+use stillframe_core::{NodeId, Roster};
 
 use super::{Operator, names, submit};
 use crate::commands::port;
@@ -39,22 +39,31 @@ pub struct Apply {
     wait: u32,
     #[command(flatten)]
     pub connection: Connection,
-    /// The node's status from just before the plan is made. A dry run has none.
+    /// The node's slot, and the voters that answered it just before the plan was made. A dry run has none.
     #[arg(skip)]
-    fleet: OnceLock<Box<Status>>,
+    fleet: OnceLock<(NodeId, Vec<NodeId>)>,
 }
 
 impl Apply {
-    pub fn note_fleet(&self, status: Status) {
-        self.fleet.get_or_init(|| status.into());
+    /// It asks the voters afresh, since a status takes seconds to miss one.
+    pub async fn survey(&self, client: &Client) -> Result<()> {
+        let slot = client.status().await?.slot;
+        if self.retire {
+            // A node that cannot ask will say why when it is given the first step.
+            let sites =
+                client.signed_fleet(keys::random()).await.into_iter().flat_map(|it| it.sites);
+            let live = sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot));
+            self.fleet.get_or_init(|| (slot, live.collect()));
+        }
+        Ok(())
     }
 
     /// Dead sites leave first, since they only raise the quorum. The node that takes the steps leaves last.
     pub fn order(&self, edits: &mut [Edit]) {
-        let Some(status) = self.fleet.get() else { return };
+        let Some((asked, live)) = self.fleet.get() else { return };
         edits.sort_by_key(|edit| match edit {
-            Edit::Retire(slot) if *slot == status.slot => 2,
-            Edit::Retire(slot) if !status.has_vote_of(*slot) => 0,
+            Edit::Retire(slot) if slot == asked => 2,
+            Edit::Retire(slot) if !live.contains(slot) => 0,
             _ => 1,
         });
     }
@@ -70,7 +79,8 @@ impl Apply {
             while let Some(why) = attempt(operator, &self.connection, &next, &roster).await? {
                 if began.elapsed() >= Duration::from_secs(self.wait.into()) {
                     bail!(
-                        "Roster {number} still waits. {why} Run the same command again to go on."
+                        "Roster {number} still waits. {why} Run the same command again to go on, \
+                         or first `stillframe roster withdraw`, to plan afresh."
                     );
                 }
                 if std::mem::replace(&mut said, why) != said {

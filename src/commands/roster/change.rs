@@ -198,7 +198,7 @@ pub async fn run(command: &Command) -> Result<()> {
     // What is signed can only be withdrawn, so a wrong address or token must show first.
     let client =
         operator.client(&apply.connection, &read_roster_and_fate(&operator.file.roster)?.0).await?;
-    apply.note_fleet(client.status().await.context("nothing was changed")?);
+    apply.survey(&client).await.context("nothing was changed")?;
     sign(command)?;
     apply.carry_out(operator).await
 }
