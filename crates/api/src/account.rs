@@ -25,7 +25,7 @@ const SLICE_CHUNKS: usize = 4;
 /// Loopback's packets are a little under 64 KiB, and a slice that spills into one more is slower.
 const SLICE_SLACK: usize = 512;
 
-pub(crate) fn source_of(address: IpAddr) -> IpAddr {
+pub fn source_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         // One machine has a whole /64 to choose from.
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),

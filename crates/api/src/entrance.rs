@@ -14,11 +14,10 @@ use crate::account::{Account, Accounts, source_of};
 use crate::connection::{Port, converse};
 use crate::lobby::Lobby;
 use crate::queues::SendQueues;
+use crate::server::Capacity;
 use crate::socket::Socket;
 use crate::turns::Turns;
 
-/// This many connections may wait to be heard, or a quarter of the process's descriptors.
-const WAITING_MAX: usize = 4096;
 /// A source's line moves up this far each time that those before it have had a turn.
 const BATCH: u64 = 32;
 
@@ -35,8 +34,7 @@ pub(crate) struct Entrance {
 }
 
 impl Entrance {
-    pub fn new(port: Port, accounts: Arc<Accounts>, descriptors: u64) -> Arc<Self> {
-        let waiting_max = (descriptors / 4).clamp(1, WAITING_MAX as u64) as usize;
+    pub fn new(port: Port, accounts: Arc<Accounts>, waiting_max: usize) -> Arc<Self> {
         let (lobby, (turns, queues, left_lobby, door)) =
             (Mutex::new(Lobby::new()), Default::default());
         Arc::new(Self { port, accounts, turns, queues, lobby, waiting_max, left_lobby, door })
@@ -69,7 +67,8 @@ impl Entrance {
     /// of descriptors would take a mere burst for a crowd.
     fn shed(&self) -> bool {
         let ledger = self.accounts.ledger();
-        let may_lose = |source| self.waiting_max == WAITING_MAX && !ledger.is_known(source);
+        let may_lose =
+            |source| self.waiting_max == Capacity::MAX.waiting && !ledger.is_known(source);
         self.lobby().shed(may_lose).map(|stream| stream.set_zero_linger()).is_some()
     }
 

@@ -47,8 +47,9 @@ mod ticket;
 mod turns;
 mod waits;
 
+pub use account::source_of;
 pub use clock::Clock;
 pub use fleet::is_held_back;
 pub use handle::{Command, Handle, Inbox, Purpose, channel};
-pub use server::{Server, serve};
+pub use server::{Capacity, Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

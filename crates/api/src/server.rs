@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -14,12 +13,24 @@ use crate::guard::Rights;
 use crate::settings::Protection;
 use crate::{Handle, ServeError, Settings, app};
 
-/// Clients get this many connections, or half of the process's descriptors if that is fewer.
-const CONNECTIONS_MAX: u64 = 1024;
 /// Caps what the kernel keeps for a client that sends faster than it is heard. Linux doubles this,
 /// and would otherwise allow each connection megabytes, all of which count against a memory limit.
 #[cfg(target_os = "linux")]
 const UNREAD_BYTES_MAX: usize = 16 << 10;
+
+/// How many sockets clients may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    /// Those that are served.
+    pub connections: usize,
+    /// Those that wait to be heard.
+    pub waiting: usize,
+}
+
+impl Capacity {
+    /// For a process that has open files to spare.
+    pub const MAX: Self = Self { connections: 1024, waiting: 4096 };
+}
 
 /// Serves clients until the future is dropped. It fails only at the start, on bad settings.
 pub async fn serve(
@@ -27,7 +38,7 @@ pub async fn serve(
     handle: Handle,
     settings: Settings,
 ) -> Result<Infallible, ServeError> {
-    Ok(Server::new(listener, handle, settings)?.run().await)
+    Ok(Server::new(listener, handle, settings, Capacity::MAX)?.run().await)
 }
 
 /// The client port.
@@ -44,6 +55,7 @@ impl Server {
         listener: TcpListener,
         handle: Handle,
         settings: Settings,
+        capacity: Capacity,
     ) -> Result<Self, ServeError> {
         // Connections inherit it before they announce a window.
         #[cfg(target_os = "linux")]
@@ -56,9 +68,8 @@ impl Server {
             challenges,
             protection: protection.subscribe(),
         };
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let accounts = Accounts::new(CONNECTIONS_MAX.min(descriptors / 2) as usize);
-        let entrance = Entrance::new(port, accounts.clone(), descriptors);
+        let accounts = Accounts::new(capacity.connections);
+        let entrance = Entrance::new(port, accounts.clone(), capacity.waiting);
         Ok(Self { listener, settings, protection, accounts, entrance })
     }
 

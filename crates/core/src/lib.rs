@@ -46,7 +46,7 @@ pub mod window;
 
 pub use base::{Order, Sum};
 pub use gateway::{Gateway, GatewayOutput, SeatId};
-pub use guest::{Guest, GuestOutput, LinkId};
+pub use guest::{DIALLED_MAX, Guest, GuestOutput, LinkId};
 pub use handover::Site;
 pub use io::{Machine, Output, RequestId, Status, Time, Tuning};
 pub use message::Message;

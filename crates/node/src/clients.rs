@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::pin::Pin;
 
 use anyhow::Result;
-use stillframe_api::{Handle, Server, TlsFiles};
+use stillframe_api::{Capacity, Handle, Server, TlsFiles};
 use stillframe_config::ApiSettings;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -46,11 +46,13 @@ pub fn serve(
     listener: TcpListener,
     handle: Handle,
     settings: stillframe_api::Settings,
+    capacity: Capacity,
     Signals { runtime, mut hangups, interruption }: Signals,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     runtime.block_on(async {
-        let server = Server::new(tokio::net::TcpListener::from_std(listener)?, handle, settings)?;
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let server = Server::new(listener, handle, settings, capacity)?;
         let reloads = async {
             while hangups.recv().await.is_some() {
                 match server.reload() {

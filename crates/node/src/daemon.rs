@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use prometheus_client::registry::Registry;
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use stillframe_api::Clock;
 use stillframe_config::keys::random;
@@ -30,6 +29,7 @@ use crate::datagram::Endpoint;
 use crate::disk::Store;
 use crate::driver::{Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
+use crate::files::Shares;
 use crate::guests::{GatewayThread, Meddler};
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
@@ -43,7 +43,6 @@ use crate::volatile;
 
 /// After a blackout, every member may dial one node at once.
 const BACKLOG: i32 = 4096;
-const STRANGERS_MAX: u64 = 1024;
 
 /// Time for waiting clients to be told why the node has stopped.
 pub(crate) const PARTING: Duration = Duration::from_millis(100);
@@ -140,8 +139,8 @@ fn serve<P: Machine + Send>(
     disk.volatile.set(volatile.is_some().into());
     disk.damaged.set((is_damaged || site.has_dropped_records()).into());
 
-    // Clients may take half of the descriptors, and strangers an eighth.
-    let strangers_max = (raise_descriptor_limit() / 8).clamp(1, STRANGERS_MAX) as usize;
+    let files =
+        Shares::of_process(site.roster().peers().len().max(config.last_signed.peers().len()));
     let (alarm, round_alarm) = (Alarm::new()?, Alarm::new()?);
     let wakes_rounds = Waker::from(round_alarm.clone());
     let wakes_reads = Waker::from(alarm.clone());
@@ -149,12 +148,12 @@ fn serve<P: Machine + Send>(
     let endpoint = endpoint.transpose()?;
     let silence = endpoint.as_ref().map(Endpoint::silence).unwrap_or_default();
     let mut transport =
-        Transport::new(&config, peer_listener, strangers_max, silence, peers.clone())?;
+        Transport::new(&config, peer_listener, files.strangers, silence, peers.clone())?;
     transport.greeter().set_place(&config);
     if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
         listen_after_move(&mut transport, later.address)?;
     }
-    let gateway = GatewayThread::new(&config, &site, meddler, &mut registry)?;
+    let gateway = GatewayThread::new(&config, &site, files, meddler, &mut registry)?;
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());
@@ -215,9 +214,9 @@ fn serve<P: Machine + Send>(
 
     let ((stop, stopped), span) = (oneshot::channel(), span.clone());
     let reads = Builder::new().name("reads".into()).spawn(move || span.in_scope(|| reads.run()))?;
-    let server = Builder::new()
-        .name("clients".into())
-        .spawn(move || clients::serve(api_listener, handle, protection, signals, stopped))?;
+    let server = Builder::new().name("clients".into()).spawn(move || {
+        clients::serve(api_listener, handle, protection, files.clients, signals, stopped)
+    })?;
     lower_priority(bulk_nice);
     let outcome = threads.run(&round_alarm);
     reads.join().expect("a panic ends the process");
@@ -303,11 +302,4 @@ pub(crate) fn lower_priority(nice: u8) {
     if let Err(error) = rustix::process::nice(nice.into()) {
         tracing::warn!(%error, "cannot lower a thread's priority, so scans may be slower");
     }
-}
-
-/// Returns the new limit.
-pub(crate) fn raise_descriptor_limit() -> u64 {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

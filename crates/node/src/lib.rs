@@ -14,6 +14,7 @@ mod datagram;
 mod disk;
 mod driver;
 mod evidence;
+mod files;
 mod guests;
 mod health;
 mod metrics;

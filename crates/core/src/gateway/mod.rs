@@ -2,6 +2,7 @@
 //!
 //! It runs apart from the rest of the node, with which it shares only a [`Desk`]. Guests check all that
 //! it says. However many they are, they get fixed budgets of polls, entries and bytes, in turn.
+//! Retired keys are only shown the roster, from a small budget apart.
 
 mod desk;
 mod reply;
@@ -28,13 +29,15 @@ use crate::roster::SigningKey;
 use crate::spread::light_cost;
 use crate::{NodeId, Roster, Time, Tuning};
 
-const SEATS_MAX: usize = 1024;
 /// A guest's last connection may be dead without either end's knowing.
 const SEATS_EACH_MAX: usize = 2;
 /// What all gateways together may poll for guests, and what one may.
 const FLEET_POLLS_PER_SECOND: u32 = 6000;
 const POLL_EVERY_MIN: Duration = Duration::from_millis(4);
 const SENT_BYTES_PER_SECOND: u64 = 16_000_000;
+/// Retired keys together are sent this much, and their unsent answers may hold this much.
+const RETIRED_BYTES_PER_SECOND: u64 = 250_000;
+const RETIRED_HELD_BYTES_MAX: usize = 2 << 20;
 /// So many keys take 10 ms to derive.
 const KEYS_AT_ONCE: usize = 200;
 /// Each budget can be saved up for this long.
@@ -47,6 +50,8 @@ const UNSENT_BYTES_MAX: usize = 48 << 10;
 const HELD_BYTES_MAX: usize = 32 << 20;
 /// While memory is short, a link that takes nothing for this long is closed.
 const CLOGGED_AFTER: Duration = Duration::from_secs(1);
+/// A guest that has just connected or been answered is given this long for its next ask.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 /// The driver's name for a guest's connection. It must not be used twice.
 pub type SeatId = u64;
@@ -55,7 +60,7 @@ pub type SeatId = u64;
 pub enum GatewayOutput {
     /// Send it in order, and then call [`Gateway::handle_sent`] with `bytes`.
     Send { seat: SeatId, message: ToGuest, bytes: usize },
-    /// Close it once all that it was given has been sent.
+    /// Close it now, and drop whatever it was given that cannot leave at once.
     Close(SeatId),
     /// The site's [`Reader`](crate::Reader) has work to do.
     WakeReader,
@@ -66,13 +71,38 @@ pub enum GatewayOutput {
 struct Seat {
     key: SigningKey,
     guest: NodeId,
+    /// The roster no longer lists the key.
+    is_retired: bool,
     /// How late this voter comes in the guest's order.
     distance: Digest,
     tasks: [Option<Task>; Errand::LANES],
     unsent_bytes: usize,
     sent_at: Time,
-    /// When it last had a turn at each of the three budgets.
-    turn_at: [Time; 3],
+    /// When it last had a turn at each of the budgets.
+    turn_at: [Time; RATIONS],
+}
+
+impl Seat {
+    /// `None` while it has an ask, or may be about to send one.
+    fn idle_for(&self, now: Time) -> Option<Duration> {
+        let has_no_ask = self.unsent_bytes == 0 && self.tasks.iter().all(Option::is_none);
+        now.checked_sub(self.sent_at + IDLE_AFTER).filter(|_| has_no_ask)
+    }
+
+    fn asked_bytes(&self) -> usize {
+        self.tasks.iter().flatten().map(|it| it.ask_bytes).sum()
+    }
+
+    /// Its asks, and its answers until they have left the process.
+    fn held_bytes(&self) -> usize {
+        self.unsent_bytes + self.tasks.iter().flatten().map(Task::held_bytes).sum::<usize>()
+    }
+}
+
+/// Whether `roster` gives `id` this key, as a guest or as a voter.
+fn lists(roster: &Roster, id: NodeId, key: SigningKey) -> bool {
+    roster.guest(id).is_some_and(|it| it.keys.signing == key)
+        || roster.voters().contains(id) && roster.keys(id).is_some_and(|it| it.signing == key)
 }
 
 /// What guests take turns at.
@@ -81,7 +111,10 @@ enum Ration {
     Polls,
     Entries,
     Bytes,
+    BytesForRetired,
 }
+
+const RATIONS: usize = 4;
 
 /// It is driven like a [`Machine`](crate::Machine), and also whenever its waker is woken.
 pub struct Gateway {
@@ -92,8 +125,9 @@ pub struct Gateway {
     waker: Waker,
     stock: Option<Stock>,
     seats: BTreeMap<SeatId, Seat>,
+    seats_max: usize,
     /// Each with the time until which it is left to grow.
-    budgets: [(Budget, Time); 3],
+    budgets: [(Budget, Time); RATIONS],
     /// The next slot whose key it is to derive, and when.
     preparing: (usize, Time),
     outputs: VecDeque<GatewayOutput>,
@@ -105,7 +139,25 @@ impl Gateway {
         board.desk().waker = Some(waker.clone());
         let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::ZERO);
         let (stock, seats, budgets, preparing, outputs) = Default::default();
-        Self { board, me, tuning, grid, waker, stock, seats, budgets, preparing, outputs, deadline }
+        Self {
+            board,
+            me,
+            tuning,
+            grid,
+            waker,
+            stock,
+            seats,
+            seats_max: usize::MAX,
+            budgets,
+            preparing,
+            outputs,
+            deadline,
+        }
+    }
+
+    /// Keeps it to as many connections as its driver can hold.
+    pub fn with_seats(self, seats_max: usize) -> Self {
+        Self { seats_max, ..self }
     }
 
     fn roster(&self) -> &Arc<Roster> {
@@ -116,18 +168,27 @@ impl Gateway {
         self.seats.len()
     }
 
+    /// Whether the seat's key has been retired. `None` if there is no such seat.
+    pub fn is_retired(&self, id: SeatId) -> Option<bool> {
+        self.seats.get(&id).map(|seat| seat.is_retired)
+    }
+
     fn follow_site(&mut self) {
         while let Some(board) = self.board.successor.get().cloned() {
             board.desk().waker = Some(self.waker.clone());
             (self.grid, self.stock) = (Grid::new(board.witness.roster(), &self.tuning), None);
             (self.board, self.preparing) = (board, Default::default());
+            for seat in self.seats.values_mut() {
+                seat.is_retired = !lists(self.board.witness.roster(), seat.guest, seat.key);
+            }
         }
     }
 
-    /// The holder of `key` has connected. A full gateway keeps the guests that would choose it soonest.
+    /// The holder of `key` has connected. A full gateway closes a retired key's seat, or else the one that has
+    /// been idle for longest, which is most often a guest's spare. Of busy guests, it keeps those that would choose it soonest.
     pub fn handle_seat(&mut self, now: Time, id: SeatId, key: SigningKey) {
         self.follow_site();
-        // A voter that has just been added comes for the roster, and is served as a retired guest is.
+        // A voter that has just been added comes for the roster, and is shown nothing else.
         let roster = self.roster();
         let has_key = |id: &NodeId| roster.keys(*id).is_some_and(|it| it.signing == key);
         let Some(guest) = roster.guest_id(&key).or_else(|| roster.voters().iter().find(has_key))
@@ -137,12 +198,14 @@ impl Gateway {
             return self.outputs.push_back(GatewayOutput::Close(id));
         };
         let (distance, (tasks, unsent_bytes)) = (distance(guest, self.me), Default::default());
+        let (is_retired, turn_at) = (!lists(roster, guest, key), [now; RATIONS]);
         let seat =
-            Seat { key, guest, distance, tasks, unsent_bytes, sent_at: now, turn_at: [now; 3] };
+            Seat { key, guest, is_retired, distance, tasks, unsent_bytes, sent_at: now, turn_at };
         self.seats.insert(id, seat);
         let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
-        let furthest = || self.seats.iter().max_by_key(|(_, seat)| seat.distance);
-        let surplus = own.or_else(|| furthest().filter(|_| self.seats.len() > SEATS_MAX));
+        let rank = |it: &Seat| (it.is_retired, it.idle_for(now), it.distance);
+        let least_needed = || self.seats.iter().max_by_key(|(_, it)| rank(it));
+        let surplus = own.or_else(|| least_needed().filter(|_| self.seats.len() > self.seats_max));
         if let Some((&id, _)) = surplus {
             self.close(id);
         }
@@ -192,7 +255,7 @@ impl Gateway {
         }
         for (hub, report) in reports {
             let mut polls = self.seats.values_mut().flat_map(|seat| &mut seat.tasks).flatten();
-            let task = polls.find(|task| task.nonce() == Some(report.nonce));
+            let task = polls.find(|task| task.has_polled(report.nonce));
             task.into_iter().for_each(|task| task.take_report(&self.grid, hub, &report));
         }
         let mut stock = Stock::after(self.stock.take(), &self.board.witness, marks);
@@ -200,6 +263,7 @@ impl Gateway {
         self.ration(now, Ration::Entries, &mut stock);
         self.make_room(now);
         while self.ration(now, Ration::Bytes, &mut stock) {}
+        while self.ration(now, Ration::BytesForRetired, &mut stock) {}
         self.stock = Some(stock);
     }
 
@@ -217,7 +281,16 @@ impl Gateway {
     }
 
     fn held_bytes(&self) -> usize {
-        self.seats.values().flat_map(|seat| &seat.tasks).flatten().map(Task::held_bytes).sum()
+        self.seats.values().map(Seat::held_bytes).sum()
+    }
+
+    /// How much more the answers that are sent from this budget may hold.
+    fn room(&self, ration: Ration) -> usize {
+        let room = HELD_BYTES_MAX.saturating_sub(self.held_bytes());
+        let Ration::BytesForRetired = ration else { return room };
+        let retired = self.seats.values().filter(|seat| seat.is_retired);
+        let held = retired.map(|seat| seat.held_bytes() - seat.asked_bytes()).sum();
+        room.min(RETIRED_HELD_BYTES_MAX.saturating_sub(held))
     }
 
     /// Closes the seats that hold memory and do not use it, while that is short.
@@ -225,11 +298,11 @@ impl Gateway {
         if self.held_bytes() <= HELD_BYTES_MAX {
             return;
         }
-        let asked = |seat: &Seat| seat.tasks.iter().flatten().map(|it| it.ask_bytes).sum::<usize>();
-        let are_asks_many = self.seats.values().map(asked).sum::<usize>() > HELD_BYTES_MAX / 2;
+        let are_asks_many =
+            self.seats.values().map(Seat::asked_bytes).sum::<usize>() > HELD_BYTES_MAX / 2;
         let is_wasteful = |seat: &Seat| {
             (seat.unsent_bytes > 0 && now >= seat.sent_at + CLOGGED_AFTER)
-                || (are_asks_many && asked(seat) > HELD_BYTES_MAX / 2 / self.seats.len())
+                || (are_asks_many && seat.asked_bytes() > HELD_BYTES_MAX / 2 / self.seats.len())
         };
         let wasteful = self.seats.iter().filter(|(_, seat)| is_wasteful(seat)).map(|(id, _)| *id);
         Vec::from_iter(wasteful).into_iter().for_each(|id| self.close(id));
@@ -239,10 +312,15 @@ impl Gateway {
     /// Gives each seat one turn while the budget lasts, first those that have gone longest without.
     /// Says whether any has used its turn.
     fn ration(&mut self, now: Time, ration: Ration, stock: &mut Stock) -> bool {
-        let busy = self.seats.iter().filter(|(_, seat)| seat.tasks.iter().any(Option::is_some));
+        let is_for_retired = matches!(ration, Ration::BytesForRetired);
+        let own = self.seats.iter().filter(|(_, seat)| seat.is_retired == is_for_retired);
+        let busy = own.filter(|(_, seat)| seat.tasks.iter().any(Option::is_some));
         let mut line = Vec::from_iter(busy.map(|(id, seat)| (seat.turn_at[ration as usize], *id)));
+        if line.is_empty() {
+            return false;
+        }
         line.sort_unstable();
-        let (mut held_bytes, mut has_acted) = (self.held_bytes(), false);
+        let (mut room, mut has_acted) = (self.room(ration), false);
         for (_, id) in line {
             let (budget, refilled_at) = &mut self.budgets[ration as usize];
             if budget.ready_at(SAVED) > now {
@@ -255,7 +333,7 @@ impl Gateway {
             let cost = match ration {
                 Ration::Polls => self.poll(id, stock),
                 Ration::Entries => self.publish(now, id, stock),
-                Ration::Bytes => self.send(now, id, stock, &mut held_bytes),
+                Ration::Bytes | Ration::BytesForRetired => self.send(now, id, stock, &mut room),
             };
             if let Some(cost) = cost {
                 self.budgets[ration as usize].0.spend(now, cost);
@@ -290,13 +368,13 @@ impl Gateway {
             Some((guest, all.find_map(|it| it.take_work(now, stock))?))
         })?;
         let bytes = if let Errand::Publish(it) = &errand { it.entry.value.len() } else { 0 };
-        match stock.check_work(slot, errand) {
-            Some(work) => {
-                self.board.desk().add_work(work);
-                self.outputs.push_back(GatewayOutput::WakeSite);
-            }
-            None => self.close(id),
-        }
+        // What is refused costs the rounds nothing, so it takes nothing from other sites' entries.
+        let Some(work) = stock.check_work(slot, errand) else {
+            self.close(id);
+            return None;
+        };
+        self.board.desk().add_work(work);
+        self.outputs.push_back(GatewayOutput::WakeSite);
         Some(light_cost(self.roster(), slot, bytes))
     }
 
@@ -306,7 +384,7 @@ impl Gateway {
         now: Time,
         id: SeatId,
         stock: &mut Stock,
-        held_bytes: &mut usize,
+        room: &mut usize,
     ) -> Option<Duration> {
         let seat = self.seats.get_mut(&id).filter(|seat| seat.unsent_bytes < UNSENT_BYTES_MAX)?;
         let is_listed =
@@ -315,8 +393,8 @@ impl Gateway {
         for place in &mut seat.tasks {
             let Some(task) = place else { continue };
             let before = task.held_bytes();
-            cost += task.answer(stock, is_listed, *held_bytes <= HELD_BYTES_MAX);
-            *held_bytes += task.held_bytes().saturating_sub(before);
+            cost += task.answer(stock, is_listed, *room > 0);
+            *room = room.saturating_sub(task.held_bytes().saturating_sub(before));
             if let Some((message, bytes)) = task.next_message() {
                 seat.sent_at = if seat.unsent_bytes == 0 { now } else { seat.sent_at };
                 (seat.unsent_bytes, cost) = (seat.unsent_bytes + bytes, cost + bytes);
@@ -324,8 +402,8 @@ impl Gateway {
             }
             place.take_if(|task| task.is_done());
         }
-        (cost > 0)
-            .then(|| Duration::from_nanos(cost as u64 * 1_000_000_000 / SENT_BYTES_PER_SECOND))
+        let rate = if seat.is_retired { RETIRED_BYTES_PER_SECOND } else { SENT_BYTES_PER_SECOND };
+        (cost > 0).then(|| Duration::from_nanos(cost as u64 * 1_000_000_000 / rate))
     }
 
     pub fn poll_output(&mut self) -> Option<GatewayOutput> {

@@ -23,6 +23,8 @@ pub(super) struct Task {
     /// Whether its poll, entry or round has yet to be handed to the node, and when an entry last was.
     is_new: bool,
     spread_at: Option<Time>,
+    /// The nonce that has really been sent to the voters for it.
+    polled: Option<Nonce>,
     /// Each hub's last report, until it has been sent on.
     reports: BTreeMap<(u16, NodeId), Vec<Tags>>,
     /// The voters that hubs say have answered, by their last vote.
@@ -54,6 +56,7 @@ impl Task {
             ask_bytes,
             is_new,
             spread_at,
+            polled: None,
             reports,
             claimed,
             shown,
@@ -72,6 +75,11 @@ impl Task {
         if let Errand::Poll { nonce, .. } = self.ask.errand { Some(nonce) } else { None }
     }
 
+    /// Whether reports on `nonce` are owed to it. Anyone who has learnt a nonce can name it.
+    pub fn has_polled(&self, nonce: Nonce) -> bool {
+        self.polled == Some(nonce)
+    }
+
     /// A poll that a quorum has answered is late only for want of a view, so it is not sent again, unless
     /// the guest has been shown one and found the tags spoilt.
     pub fn take_poll(&mut self, guest: NodeId, stock: &Stock) -> Option<GuestPoll> {
@@ -84,6 +92,7 @@ impl Task {
         }
         let (thorough, guest) = (singly || effort > 0, Some(guest));
         let request = Request { nonce, singly, thorough, idle: false, guest };
+        self.polled = if self.is_new { Some(nonce) } else { self.polled };
         std::mem::take(&mut self.is_new).then_some(GuestPoll {
             request,
             effort,

@@ -8,15 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::GuestOutput;
-use crate::context::Budget;
+use crate::context::{Budget, doubled};
 use crate::crypto::{Digest, hash_of};
 use crate::message::guest::ToGateway;
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
 
-/// How many voters may have answered a guest's dials, and how many it may have dialled in all.
+/// How many voters may have answered a guest's dials.
 const LINKS_MAX: usize = 3;
-const DIALLED_MAX: usize = 32;
+/// How many voters a guest may be connected to or dialling.
+pub const DIALLED_MAX: usize = 32;
 const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
 const DIAL_EVERY: Duration = Duration::from_millis(250);
@@ -52,6 +53,9 @@ pub(super) struct Links {
     /// It gives way to no other.
     kept: Option<LinkId>,
     dials: Budget,
+    /// How many dials it has made since one was last answered.
+    vain_dials: u32,
+    me: NodeId,
     swaps: Budget,
     last_id: LinkId,
     last_number: u32,
@@ -62,7 +66,7 @@ pub(super) struct Links {
 
 impl Links {
     pub fn new(roster: &Roster, me: NodeId) -> Self {
-        let mut links = Self::default();
+        let mut links = Self { me, ..Self::default() };
         links.move_to(roster, me, None);
         links
     }
@@ -103,6 +107,7 @@ impl Links {
     }
 
     pub fn note_answered(&mut self, id: LinkId) {
+        self.vain_dials = 0;
         if self.open.iter().filter(|link| link.is_answered).count() >= LINKS_MAX {
             self.close(id);
         }
@@ -165,9 +170,19 @@ impl Links {
         }
         self.order.rotate_left(at + 1);
         self.last_id = id;
-        self.dials.spend(now, DIAL_EVERY);
+        self.dials.spend(now, self.dial_gap());
+        self.vain_dials = self.vain_dials.saturating_add(1);
         self.open.push(Link { id, voter, heard_at: now, is_answered: false, ahead: None });
         self.outputs.push_back(GuestOutput::Dial { link: id, voter });
+    }
+
+    /// A guest that no voter answers slows down, but only while it still tries them all within [`HANDSHAKE_MAX`].
+    /// Each gap is drawn anew, so that guests who lost their links together do not return together.
+    fn dial_gap(&self) -> Duration {
+        let most = DIAL_EVERY.max(HANDSHAKE_MAX / self.order.len().max(LINKS_MAX) as u32);
+        let longest = doubled(DIAL_EVERY, self.vain_dials / DIALS_SAVED, most);
+        let draw = hash_of("dial", &(self.me, self.last_id)).0[0];
+        DIAL_EVERY + (longest - DIAL_EVERY) * draw.into() / u8::MAX.into()
     }
 
     pub fn send(&mut self, link: LinkId, message: ToGateway) {

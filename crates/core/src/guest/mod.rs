@@ -18,9 +18,9 @@ use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, GuestKernel, Held, Nonce
 
 use self::job::Job;
 pub(crate) use self::job::add_shown;
-pub use self::links::LinkId;
 use self::links::Links;
 pub(crate) use self::links::distance;
+pub use self::links::{DIALLED_MAX, LinkId};
 use self::pace::Pace;
 pub(crate) use self::pace::poll_gathering;
 use crate::context::Budget;

@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 /// How long TCP and TLS may take to connect, and sent data may go unacknowledged.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// A longer message is read, and paid for, in several pieces.
+const PIECE_BYTES: usize = 2048;
 /// What TLS adds to a record, for the counts of bytes.
 const TLS_BYTES: usize = 22;
 
@@ -32,18 +34,22 @@ pub async fn write(
     Ok((frames.len() + TLS_BYTES) as u64)
 }
 
-/// `admit` is given the message's length before any memory is. Returns the bytes that it took too.
+/// After each piece, `pay` is given how much of the message has come. Its length is only the sender's word, so
+/// nothing is charged or set aside for that. Returns the bytes that it took too.
 pub async fn read<T: BorshDeserialize>(
     stream: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
-    admit: impl AsyncFnOnce(usize),
+    pay: impl AsyncFn(usize),
 ) -> Result<(T, usize)> {
     let length = stream.read_u32_le().await? as usize;
     if length > bytes_max {
         return Err(Error::other(format!("it began a message of {length} bytes")));
     }
-    admit(length).await;
-    let mut body = vec![0; length];
-    stream.read_exact(&mut body).await?;
+    let mut body = Vec::new();
+    for start in (0..length).step_by(PIECE_BYTES) {
+        body.resize(length.min(start + PIECE_BYTES), 0);
+        stream.read_exact(&mut body[start..]).await?;
+        pay(body.len()).await;
+    }
     Ok((borsh::from_slice(&body)?, size_of::<u32>() + length + TLS_BYTES))
 }

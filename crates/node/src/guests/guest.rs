@@ -14,14 +14,15 @@ use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, ToGateway};
-use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
+use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::LocalSet;
 
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
 use crate::clients;
-use crate::daemon::{PARTING, listen, raise_descriptor_limit};
+use crate::daemon::{PARTING, listen};
+use crate::files::Shares;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
@@ -51,7 +52,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let signals = clients::Signals::catch()?;
     clients::check_api(&api)?;
     let listener = listen(api.listen, "clients")?;
-    raise_descriptor_limit();
+    let files = Shares::of_process(roster.voters().len().min(DIALLED_MAX));
 
     let mut registry = Registry::with_prefix("stillframe");
     let (peers, _) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
@@ -84,8 +85,9 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         config,
     };
     let (stop, stopped) = oneshot::channel();
-    let serve =
-        move || clients::serve(listener, handle, clients::protection(api), signals, stopped);
+    let serve = move || {
+        clients::serve(listener, handle, clients::protection(api), files.clients, signals, stopped)
+    };
     let server = std::thread::Builder::new().name("clients".into()).spawn(serve)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = LocalSet::new().block_on(&runtime, driver.run(arrived));

@@ -1,0 +1,101 @@
+//! What the gateway's thread spends on guests: turns, processor time, and memory for unfinished messages.
+//!
+//! Each is charged in small steps, for what has really been done. So no caller can leave a debt to others.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use stillframe_core::SeatId;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::budget::Budget;
+
+/// The thread rests for this many times as long as it has worked, once it has used up what it saved.
+const CORE_DIVIDED_BY: u32 = 20;
+const EFFORT_SAVED: Duration = Duration::from_secs(2);
+pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
+
+/// Turns that connections wait for in their order of arrival, and so share equally. One that ends while it
+/// waits has cost nothing.
+pub struct Turns {
+    began: Instant,
+    budget: Mutex<Budget>,
+}
+
+impl Turns {
+    pub fn new(saved: u32, gap: Duration) -> Self {
+        Self { began: Instant::now(), budget: Budget::new(saved, gap).into() }
+    }
+
+    pub async fn take(&self) {
+        let mut budget = self.budget.lock().await;
+        while !budget.take(self.began.elapsed()) {
+            sleep_until(self.began + budget.ready_at()).await;
+        }
+    }
+}
+
+/// Keeps the work for seated guests to its part of a core, whatever they find to ask. Knocks and handshakes
+/// are no part of it, or a crowd at the door would leave nothing for those who have come in.
+pub struct Effort {
+    paid_at: Cell<Instant>,
+}
+
+pub fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+impl Effort {
+    pub fn new() -> Self {
+        Self { paid_at: Instant::now().into() }
+    }
+
+    /// Pays for the thread's work since its [`processor_time`] was `before`, and rests if it must.
+    pub fn pay(&self, before: Duration) {
+        let (used, now) = (processor_time() - before, Instant::now());
+        self.paid_at.update(|at| at.max(now) + used * CORE_DIVIDED_BY);
+        std::thread::sleep(self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED));
+    }
+
+    /// Runs `work`, and pays for each of its steps.
+    pub async fn pay_for<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        let step = |cx: &mut std::task::Context| {
+            let (before, outcome) = (processor_time(), work.as_mut().poll(cx));
+            self.pay(before);
+            outcome
+        };
+        poll_fn(step).await
+    }
+}
+
+/// The bytes that have come of each seat's unfinished message, and since when.
+#[derive(Default)]
+pub struct Unfinished {
+    seats: BTreeMap<SeatId, (usize, Instant)>,
+    bytes: usize,
+}
+
+impl Unfinished {
+    /// If memory is short, returns the seat that has held the most for the longest, which must be closed.
+    pub fn grow(&mut self, seat: SeatId, bytes: usize) -> Option<SeatId> {
+        let now = Instant::now();
+        let (held, _) = self.seats.entry(seat).or_insert((0, now));
+        self.bytes += bytes - std::mem::replace(held, bytes);
+        if self.bytes <= UNFINISHED_BYTES_MAX {
+            return None;
+        }
+        let worst = *self.seats.iter().max_by_key(|(_, it)| (now - it.1) * it.0 as u32)?.0;
+        self.end(worst);
+        Some(worst)
+    }
+
+    pub fn end(&mut self, seat: SeatId) {
+        self.bytes -= self.seats.remove(&seat).map_or(0, |(bytes, _)| bytes);
+    }
+}

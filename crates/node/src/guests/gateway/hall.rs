@@ -1,0 +1,158 @@
+//! One task for each guest's connection, which reads and writes for the gateway's core.
+
+use std::cell::RefCell;
+use std::io::{Error, Result};
+use std::rc::Rc;
+use std::time::Duration;
+
+use stillframe_core::SeatId;
+use stillframe_core::message::guest::{TO_GATEWAY_BYTES_MAX, ToGateway, ToGuest};
+use stillframe_core::roster::SigningKey;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::Metrics;
+use super::budgets::{Effort, Turns, Unfinished};
+use super::porch::Porch;
+use crate::guests::frames::{self, PATIENCE};
+use crate::transport::Tls;
+
+/// All listed keys together are read at 2,000 pieces of messages a second, and save up for half a second.
+const PIECE_COSTS: Duration = Duration::from_micros(500);
+const PIECES_SAVED: u32 = 1000;
+/// Retired keys together are read this many times more slowly.
+const RETIRED_DIVIDED_BY: u32 = 20;
+/// The tags, the certificate and the slots of one answer.
+const MESSAGES_PER_WRITE_MAX: usize = 3;
+/// An idle guest polls once a minute.
+const SILENCE_MAX: Duration = Duration::from_secs(150);
+
+/// Whose turns a connection is read in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Payer {
+    /// It is not read at all.
+    Unknown,
+    Listed,
+    Retired,
+}
+
+/// The connection closes when this is dropped, with whatever its socket does not take at once.
+pub struct Seat {
+    pub outbox: mpsc::UnboundedSender<(ToGuest, usize)>,
+    pub payer: watch::Sender<Payer>,
+}
+
+pub enum Event {
+    Seated(SigningKey, Seat),
+    Message(ToGateway, usize),
+    Sent(usize),
+    Closed,
+}
+
+/// What the connections' tasks share.
+pub struct Hall {
+    porch: Porch,
+    events: mpsc::UnboundedSender<(SeatId, Event)>,
+    listed: Turns,
+    retired: Turns,
+    unfinished: RefCell<Unfinished>,
+    pub effort: Effort,
+    pub metrics: Metrics,
+}
+
+impl Hall {
+    pub fn new(
+        porch: Porch,
+        events: mpsc::UnboundedSender<(SeatId, Event)>,
+        metrics: Metrics,
+    ) -> Self {
+        Self {
+            porch,
+            events,
+            listed: Turns::new(PIECES_SAVED, PIECE_COSTS),
+            retired: Turns::new(
+                PIECES_SAVED / RETIRED_DIVIDED_BY,
+                PIECE_COSTS * RETIRED_DIVIDED_BY,
+            ),
+            unfinished: RefCell::default(),
+            effort: Effort::new(),
+            metrics,
+        }
+    }
+
+    pub fn tell(&self, seat: SeatId, event: Event) {
+        self.events.send((seat, event)).ok();
+    }
+
+    pub async fn serve(self: Rc<Self>, seat: SeatId, socket: std::net::TcpStream) {
+        let visit = async {
+            let stream = Box::pin(self.porch.greet(seat, socket)).await?;
+            let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
+            Box::pin(self.effort.pay_for(self.converse(seat, key, stream))).await
+        };
+        if let Err(error) = visit.await {
+            tracing::debug!("a guest's connection has ended: {error}");
+        }
+    }
+
+    async fn converse(
+        &self,
+        seat: SeatId,
+        key: SigningKey,
+        stream: impl AsyncRead + AsyncWrite,
+    ) -> Result<()> {
+        let ((outbox, unsent), (payer, mut verdict)) =
+            (mpsc::unbounded_channel(), watch::channel(Payer::Unknown));
+        self.tell(seat, Event::Seated(key, Seat { outbox, payer }));
+        let (input, output) = tokio::io::split(stream);
+        let read = self.read(seat, input, verdict.clone());
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.write(seat, output, unsent) => outcome,
+            () = async { while verdict.changed().await.is_ok() {} } => Ok(()),
+            outcome = read => outcome,
+        };
+        self.unfinished.borrow_mut().end(seat);
+        self.tell(seat, Event::Closed);
+        outcome
+    }
+
+    async fn read(
+        &self,
+        seat: SeatId,
+        mut input: impl AsyncRead + Unpin,
+        mut payer: watch::Receiver<Payer>,
+    ) -> Result<()> {
+        payer.wait_for(|it| *it != Payer::Unknown).await.map_err(Error::other)?;
+        let pay = async |bytes| {
+            let wasteful = self.unfinished.borrow_mut().grow(seat, bytes);
+            wasteful.into_iter().for_each(|it| self.tell(it, Event::Closed));
+            let is_listed = *payer.borrow() == Payer::Listed;
+            if is_listed { &self.listed } else { &self.retired }.take().await;
+        };
+        loop {
+            let next = frames::read(&mut input, TO_GATEWAY_BYTES_MAX, &pay);
+            let (message, bytes) = timeout(SILENCE_MAX, next).await??;
+            self.unfinished.borrow_mut().end(seat);
+            self.metrics.bytes_received.inc_by(bytes as u64);
+            self.tell(seat, Event::Message(message, bytes));
+        }
+    }
+
+    async fn write(
+        &self,
+        seat: SeatId,
+        mut output: impl AsyncWrite + Unpin,
+        mut unsent: mpsc::UnboundedReceiver<(ToGuest, usize)>,
+    ) -> Result<()> {
+        let mut next = Vec::new();
+        while unsent.recv_many(&mut next, MESSAGES_PER_WRITE_MAX).await > 0 {
+            let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).unzip();
+            let sent = timeout(PATIENCE, frames::write(&mut output, messages)).await??;
+            self.metrics.bytes_sent.inc_by(sent);
+            self.tell(seat, Event::Sent(bytes.iter().sum()));
+        }
+        Ok(())
+    }
+}

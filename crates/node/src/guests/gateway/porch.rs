@@ -1,0 +1,149 @@
+//! Takes a connection from its knock to the end of its handshake, while nobody knows whose it is.
+//!
+//! It passes three rooms: it has yet to speak, it waits for its turn, and it shakes hands. Only the last costs
+//! work, and newcomers reach that no faster than handshakes can end. So a crowd is turned away before it has
+//! cost anything, and undoes nothing that has been paid for.
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io::{Error, Result};
+use std::net::IpAddr;
+
+use stillframe_api::source_of;
+use stillframe_core::SeatId;
+use stillframe_core::message::guest::KNOCK;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::budgets::Turns;
+use crate::guests::frames::{self, PATIENCE};
+
+/// Which connection a full room loses, of those from the address that has the most there.
+#[derive(Clone, Copy)]
+enum Loses {
+    Oldest,
+    Newest,
+}
+
+/// Dropping a sender sends its connection away.
+type Crowd = BTreeMap<SeatId, oneshot::Sender<()>>;
+
+struct Room {
+    places: usize,
+    loses: Loses,
+    crowds: RefCell<BTreeMap<IpAddr, Crowd>>,
+}
+
+/// Frees a connection's place when dropped.
+struct Place<'a>(&'a Room, IpAddr, SeatId);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut crowds = self.0.crowds.borrow_mut();
+        let crowd = crowds.entry(self.1).or_default();
+        crowd.remove(&self.2);
+        if crowd.is_empty() {
+            crowds.remove(&self.1);
+        }
+    }
+}
+
+impl Room {
+    fn new(places: usize, loses: Loses) -> Self {
+        Self { places: places.max(1), loses, crowds: RefCell::default() }
+    }
+
+    /// Runs `work`, unless the connection has to give way first.
+    async fn stay<T>(
+        &self,
+        (source, id): (IpAddr, SeatId),
+        work: impl Future<Output = T>,
+    ) -> Result<T> {
+        let wait = async {
+            let (_place, (stays, must_go)) = (Place(self, source, id), oneshot::channel());
+            self.crowds.borrow_mut().entry(source).or_default().insert(id, stays);
+            drop(self.surplus());
+            must_go.await.ok();
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Ok(outcome),
+            () = wait => Err(Error::other("too many connections have yet to show a key")),
+        }
+    }
+
+    fn surplus(&self) -> Option<Place<'_>> {
+        let crowds = self.crowds.borrow();
+        (crowds.values().map(Crowd::len).sum::<usize>() > self.places).then_some(())?;
+        let ends = crowds.iter().flat_map(|(source, crowd)| {
+            Some((*source, crowd.len(), *crowd.keys().next()?, *crowd.keys().next_back()?))
+        });
+        let (source, id) = match self.loses {
+            Loses::Oldest => ends
+                .max_by_key(|(_, count, oldest, _)| (*count, Reverse(*oldest)))
+                .map(|(source, _, oldest, _)| (source, oldest))?,
+            Loses::Newest => ends
+                .max_by_key(|(_, count, _, newest)| (*count, *newest))
+                .map(|(source, _, _, newest)| (source, newest))?,
+        };
+        Some(Place(self, source, id))
+    }
+}
+
+pub struct Porch {
+    tls: TlsAcceptor,
+    silent: Room,
+    line: Room,
+    turns: Turns,
+    shaking: Room,
+}
+
+impl Porch {
+    /// It holds up to seven eighths of `sockets`, which leaves the rest for the door.
+    pub fn new(tls: TlsAcceptor, sockets: usize) -> Self {
+        let shaking = Room::new(sockets / 2, Loses::Oldest);
+        // The turns need about two seconds to fill that room, so only a handshake that has stalled gives way.
+        // The line moves up in half of that, long before a guest gives its dial up.
+        let places = shaking.places as u32;
+        let turns = Turns::new(places.div_ceil(4), PATIENCE / 4 / places);
+        let silent = Room::new(sockets / 8, Loses::Oldest);
+        Self { tls, silent, line: Room::new(sockets / 4, Loses::Newest), turns, shaking }
+    }
+
+    pub async fn greet(
+        &self,
+        id: SeatId,
+        socket: std::net::TcpStream,
+    ) -> Result<TlsStream<TcpStream>> {
+        let caller = (source_of(socket.peer_addr()?.ip()), id);
+        // Most have sent their greeting with the knock, and so cannot be displaced by those who stay silent.
+        let has_spoken = socket.peek(&mut [0; KNOCK.len() + 1]).is_ok_and(|it| it > KNOCK.len());
+        let handshake = async {
+            let mut socket = TcpStream::from_std(socket)?;
+            match has_spoken {
+                true => hear_knock(&mut socket).await?,
+                false => self.silent.stay(caller, hear_knock(&mut socket)).await??,
+            }
+            self.line.stay(caller, self.turns.take()).await?;
+            frames::prepare(&socket)?;
+            self.shaking.stay(caller, self.tls.accept(socket)).await?
+        };
+        timeout(PATIENCE, handshake).await?
+    }
+}
+
+/// Reads the knock, and waits for what follows it.
+async fn hear_knock(socket: &mut TcpStream) -> Result<()> {
+    if socket.read_u16().await?.to_be_bytes() != KNOCK {
+        return Err(Error::other("it speaks another version"));
+    }
+    match socket.peek(&mut [0]).await? {
+        0 => Err(Error::other("it only knocked")),
+        _ => Ok(()),
+    }
+}

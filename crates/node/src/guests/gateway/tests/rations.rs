@@ -1,0 +1,92 @@
+//! The gateway's core, on a clock that the tests move.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+
+use stillframe_core::lattice::Published;
+use stillframe_core::message::guest::Tagged;
+use stillframe_core::roster::FIRST_OBSERVER;
+use stillframe_core::{Gateway, GatewayOutput, SeatId};
+
+use super::*;
+
+/// Each seat is named for the seed of its key.
+fn seat(voter: &Voter, gateway: &mut Gateway, seed: usize, message: ToGateway) {
+    gateway.handle_seat(voter.now, seed as SeatId, keys(seed).public().signing);
+    gateway.handle_message(seed as SeatId, message, 40);
+}
+
+/// How many bytes each seat is sent in one turn.
+fn turn(voter: &Voter, gateway: &mut Gateway) -> BTreeMap<usize, usize> {
+    let mut sent = BTreeMap::new();
+    gateway.advance(voter.now);
+    while let Some(output) = gateway.poll_output() {
+        if let GatewayOutput::Send { seat, bytes, .. } = output {
+            gateway.handle_sent(voter.now, seat, bytes);
+            *sent.entry(seat as usize).or_default() += bytes;
+        }
+    }
+    sent
+}
+
+#[test]
+fn refused_entries_take_nothing_from_other_sites() {
+    let voter = Voter::new();
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let entry =
+        Published { slot: 0, seq: 1 << 30, signature: [0; 64], value: vec![0; 590_000].into() };
+    for seed in OBSERVERS {
+        let errand = Errand::Publish(Tagged { entry: entry.clone(), tags: vec![] });
+        seat(&voter, &mut gateway, seed, ask(1, errand));
+    }
+    turn(&voter, &mut gateway);
+    seat(&voter, &mut gateway, LIGHT, ask(1, Errand::Reach(1000)));
+    gateway.advance(voter.now);
+    assert!(matches!(gateway.poll_output(), Some(GatewayOutput::WakeSite)));
+    assert_eq!(gateway.seats(), 1);
+}
+
+#[test]
+fn a_retired_key_is_shown_the_roster_from_a_small_budget_of_its_own() {
+    let (mut voter, [retired, listed]) = (Voter::new(), [OBSERVERS.start, OBSERVERS.start + 1]);
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    [retired, listed].into_iter().for_each(|seed| seat(&voter, &mut gateway, seed, watch(0)));
+    voter.change(GuestEdit::Retire(vec![FIRST_OBSERVER]));
+    voter.change(admit(100..400, None));
+    let mut sent = BTreeMap::<usize, usize>::new();
+    for number in 1..=1000 {
+        voter.now += Duration::from_millis(10);
+        for seed in [retired, listed] {
+            gateway.handle_message(seed as SeatId, watch(number), 40);
+        }
+        for (seed, bytes) in turn(&voter, &mut gateway) {
+            *sent.entry(seed).or_default() += bytes;
+        }
+    }
+    assert!((20_000..3_000_000).contains(&sent[&retired]), "{sent:?}");
+    assert!(sent[&listed] > 1000 * 300 * 64, "{sent:?}");
+}
+
+#[test]
+fn a_voter_that_names_a_guests_nonce_does_not_get_its_reports() {
+    let mut voter = Voter::new();
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let poll = ask(1, Errand::Poll { nonce: Default::default(), effort: 0, singly: false });
+    [0, LIGHT].into_iter().for_each(|seed| seat(&voter, &mut gateway, seed, poll.clone()));
+    turn(&voter, &mut gateway);
+    voter.settle();
+    assert!(turn(&voter, &mut gateway).into_keys().eq([LIGHT]));
+}
+
+#[test]
+fn idle_seats_keep_no_guest_out_of_a_full_gateway() {
+    let mut voter = Voter::new();
+    let mut gateway = voter.site.gateway(Waker::noop().clone()).with_seats(4);
+    for seed in OBSERVERS {
+        voter.now += Duration::from_secs(2);
+        seat(&voter, &mut gateway, seed, watch(1));
+        assert!(turn(&voter, &mut gateway).contains_key(&seed), "{seed} was turned away");
+        while !turn(&voter, &mut gateway).is_empty() {}
+        assert!(gateway.seats() <= 4);
+    }
+}
