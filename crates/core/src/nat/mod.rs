@@ -245,7 +245,7 @@ impl Router {
         }
         for held in held.into_iter().flatten() {
             match relay {
-                Some(relay) => self.forward(relay, &[from], is_bulk, &held),
+                Some(relay) => self.forward(relay, &[from], is_bulk, &held, false),
                 None => Message::decode(&held).into_iter().for_each(|it| self.cx.send(from, it)),
             }
         }
@@ -275,16 +275,28 @@ impl Router {
         });
         if !relays.is_empty() {
             self.cx.now = now;
+            let is_lifeline = matches!(message.bare(), Message::Lifeline(_));
             let message = Bytes::from(message.encode());
-            relays.into_iter().for_each(|(relay, to)| self.forward(relay, &to, is_bulk, &message));
+            for (relay, to) in relays {
+                self.forward(relay, &to, is_bulk, &message, is_lifeline);
+            }
         }
     }
 
-    fn forward(&mut self, relay: NodeId, to: &[NodeId], is_bulk: bool, message: &Bytes) {
+    fn forward(
+        &mut self,
+        relay: NodeId,
+        to: &[NodeId],
+        is_bulk: bool,
+        message: &Bytes,
+        is_lifeline: bool,
+    ) {
         let letter = self.letter(is_bulk, message.clone());
         let digest = letter.digest();
         let to = Vec::from_iter(to.iter().filter_map(|&to| {
-            self.ways.note_used(&mut self.cx, (to, is_bulk));
+            if is_lifeline || !self.away.contains(to) {
+                self.ways.note_used(&mut self.cx, (to, is_bulk));
+            }
             let place = self.ways.place((to, is_bulk), message)?;
             self.letters.label(&self.cx, to, Some(place), digest)
         }));
@@ -301,18 +313,25 @@ impl Router {
 
     /// A message has gone directly to `peer`, and the transport has no sign that such messages arrive.
     pub fn handle_unvouched(&mut self, now: Time, peer: NodeId, lane: Lane) {
-        if self.is_peer(peer) && !self.away.contains(peer) {
+        if self.is_peer(peer) && self.may_probe(peer) {
             self.cx.now = now;
             self.ways.note_used(&mut self.cx, (peer, lane == Lane::Bulk));
         }
     }
 
-    /// Their link is full, or this node's is. Every way then seems lost, and probes would only fill it further.
-    /// Ways that were chosen while it filled up would never be mended, so they are forgotten.
+    /// Their link is full, or this node's is. Every way then seems lost, and to probe them all would fill it further.
+    /// So the ways that were chosen while it filled up are forgotten. Those that rest on a relay are still mended,
+    /// if they carry a lifeline or their relay dies: a call to come back has no other way to arrive.
     pub fn set_away(&mut self, members: Members) {
-        let new = members.iter().filter(|id| !self.away.contains(*id));
-        new.for_each(|id| self.ways.forget(self.cx.now, id));
+        for id in members.iter().filter(|id| !self.away.contains(*id)) {
+            self.ways.forget(self.cx.now, id);
+            self.ways.note_unused(id);
+        }
         self.away = members;
+    }
+
+    fn may_probe(&self, peer: NodeId) -> bool {
+        !self.away.contains(peer) || self.ways.is_in_relayed_way(peer)
     }
 
     pub fn hidden(&self) -> &Members {
@@ -336,7 +355,7 @@ impl Router {
         }
         let Some(probes) = self.ways.advance(cx, self.letters.life) else { return };
         for (to, probe) in probes {
-            (!self.away.contains(to)).then(|| self.signal(to, probe.via, Nat::Probe(probe)));
+            self.may_probe(to).then(|| self.signal(to, probe.via, Nat::Probe(probe)));
         }
         let indirect = Members::from_iter(self.ways.indirect());
         if indirect != self.indirect {

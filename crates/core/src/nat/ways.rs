@@ -203,6 +203,11 @@ impl Ways {
         self.ways.iter().filter(|(id, way)| !id.1 && way.relay.is_some()).map(|(id, _)| id.0)
     }
 
+    /// Whether `peer` is reached through a relay, or is the relay for another.
+    pub fn is_in_relayed_way(&self, peer: NodeId) -> bool {
+        self.ways.iter().any(|(id, way)| way.relay.is_some_and(|it| it == peer || id.0 == peer))
+    }
+
     pub fn set_verdicts(&mut self, cx: &Context, hidden: Members, far: Members) {
         for peer in cx.other_peers().filter(|peer| far.contains(*peer) != self.far.contains(*peer))
         {
@@ -240,6 +245,13 @@ impl Ways {
         }
         (way.used_at, way.is_unchecked, self.is_busy) = (Some(cx.now), true, true);
         cx.deadline = cx.deadline.min(self.review_at);
+    }
+
+    /// No probe is owed for what has gone to `peer` so far.
+    pub fn note_unused(&mut self, peer: NodeId) {
+        for (_, way) in self.ways.range_mut((peer, false)..=(peer, true)) {
+            (way.used_at, way.is_unchecked) = (None, false);
+        }
     }
 
     /// The place for a letter, or else `message` waits until there is one.

@@ -9,7 +9,7 @@ use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
 
-use crate::model::fleet;
+use crate::model::{fleet, serves};
 
 /// Forty sites on round trips of 40 ms, of which the first 14 are public.
 fn loaded(seed: u64) -> World {
@@ -55,4 +55,26 @@ fn hidden_sites_turn_to_the_live_relay_as_soon_as_they_miss_their_own() {
     world.run_until(ms(5000), |_| writers.borrow().len() == 26).unwrap();
     let took = world.now() - died_at;
     assert!(took < ms(2400), "{took:?}");
+}
+
+#[test]
+fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
+    let are_called = |seed| {
+        let (mut world, _) = fleet(Setup { seed, ..Setup::new(16) }, &(6..16).collect());
+        let values = ValueKind::Random(2048);
+        let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, values, impatience: 0.0 };
+        world.clients.loads.fill(load);
+        (0..16).for_each(|pid| world.begin_load(pid));
+        world.run_for(ms(2000)).unwrap();
+        (12..16).for_each(|pid| world.set_link_rate(pid, Some(300_000)));
+        world.run_for(ms(15_000)).unwrap();
+        assert_eq!(world.status(0).unwrap().unheard, [12, 13, 14, 15], "seed {seed}");
+        (1..6).for_each(|pid| world.crash(pid));
+        (12..16).for_each(|pid| world.set_link_rate(pid, None));
+        let t = world.now();
+        let r = serves(&mut world, 6..12, ms(70_000));
+        println!("TOOK {seed} {:?}", world.now() - t);
+        r
+    };
+    assert_eq!([0, 1, 2, 3].map(are_called), [true; 4]);
 }
