@@ -19,7 +19,7 @@ const STALLED_LOOKS: u32 = 6;
 pub(crate) struct Absences {
     /// When each last said that it is away, and when its connections were last emptied.
     said_at: BTreeMap<NodeId, (Time, Time)>,
-    /// The round that has not ended, and at how many looks on end.
+    /// The round in which this node waits for a quorum, and at how many looks on end.
     open: Option<(Round, u32)>,
 }
 

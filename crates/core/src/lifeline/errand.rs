@@ -56,6 +56,14 @@ impl Errand {
         cx.send(sponsor, Lifeline::Ask { ask, entry, piece_bytes: self.piece_bytes as u16 });
     }
 
+    /// Whether its view is to come from one of these.
+    pub fn is_served_by(&self, sponsors: &Members) -> bool {
+        match &self.transfer {
+            Some(transfer) => sponsors.contains(transfer.sponsor),
+            None => !self.shown.is_empty() && self.shown.keys().all(|id| sponsors.contains(*id)),
+        }
+    }
+
     /// Begins to fetch the view that `sponsor` has shown.
     pub fn choose(&mut self, cx: &mut Context, sponsor: NodeId, helpers: &Members) {
         let ((certified, pieces), piece_bytes) = (self.shown[&sponsor].clone(), self.piece_bytes);

@@ -3,7 +3,8 @@
 //! Such a node goes **away**: it tells all to send it nothing unasked, and sends them nothing itself. It then
 //! asks a **sponsor** for one thing at a time, as a guest asks its gateway: to poll for it, to pass its entry on,
 //! and to send the whole view. That becomes its snapshot, so the kernel checks, dates and acknowledges as ever.
-//! It comes back once views arrive quickly, or a quorum needs it.
+//! It comes back once views arrive quickly, or a quorum needs it. It also tries the rounds from time to time,
+//! whatever it has measured, since a distant or lying sponsor makes a good link look slow.
 
 mod absences;
 mod departure;
@@ -46,6 +47,8 @@ pub(crate) const HEADER_WITHIN: Duration = Duration::from_secs(1);
 const ERRANDS_ON_END: u32 = 3;
 /// While what was sent before it went keeps arriving, answers queue behind that, so more may fail.
 const FAILURES_MAX: u32 = 12;
+/// It tries the rounds after [`AWAY_FOR`], and waits twice as long after each trial that fails, up to this.
+const TRIAL_GAP_MAX: Duration = AWAY_FOR.saturating_mul(16);
 pub(crate) const PIECE_BYTES_MIN: usize = 2048;
 const HELPERS_MAX: usize = 7;
 const ZSTD_LEVEL: i32 = 1;
@@ -74,6 +77,8 @@ pub(crate) struct Lifeline {
     said_at: Time,
     /// How often it has gone again soon after it came back.
     relapses: u32,
+    /// How many of those returns were only trials.
+    trials: u32,
     /// The sponsor to ask first is at the front.
     order: VecDeque<NodeId>,
     last_number: u32,
@@ -93,6 +98,8 @@ struct Away {
     is_needed: bool,
     /// Those that have said so since its last view.
     callers: Members,
+    /// One of those has shown a view and not sent it. Liars could take turns at that, so none is asked out of turn again.
+    distrusts_callers: bool,
     /// When it last got what peers had sent before they heard that it is away. Answers queue behind that.
     stale_at: Option<Time>,
     /// Those from whom any of that has come since it last reminded them, and when that was.
@@ -123,7 +130,11 @@ impl Lifeline {
 
     pub fn note_stale(&mut self, now: Time, from: NodeId) {
         let Some(away) = &mut self.away else { return };
-        (away.silences, away.stale_at) = (0, Some(now));
+        // Only the first view can be behind what is stale. Later, this is from a peer that has not heard.
+        if away.last.is_none() {
+            away.silences = 0;
+        }
+        away.stale_at = Some(now);
         away.unaware.insert(from);
     }
 
@@ -151,11 +162,12 @@ impl Lifeline {
     }
 
     fn leave(&mut self, base: &mut Base, signers: &Members) {
-        let cx = &mut base.cx;
-        self.relapses = if self.has_just_moved(cx.now) { self.relapses + 1 } else { 0 };
-        // Those who have just voted in time are up, and on good links.
+        let (hidden, cx) = (base.hidden().clone(), &mut base.cx);
+        (self.relapses, self.trials) =
+            if self.has_just_moved(cx.now) { (self.relapses + 1, self.trials) } else { (0, 0) };
+        // Those who have just voted in time are up, and on good links. The public among them need no relay.
         self.order = cx.others().collect();
-        let rank = |id: &NodeId| (!signers.contains(*id), distance(cx.me, *id));
+        let rank = |&id: &NodeId| (!signers.contains(id), hidden.contains(id), distance(cx.me, id));
         self.order.make_contiguous().sort_by_cached_key(rank);
         let view_bytes = base.kernel.snapshot().values.iter().map(|it| it.len()).sum::<usize>();
         // When a load has only just begun, the snapshot does not show its values yet.
@@ -181,6 +193,15 @@ impl Lifeline {
         if *times == 0 || base.cx.is_due(self.said_at + gap) {
             (*times, self.said_at) = (*times + 1, base.cx.now);
             base.cx.broadcast(Message::Away(is_away));
+        }
+    }
+
+    /// Call this while no quorum answers. Peers that missed its return drop all that they have for it.
+    pub fn say_again_that_it_is_back(&mut self, base: &mut Base) {
+        let now = base.cx.now;
+        if self.has_just_moved(now) && now >= self.said_at + HEADER_WITHIN {
+            self.said_at = now;
+            base.cx.broadcast(Message::Away(false));
         }
     }
 
@@ -249,7 +270,8 @@ impl Lifeline {
         // A caller is up, and its poll will show whether it is right.
         let errand =
             away.errand.as_mut().filter(|it| it.transfer.is_none() && !it.asked.contains(from));
-        if let Some(errand) = errand.filter(|_| away.callers.len() <= 2) {
+        if let Some(errand) = errand.filter(|_| away.callers.len() <= 2 && !away.distrusts_callers)
+        {
             errand.ask(&mut base.cx, from);
         }
         let roster = &base.cx.roster;
@@ -258,9 +280,13 @@ impl Lifeline {
             if self.has_good_link {
                 return self.come_back(base, board);
             }
-            (away.is_needed, away.errand) = (true, None);
-            self.order.make_contiguous().sort_by_key(|id| !away.callers.contains(*id));
-            begin_poll(base, board);
+            away.is_needed = true;
+            let rank = |&id: &NodeId| (!away.callers.contains(id), base.hidden().contains(id));
+            self.order.make_contiguous().sort_by_key(rank);
+            // A caller that has answered is in reach, which the next may not be.
+            if away.errand.take_if(|it| !it.is_served_by(&away.callers)).is_some() {
+                begin_poll(base, board);
+            }
         }
     }
 
@@ -288,6 +314,8 @@ impl Lifeline {
         (away.failures, away.silences) =
             (away.failures + is_unanswered, away.silences + is_unanswered);
         away.quick = 0;
+        away.distrusts_callers |=
+            errand.transfer.as_ref().is_some_and(|it| away.callers.contains(it.sponsor));
         if away.is_needed || away.silences >= ERRANDS_ON_END || away.failures >= FAILURES_MAX {
             self.come_back(base, board);
         } else {
@@ -334,11 +362,14 @@ impl Lifeline {
         self.order.rotate_left(usize::from(away.misses > 0 && away.misses.is_multiple_of(2)));
         // Each move is told to every voter, so in a large fleet they must be rare.
         let least = HEADER_WITHIN * (1 + base.cx.roster.voters().len() as u32 / 32);
-        let stays_until =
-            self.moved.map_or(now, |(at, _)| at) + doubled(least, self.relapses * 2, AWAY_FOR);
+        let left_at = self.moved.map_or(now, |(at, _)| at);
+        let stays_until = left_at + doubled(least, self.relapses * 2, AWAY_FOR);
+        let is_trial = now >= left_at + doubled(AWAY_FOR, self.trials, TRIAL_GAP_MAX);
+        self.trials += u32::from(is_trial);
         let have_rounds_stopped = !has_risen && now >= base.pace.round_at + HEADER_WITHIN;
         if away.is_needed
             || have_rounds_stopped
+            || is_trial
             || away.quick >= ERRANDS_ON_END && now >= stays_until
         {
             self.come_back(base, board);
@@ -503,10 +534,12 @@ fn pick_helpers(
 
 /// Whether so many others are behind that the whole fleet must be overloaded. Sponsors would then only have more
 /// work. Those that have gone for good reason do not keep a node from leaving a link that is full.
+/// Each is taken at its word, so it takes more than may lie.
 fn is_common(base: &Base, cause: Cause) -> bool {
-    let skipping = base.peers.skipping.iter().filter(|id| !base.cx.away.contains(*id)).count();
+    let others = base.peers.skipping.iter().filter(|id| *id != base.cx.me);
+    let skipping = others.filter(|id| !base.cx.away.contains(*id)).count();
     let away = if cause == Cause::Link { 0 } else { base.cx.away.len() };
-    (skipping + away) * 2 > base.cx.roster.faults().max(64)
+    skipping + away > base.cx.roster.faults().max(32)
 }
 
 fn begin_poll(base: &mut Base, board: &Board) {

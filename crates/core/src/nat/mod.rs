@@ -313,7 +313,7 @@ impl Router {
 
     /// A message has gone directly to `peer`, and the transport has no sign that such messages arrive.
     pub fn handle_unvouched(&mut self, now: Time, peer: NodeId, lane: Lane) {
-        if self.is_peer(peer) && self.may_probe(peer) {
+        if self.is_peer(peer) && (!self.away.contains(peer) || self.rests_on_relays(peer)) {
             self.cx.now = now;
             self.ways.note_used(&mut self.cx, (peer, lane == Lane::Bulk));
         }
@@ -330,8 +330,8 @@ impl Router {
         self.away = members;
     }
 
-    fn may_probe(&self, peer: NodeId) -> bool {
-        !self.away.contains(peer) || self.ways.is_in_relayed_way(peer)
+    fn rests_on_relays(&self, peer: NodeId) -> bool {
+        self.verdicts.1.contains(peer) || self.ways.is_in_relayed_way(peer)
     }
 
     pub fn hidden(&self) -> &Members {
@@ -355,7 +355,7 @@ impl Router {
         }
         let Some(probes) = self.ways.advance(cx, self.letters.life) else { return };
         for (to, probe) in probes {
-            self.may_probe(to).then(|| self.signal(to, probe.via, Nat::Probe(probe)));
+            self.signal(to, probe.via, Nat::Probe(probe));
         }
         let indirect = Members::from_iter(self.ways.indirect());
         if indirect != self.indirect {

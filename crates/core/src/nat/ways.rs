@@ -394,6 +394,11 @@ impl Ways {
         self.ways.get(&(peer, false)).is_some_and(Way::is_lost)
     }
 
+    /// Whether a way for small messages to `peer` is being searched for.
+    fn is_sought(&self, now: Time, peer: NodeId) -> bool {
+        self.ways.get(&(peer, false)).is_some_and(|way| way.is_lost() && way.is_in_use(now))
+    }
+
     /// Whether `peer`'s direct way is half way to being lost.
     fn is_silent(&self, now: Time, peer: NodeId) -> bool {
         let since = self.ways.get(&(peer, false)).and_then(|way| way.awaited_since);
@@ -577,8 +582,8 @@ impl Ways {
         let turn = |(&id, way): (&WayId, &Way)| {
             let urgency = match way.state {
                 _ if now < way.step_at || !way.is_in_use(now) => return None,
-                // Each try of bulk takes connections, so it waits for a sign of the peer.
-                State::Lost { .. } if id.1 && self.is_lost(id.0) => return None,
+                // Each try of bulk takes connections, so it waits for the search of small messages.
+                State::Lost { .. } if id.1 && self.is_sought(now, id.0) => return None,
                 State::Lost { since } => u8::from(since + SEARCH_OLD <= now && way.steps >= 4),
                 State::Proven if way.relay.is_some() => 1,
                 _ => return None,

@@ -66,9 +66,14 @@ impl Node {
     pub(super) fn look_at_links(&mut self, polled_at: Option<Time>) {
         if !self.lifeline.is_away() {
             self.absences.age(&mut self.base.cx, &self.board);
-            let open = self.voter.is_waiting(&self.base).then(|| self.base.round());
             let lacks_quorum = polled_at.is_some_and(|at| self.base.cx.now > at + STARVED_FOR / 2);
+            // Scans need a quorum too, and open no round.
+            let open =
+                (lacks_quorum || self.voter.is_waiting(&self.base)).then(|| self.base.round());
             self.absences.call_back(&mut self.base.cx, open, lacks_quorum);
+            if lacks_quorum {
+                self.lifeline.say_again_that_it_is_back(&mut self.base);
+            }
             // The first polls after a start also wait for handshakes.
             let patience = if self.board.notices().quorum_heard_at.is_some() { 2 } else { 4 };
             let within = STARVED_FOR * patience + self.base.pace.trips.least * 2;

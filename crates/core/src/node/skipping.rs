@@ -19,6 +19,9 @@ const SKIP_FOR: Duration = Duration::from_secs(1);
 const SKIP_FOR_MAX: Duration = Duration::from_secs(60);
 /// And only once this many views on end were quick to fetch, since the fleet has its slow rounds.
 const QUICK_FETCHES: u32 = 3;
+/// A distant node can follow the waves and never fetch quickly. So it tries them anyway, after a wait that has
+/// been doubled this many times more.
+const TRIAL_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Skipping {
@@ -26,7 +29,9 @@ pub(super) struct Skipping {
     is_stale: BTreeMap<NodeId, bool>,
     lags_since: Option<Time>,
     relapses: u32,
-    resume_at: Time,
+    /// When it last began to skip, and when it last stopped.
+    began_at: Time,
+    resumed_at: Time,
 }
 
 impl Skipping {
@@ -42,9 +47,10 @@ impl Skipping {
         if sources.is_skipping() {
             let step = base.pace.held_back(base.pace.step());
             let has_stopped = lag == 0 && base.cx.is_due(views.best_at + step);
-            if (views.quick_fetches >= QUICK_FETCHES && lag < LAG_MAX || has_stopped)
-                && base.cx.is_due(self.resume_at)
-            {
+            let is_fit = views.quick_fetches >= QUICK_FETCHES && lag < LAG_MAX || has_stopped;
+            let doublings = self.relapses + if is_fit { 0 } else { TRIAL_DOUBLINGS };
+            if base.cx.is_due(self.began_at + doubled(SKIP_FOR, doublings, SKIP_FOR_MAX)) {
+                self.resumed_at = now;
                 sources.set_skipping(base, false);
             }
             return has_stopped || !sources.is_skipping();
@@ -57,9 +63,9 @@ impl Skipping {
             *self.lags_since.get_or_insert(now)
                 + LAG_FOR.max(base.pace.trips.far * 2).min(SKIP_FOR * 2),
         ) {
-            self.relapses = if now < self.resume_at + SKIP_FOR_MAX { self.relapses + 1 } else { 0 };
-            (self.lags_since, self.resume_at) =
-                (None, now + doubled(SKIP_FOR, self.relapses, SKIP_FOR_MAX));
+            self.relapses =
+                if now < self.resumed_at + SKIP_FOR_MAX { self.relapses + 1 } else { 0 };
+            (self.lags_since, self.began_at) = (None, now);
             self.is_stale.clear();
             sources.set_skipping(base, true);
         }

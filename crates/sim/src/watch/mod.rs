@@ -14,6 +14,7 @@ use stillframe_core::lattice::{
     Ballot, Body, Certificate, Entry, Height, Published, View, slot_of,
 };
 use stillframe_core::members::Members;
+use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
@@ -172,7 +173,12 @@ impl Watch {
         wire::certificate(message)
             .into_iter()
             .for_each(|certificate| self.certificate(certificate));
-        for entry in wire::carried(message) {
+        // A hidden voter that is away may send its entry only through a relay.
+        let relayed = match Nat::within(message) {
+            Some(Nat::Forward { letter, .. }) => Message::decode(&letter.message).ok(),
+            _ => None,
+        };
+        for entry in wire::carried(relayed.as_ref().unwrap_or(message)) {
             if self.entries.is_rival(&self.roster, entry) {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));
             }

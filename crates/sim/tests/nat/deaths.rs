@@ -68,13 +68,10 @@ fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
         world.run_for(ms(2000)).unwrap();
         (12..16).for_each(|pid| world.set_link_rate(pid, Some(300_000)));
         world.run_for(ms(15_000)).unwrap();
-        assert_eq!(world.status(0).unwrap().unheard, [12, 13, 14, 15], "seed {seed}");
+        assert_eq!(world.status(0).unwrap().margin(&world.roster), 1, "seed {seed}");
         (1..6).for_each(|pid| world.crash(pid));
         (12..16).for_each(|pid| world.set_link_rate(pid, None));
-        let t = world.now();
-        let r = serves(&mut world, 6..12, ms(70_000));
-        println!("TOOK {seed} {:?}", world.now() - t);
-        r
+        serves(&mut world, 6..12, ms(5000))
     };
     assert_eq!([0, 1, 2, 3].map(are_called), [true; 4]);
 }

@@ -180,6 +180,9 @@ impl Machine for Routed {
     fn advance(&mut self, now: Time) {
         self.site.advance(now);
         while let Some(output) = self.site.poll_output() {
+            if let Output::Away { all, .. } = &output {
+                self.router.set_away(all.clone());
+            }
             let Output::Send { mut to, message } = output else {
                 self.outputs.push_back(output);
                 continue;

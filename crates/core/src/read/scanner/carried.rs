@@ -40,7 +40,10 @@ impl Scanner {
         let parts = std::mem::take(&mut notices.carried.parts);
         let Some(poll) = self.polls.back_mut().filter(|_| !parts.is_empty()) else { return };
         for Tags { voted, voters, tags } in parts {
-            self.freshness.take_tags(nonce, voted, &Vec::from_iter(voters.iter()), &tags);
+            let right =
+                self.freshness.take_tags(nonce, voted, &Vec::from_iter(voters.iter()), &tags);
+            let heard = Vec::from_iter(right.into_iter().map(|id| (id, voted.height.round)));
+            notices.note_report(cx, (cx.me, poll.sent_at), &heard, &[]);
         }
         notices.carried.fresh_from = self.freshness.fresh_from(nonce);
         if notices.carried.fresh_from.is_some() {
