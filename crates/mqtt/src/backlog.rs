@@ -5,8 +5,8 @@
 
 /// A broker queues only once the socket's buffers are full, and those are larger than this.
 const LONG_BYTES: usize = 32 << 10;
-/// Below the usual limits of brokers, which are 100 or 1,000.
-const LONG_MESSAGES: usize = 64;
+/// Far below the usual limits of brokers, which are 100 or 1,000, and twice the answers to a narrow survey.
+const LONG_MESSAGES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Backlog {

@@ -106,6 +106,7 @@ impl Broker {
                         mailbox.set_connected(true);
                     }
                     Output::News(topic, message) => mailbox.put(topic, message),
+                    Output::Retains(topic, is_retained) => mailbox.mark(topic, is_retained),
                     Output::TooLarge(topic, bytes) => mailbox.report_left_out(&topic, bytes, None),
                     Output::Doubt(topic) => mailbox.report_doubt(&topic),
                     Output::Unfollowed(topic) => mailbox.report_unfollowed(&topic),

@@ -1,6 +1,6 @@
 //! What has come from the broker since the slot was last written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
 use stillframe_cli::note;
@@ -23,6 +23,7 @@ struct State {
     is_connected: bool,
     waiting: Topics,
     waiting_bytes: usize,
+    marks: BTreeMap<String, bool>,
     /// Topics whose last message was left out. Each is reported once, until one of its own is saved.
     /// The session follows only so many, which bounds this.
     reported: BTreeSet<String>,
@@ -55,6 +56,16 @@ impl Mailbox {
         state.waiting.insert(topic, message);
         state.waiting_bytes = bytes;
         self.news.notify_one();
+    }
+
+    /// Sets [`Message::is_retained`] for the topic's message, wherever that is by now.
+    pub fn mark(&self, topic: String, is_retained: bool) {
+        self.state().marks.insert(topic, is_retained);
+        self.news.notify_one();
+    }
+
+    pub fn take_marks(&self) -> BTreeMap<String, bool> {
+        std::mem::take(&mut self.state().marks)
     }
 
     /// The messages that wait, and whether the broker is connected.

@@ -2,11 +2,15 @@
 
 use crate::value::{Message, Topics, empty_bytes, size};
 
+/// Once so many writes have failed, each longer than the one before, the last is repeated until the node answers.
+const UNKNOWN_MAX: usize = 32;
+
 /// Call `add` and `pack` for each write, and then say how it ended.
 pub(crate) struct Packer {
     acknowledged: Topics,
-    /// What the last write that may have been saved had. No topic goes back from this.
-    sent: Topics,
+    /// The writes since that may have been saved, each later and longer than the one before it. No topic
+    /// goes back from the last of them that is within the limit.
+    unknown: Vec<Topics>,
     /// The newest messages that are not known to be saved.
     waiting: Topics,
 }
@@ -25,17 +29,25 @@ fn bytes(topics: &Topics) -> usize {
 
 impl Packer {
     pub fn new(saved: Topics) -> Self {
-        Self { acknowledged: saved.clone(), sent: saved, waiting: Topics::new() }
+        Self { acknowledged: saved, unknown: Vec::new(), waiting: Topics::new() }
     }
 
     pub fn add(&mut self, news: Topics) {
         self.waiting.extend(news);
     }
 
+    pub fn mark(&mut self, topic: &str, is_retained: bool) {
+        let all = self.unknown.iter_mut().chain([&mut self.acknowledged, &mut self.waiting]);
+        all.flat_map(|topics| topics.get_mut(topic)).for_each(|it| it.is_retained = is_retained);
+    }
+
     /// Topics that are in the slot come before new ones, and those that grow least come first.
     pub fn pack(&mut self, limit: usize) -> Packed {
         // A write that is over the limit cannot have been saved, unless the limit has fallen.
-        let base = if bytes(&self.sent) <= limit { &self.sent } else { &self.acknowledged };
+        let base = self.unknown.iter().rfind(|it| bytes(it) <= limit).unwrap_or(&self.acknowledged);
+        if self.unknown.get(UNKNOWN_MAX - 1).is_some_and(|last| last == base) {
+            return Packed { topics: base.clone(), left_out: Vec::new() };
+        }
         let (mut topics, mut used, mut left_out) = (base.clone(), bytes(base), Vec::new());
         let mut by_size = Vec::from_iter(base.iter().map(|(name, it)| (size(name, it), name)));
         by_size.sort_unstable();
@@ -68,14 +80,15 @@ impl Packer {
     }
 
     pub fn note_unknown_outcome(&mut self, topics: Topics) {
-        self.sent = topics;
+        self.unknown.retain(|earlier| bytes(earlier) < bytes(&topics));
+        self.unknown.push(topics);
     }
 
     /// Returns the topics whose newest messages are now saved.
     pub fn note_saved(&mut self, topics: Topics) -> Vec<String> {
         let saved = self.waiting.extract_if(.., |topic, it| topics.get(topic) == Some(it));
         let saved = saved.map(|(topic, _)| topic).collect();
-        (self.acknowledged, self.sent) = (topics.clone(), topics);
+        (self.acknowledged, self.unknown) = (topics, Vec::new());
         saved
     }
 }
@@ -140,5 +153,16 @@ mod tests {
         packer.add(topics(&[("a", 300)]));
         assert!(packer.pack(200).topics == topics(&[("a", 2)]));
         assert!(packer.pack(500).topics == topics(&[("a", 300)]));
+    }
+
+    #[test]
+    fn nor_does_it_after_a_second_write_that_proves_too_long() {
+        let mut packer = Packer::new(topics(&[("a", 1)]));
+        for length in [2, 300] {
+            packer.add(topics(&[("a", length)]));
+            let packed = packer.pack(500);
+            packer.note_unknown_outcome(packed.topics);
+        }
+        assert!(packer.pack(200).topics == topics(&[("a", 2)]));
     }
 }

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use anyhow::{Result, ensure};
 use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
@@ -36,6 +37,8 @@ pub(crate) enum Output {
     Subscribed,
     /// A topic's newest message.
     News(String, Message),
+    /// The broker has begun, or ceased, to retain a message of this topic.
+    Retains(String, bool),
     /// A topic's newest message, of so many bytes, can never fit.
     TooLarge(String, usize),
     /// The broker retains a message of this topic that may or may not be its newest.
@@ -76,8 +79,9 @@ struct Link {
     needs_full_survey: bool,
     /// What the last full survey cost, less what has been earned since.
     owed_bytes: usize,
-    /// The topics for the next narrow surveys.
+    /// The topics for the next narrow surveys. They take turns, by name, from after the last that was asked about.
     due: BTreeSet<String>,
+    last_asked: String,
     /// Those that must wait for the next tick, each with whether it is due then.
     resting: BTreeMap<String, bool>,
 }
@@ -95,7 +99,7 @@ impl Session {
     pub fn new(filters: Vec<String>, saved: &Topics) -> Self {
         let mut session = Self { filters, ..Self::default() };
         for (name, message) in saved {
-            let retained = Retained::inherited(session.fingerprint(message), !message.has_time());
+            let retained = Retained::inherited(session.fingerprint(message), message.is_retained);
             session.topics.insert(name.clone(), Topic { retained, ..Topic::default() });
         }
         session
@@ -195,7 +199,7 @@ impl Session {
             self.followed_bytes += name.len() + TOPIC_BYTES;
         }
         let fits = payload.len() <= VALUE_BYTES_MAX;
-        let message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
+        let mut message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
         let fingerprint = match &message {
             Some(message) => self.fingerprint(message),
             None => self.hasher.hash_one(&payload),
@@ -203,6 +207,7 @@ impl Session {
         let topic = self.topics.entry(name.clone()).or_default();
         let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
         (topic.is_heard, topic.is_missing) = (true, false);
+        let was_held = topic.retained.is_held();
         let verdict = if retain {
             topic.is_oversized = !fits;
             topic.retained.judge(fingerprint, may_be_missed)
@@ -213,6 +218,9 @@ impl Session {
             }
             Verdict::News
         };
+        let is_held = topic.retained.is_held();
+        message.iter_mut().for_each(|it| it.is_retained |= is_held);
+        self.outputs.extend((is_held != was_held).then(|| Output::Retains(name.clone(), is_held)));
         self.outputs.extend(match (verdict, message) {
             (Verdict::Known, _) => None,
             (Verdict::Earlier, _) => Some(Output::Doubt(name)),
@@ -237,7 +245,7 @@ impl Session {
             link.needs_full_survey = false;
             self.topics.values_mut().for_each(|topic| topic.is_missing = true);
         } else {
-            topics.extend(std::iter::from_fn(|| link.due.pop_first()).take(NARROW_TOPICS_MAX));
+            topics.extend(std::iter::from_fn(|| link.take_due()).take(NARROW_TOPICS_MAX));
             link.resting.extend(topics.iter().map(|name| (name.clone(), false)));
         }
         // Only the newest message counts, so none is worth sending twice.
@@ -270,6 +278,8 @@ impl Session {
             } else if std::mem::take(&mut topic.is_missing) {
                 if topic.retained.judge(EMPTY, true) == Verdict::News {
                     self.outputs.push(Output::News(name, Message::new(b"", None)));
+                } else {
+                    self.outputs.push(Output::Retains(name, false));
                 }
             } else if !topic.retained.is_held() && !self.link.will_ask_about(&name) {
                 // None of its live messages was retained.
@@ -283,6 +293,12 @@ impl Link {
     fn next_id(&mut self) -> u16 {
         self.last_id = self.last_id % u16::MAX + 1;
         self.last_id
+    }
+
+    fn take_due(&mut self) -> Option<String> {
+        let later = self.due.range::<String, _>((Excluded(&self.last_asked), Unbounded));
+        self.last_asked = later.chain(&self.due).next()?.clone();
+        self.due.take(&self.last_asked)
     }
 
     /// At once, but only once in a tick.

@@ -89,6 +89,10 @@ impl Slot {
     ) -> Result<(), Error> {
         let (news, is_connected) = mailbox.take();
         packer.add(news);
+        mailbox
+            .take_marks()
+            .iter()
+            .for_each(|(topic, is_retained)| packer.mark(topic, *is_retained));
         loop {
             let packed = packer.pack(limit.as_ref().map_or(VALUE_BYTES_MAX, |it| it.bytes));
             for (topic, bytes) in &packed.left_out {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{IgnoredAny, MapAccess, Visitor};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
@@ -39,21 +41,63 @@ pub(crate) fn empty_bytes() -> usize {
 }
 
 /// It has one of `json`, `text` and `base64`.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Message {
     /// When it came. One that the broker had retained can be of any age, so it has no time.
     at_ms: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     json: Option<Box<RawValue>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     text: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
     base64: Option<String>,
+    /// The broker retains a message of its topic. A later run that finds none then knows that it was cleared.
+    pub is_retained: bool,
+}
+
+/// The time of a message that `is_retained` comes after its payload. That takes no room in a full slot.
+impl Serialize for Message {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut map, is_marked) =
+            (serializer.serialize_map(None)?, self.is_retained && self.has_time());
+        (!is_marked).then(|| map.serialize_entry("at_ms", &self.at_ms)).transpose()?;
+        self.json.iter().try_for_each(|it| map.serialize_entry("json", it))?;
+        self.text.iter().try_for_each(|it| map.serialize_entry("text", it))?;
+        self.base64.iter().try_for_each(|it| map.serialize_entry("base64", it))?;
+        is_marked.then(|| map.serialize_entry("at_ms", &self.at_ms)).transpose()?;
+        map.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Message {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Message {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a message")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(key) = map.next_key::<String>()? {
+            self.is_retained = key == "at_ms";
+            match key.as_str() {
+                "at_ms" => self.at_ms = map.next_value()?,
+                "json" => self.json = map.next_value()?,
+                "text" => self.text = map.next_value()?,
+                "base64" => self.base64 = map.next_value()?,
+                _ => _ = map.next_value::<IgnoredAny>()?,
+            }
+        }
+        self.is_retained |= !self.has_time();
+        Ok(self)
+    }
 }
 
 impl Message {
     pub fn new(payload: &[u8], at_ms: Option<u64>) -> Self {
-        let blank = Self { at_ms, ..Self::default() };
+        let blank = Self { at_ms, is_retained: at_ms.is_none(), ..Self::default() };
         match str::from_utf8(payload).map(|text| (text, as_json(text))) {
             Ok((_, json @ Some(_))) => Self { json, ..blank },
             Ok((text, None)) => Self { text: Some(text.into()), ..blank },
@@ -63,7 +107,7 @@ impl Message {
         }
     }
 
-    pub fn has_time(&self) -> bool {
+    fn has_time(&self) -> bool {
         self.at_ms.is_some()
     }
 
@@ -83,7 +127,8 @@ impl Message {
 
 impl PartialEq for Message {
     fn eq(&self, other: &Self) -> bool {
-        self.at_ms == other.at_ms && self.payload() == other.payload()
+        (self.at_ms, self.is_retained) == (other.at_ms, other.is_retained)
+            && self.payload() == other.payload()
     }
 }
 

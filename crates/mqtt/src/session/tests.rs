@@ -6,6 +6,7 @@ use rumqttc::{SubAck, UnsubAck};
 
 use super::*;
 use crate::filter::matches;
+use crate::value::{decode, encode_now};
 
 /// Like Mosquitto, the model drops any packet that finds its queue full.
 const QUEUE_PACKETS_MAX: usize = 200;
@@ -19,6 +20,8 @@ struct World {
     to_bridge: VecDeque<Packet>,
     slot: Topics,
     doubts: BTreeSet<String>,
+    /// How much shorter than usual the broker's queue is.
+    queue_shortfall: usize,
     dropped: usize,
     fetched: BTreeMap<String, usize>,
 }
@@ -32,7 +35,7 @@ impl World {
     }
 
     fn restart_bridge(&mut self) {
-        self.session = Session::new(vec!["#".into()], &self.slot);
+        self.session = Session::new(vec!["#".into()], &decode(&encode_now(&self.slot, true)));
         self.cut();
     }
 
@@ -46,7 +49,7 @@ impl World {
     }
 
     fn queue(&mut self, packet: Packet) {
-        match self.to_bridge.len() {
+        match self.to_bridge.len() + self.queue_shortfall {
             QUEUE_PACKETS_MAX => self.dropped += 1,
             _ => self.to_bridge.push_back(packet),
         }
@@ -113,6 +116,9 @@ impl World {
             match output {
                 Output::Send(packet) => self.to_broker.push_back(packet),
                 Output::News(topic, message) => drop(self.slot.insert(topic, message)),
+                Output::Retains(topic, is_retained) => {
+                    self.slot.entry(topic).and_modify(|it| it.is_retained = is_retained);
+                }
                 Output::Doubt(topic) => drop(self.doubts.insert(topic)),
                 _ => {}
             }
@@ -250,4 +256,45 @@ fn a_message_that_is_dropped_from_a_survey_is_not_taken_for_cleared() {
     world.cut();
     world.settle();
     assert!(world.dropped > 0 && !world.slot.values().any(Message::is_empty));
+}
+
+#[test]
+fn a_restart_tells_a_cleared_message_from_one_that_was_never_retained() {
+    let mut world = World::connected();
+    world.publish("offer", "40 kW", true);
+    world.publish("mode", "idle", false);
+    world.settle();
+    world.cut();
+    world.publish("offer", "", true);
+    world.restart_bridge();
+    world.settle();
+    assert_eq!((world.shown("offer"), world.shown("mode")), ("", "idle"));
+}
+
+#[test]
+fn busy_topics_do_not_keep_a_later_name_from_its_survey() {
+    let mut world = World::connected();
+    world.publish("offer", "40 kW", true);
+    world.settle();
+    world.cut();
+    world.publish("offer", "", true);
+    for tick in 0..20 {
+        (0..60).for_each(|cell| world.publish(&format!("cell{cell}"), &format!("at {tick}"), true));
+        // A tick has time for only three round trips.
+        for _ in 0..3 {
+            (0..world.to_broker.len()).for_each(|_| world.broker_reads());
+            (0..world.to_bridge.len()).for_each(|_| world.bridge_reads());
+        }
+        world.tick();
+    }
+    assert_eq!(world.shown("offer"), "");
+}
+
+#[test]
+fn a_drop_behind_a_few_large_messages_is_noticed() {
+    let mut world = World { queue_shortfall: QUEUE_PACKETS_MAX - 20, ..World::connected() };
+    (0..20).for_each(|_| world.publish("photo", &"x".repeat(50_000), false));
+    world.publish("mode", "fault", true);
+    world.settle();
+    assert_eq!((world.dropped > 0, world.shown("mode")), (true, "fault"));
 }
