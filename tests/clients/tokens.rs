@@ -55,7 +55,10 @@ async fn a_read_only_token_that_would_protect_nothing_is_refused() {
 #[tokio::test]
 async fn no_further_setting_turns_the_packages_token_off() {
     const MORE: &str = "tuning.patience_min_ms=300";
-    let package = include_str!("../../deploy/debian/default");
+    let package = concat!(
+        include_str!("../../deploy/debian/token.env"),
+        include_str!("../../deploy/debian/default")
+    );
     for (environment, flags) in [
         (package.to_owned(), &["--set", MORE][..]),
         (format!("{package}STILLFRAME_SET={MORE}"), &[]),
@@ -165,4 +168,13 @@ async fn the_operators_key_stands_in_for_a_token_and_the_roster_alone_does_not()
     assert!(roster("submit --timeout-ms=60000"));
     assert!(roster("move 2 --region=north") && roster("withdraw --timeout-ms=60000"));
     assert_eq!(node.client(TOKEN).status().await.unwrap().roster, 2);
+}
+
+/// If it differed, dpkg would stop an unattended upgrade at each site that has edited it.
+#[test]
+fn the_packages_defaults_file_is_that_of_every_release() {
+    let released = "# The environment of stillframe.service. These settings override node.toml.\n\
+        # Without a token, every user of this machine could write the slot.\n\
+        STILLFRAME_SET=api.token_file=/etc/stillframe/api.token\n";
+    assert_eq!(include_str!("../../deploy/debian/default"), released);
 }

@@ -142,6 +142,11 @@ fn a_row_that_would_give_no_site_is_refused_by_its_line() {
         ("name host\nquay a.example\n#3 b.example", 3, "a comment"),
         ("host,region\na.example,north\n#N/A,south", 3, "a comment"),
         ("a.example\n#BEZUG!", 2, "a comment"),
+        ("a.example\n#Name?", 2, "a comment"),
+        ("host,region\na.example,north\n########,south", 3, "a comment"),
+        ("host,region\na.example,north\n#HIÁNYZIK,south", 3, "a comment"),
+        ("host,region\na.example,north\n#Error,south", 3, "a comment"),
+        ("name,owner,host\nquay,\",a.example\nmill,\",b.example", 3, "quotation mark"),
         ("dune,a.example\nname,host\nquay,b.example", 1, "above the headings"),
         ("10.0.0.1\nhost,region\nquay,north", 1, "above the headings"),
         ("dune\nhost\nquay", 1, "above the headings"),
@@ -161,6 +166,8 @@ fn titles_comments_and_notes_of_several_lines_still_read() {
     for text in [
         "Fleet\nExported on,9 January\nhost,notes\na.example,old",
         "host,notes\na.example,\"new inverter,\nchecked\n\"",
+        "name,host\n\"Quay\n(north yard)\",a.example",
+        "host,notes\na.example,\"firmware\nv2.1\"",
         "#TODO\nhost,notes\n#b.example,sold\na.example,19\" rack",
         "name,host\n# mill,b.example\n\"#3\",a.example",
     ] {

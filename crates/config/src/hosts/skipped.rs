@@ -26,8 +26,11 @@ impl Reading<'_> {
         self.check_last_quote()?;
         let read: HashSet<_> = self.body.iter().map(|row| row.0).chain(self.heading_line).collect();
         let filled_min = self.body.iter().map(|row| filled(&row.1)).min().unwrap_or(0);
-        let mut skipped = Vec::new();
-        for (line, text) in (1..).zip(self.text.lines()).filter(|it| !read.contains(&it.0)) {
+        let cells_min = self.body.iter().map(|row| row.1.len()).min().unwrap_or(0);
+        // A row of several lines has its own host on one of them.
+        let (mut skipped, mut has_row_a_site) = (Vec::new(), true);
+        for (line, text) in (1..).zip(self.text.lines()) {
+            has_row_a_site &= !read.contains(&line) || Some(line) == self.heading_line;
             let comment = text.trim_start().strip_prefix('#');
             let cells = self.cells(comment.unwrap_or(text))?;
             let Some(name) = cells.get(self.host_column) else { continue };
@@ -35,11 +38,19 @@ impl Reading<'_> {
             let is_like_rows =
                 filled(&cells) >= filled_min && host(self.columns, &cells, Labels::new()).is_ok();
             let is_site = is_host && (is_full(name) || is_like_rows);
+            let is_whole_row = cells.len() >= cells_min;
+            let is_own =
+                comment.is_none() && is_site && !std::mem::replace(&mut has_row_a_site, true);
+            if is_own || read.contains(&line) {
+                continue;
+            }
+            let is_in_table = is_whole_row && cells.len() > 1 && self.separator != b' ';
+            let is_error = is_failed_formula(&cells[0]) || is_in_table && may_be_error(&cells[0]);
             match comment {
                 // No host begins with `#`, but a name can, and so does a formula that has failed.
                 Some(comment) => ensure!(
                     comment.starts_with(char::is_whitespace)
-                        || !(is_failed_formula(&cells[0]) || is_site && self.host_column > 0),
+                        || !(is_error || is_site && self.host_column > 0),
                     "line {line} could be a comment or a site: put a space after its # to leave it \
                      out, or else mend its first cell or put that in quotation marks"
                 ),
@@ -48,7 +59,7 @@ impl Reading<'_> {
                      the line with \"# \" if it is no site"
                 ),
                 None => ensure!(
-                    !is_site,
+                    !(is_site && is_whole_row),
                     "line {line}: {name:?} is inside a cell that a quotation mark on an earlier \
                      line opens: close that, or write the cell on one line"
                 ),
@@ -60,11 +71,11 @@ impl Reading<'_> {
         Ok(skipped)
     }
 
-    /// A line's cells, as if it stood alone.
+    /// A line's cells, as if it stood alone and had no quotation marks.
     fn cells(&self, line: &str) -> Result<Vec<String>> {
         // A cell that is too narrow for its number is saved as `####`.
         let line = line.replacen('#', "_", line.bytes().take_while(|it| *it == b'#').count());
-        Ok(rows(&line, self.separator)?.pop().unwrap_or_default().1)
+        Ok(rows(&line.replace('"', ""), self.separator)?.pop().unwrap_or_default().1)
     }
 
     /// A cell whose quotation mark is never closed would swallow any further row too.
@@ -86,5 +97,14 @@ fn filled(cells: &[String]) -> usize {
 /// What follows the `#` of `#N/A`, `#REF!`, `#NAME?` and their translations.
 fn is_failed_formula(cell: &str) -> bool {
     let is_not_available = ["NV", "ND", "NB", "SAKNAS"].contains(&cell) || cell.contains('/');
-    !cell.contains(char::is_lowercase) && (is_not_available || cell.ends_with(['!', '?']))
+    let is_one_word = !cell.contains(char::is_whitespace);
+    let is_capitals = !cell.contains(char::is_lowercase);
+    is_capitals && is_not_available || (is_capitals || is_one_word) && cell.ends_with(['!', '?'])
+}
+
+/// No list of errors is complete. So in a whole row, only a sentence, a heading or a host is surely a comment.
+fn may_be_error(cell: &str) -> bool {
+    let is_host =
+        Address::split(cell).is_ok() && (is_full(cell) || cell.starts_with(char::is_lowercase));
+    !(is_host || cell.contains(char::is_whitespace) || Column::named(cell).is_some())
 }

@@ -279,9 +279,9 @@ fn busy_topics_do_not_keep_a_later_name_from_its_survey() {
     world.cut();
     world.publish("offer", "", true);
     for tick in 0..20 {
-        (0..60).for_each(|cell| world.publish(&format!("cell{cell}"), &format!("at {tick}"), true));
         // A tick has time for only three round trips.
         for _ in 0..3 {
+            (0..60).for_each(|it| world.publish(&format!("cell{it}"), &format!("at {tick}"), true));
             (0..world.to_broker.len()).for_each(|_| world.broker_reads());
             (0..world.to_bridge.len()).for_each(|_| world.bridge_reads());
         }
