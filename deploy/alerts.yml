@@ -1,20 +1,32 @@
 # Prometheus alert rules. They expect one cluster's nodes under job="stillframe".
 # Each `runbook` names a heading of docs/runbook.md.
 #
-# In a fleet-wide rule each scraped instance has one vote, whatever values and series it reports,
+# In a fleet-wide rule each scraped voter has one vote, whatever values and series it reports,
 # so a lying minority can neither raise nor silence it. A site can also report a series with a
 # recorded name, and instance="" leaves that out.
+#
+# A rule for single nodes keeps one series of each, since two that differ only in `severity` would
+# make it fail for all. A bound on waits is the edge of a bucket, since Prometheus guesses within one.
 groups:
   - name: stillframe-fleet
     rules:
+      # A guest reports no members. One that is switched off stays a guest.
+      - record: stillframe:guest
+        expr: >
+          group by (instance) (
+            (stillframe_build_info unless on (instance) stillframe_members)
+            or (stillframe:guest and on (instance) up == 0))
+
       - record: stillframe:half
-        expr: count(group by (instance) (up{job="stillframe"} or stillframe_ready)) / 2 or vector(0)
+        expr: >
+          count(group by (instance) (up{job="stillframe"} or stillframe_ready) unless stillframe:guest) / 2
+          or vector(0)
 
       - record: stillframe:ready
-        expr: count(group by (instance) (stillframe_ready == 1)) or vector(0)
+        expr: count(group by (instance) (stillframe_ready == 1) unless stillframe:guest) or vector(0)
 
       - record: stillframe:margin
-        expr: quantile(0.5, min by (instance) (stillframe_margin))
+        expr: quantile(0.5, min by (instance) (stillframe_margin > -Inf < Inf))
 
       - alert: StillframeNoQuorum
         expr: stillframe:ready{instance=""} <= stillframe:half{instance=""}
@@ -27,7 +39,7 @@ groups:
       - alert: StillframeMarginLow
         expr: >
           stillframe:margin{instance=""}
-          < quantile(0.5, min by (instance) (stillframe_members - stillframe_quorum)) / 2
+          < quantile(0.5, min by (instance) (stillframe_members - stillframe_quorum > -Inf < Inf)) / 2
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -61,7 +73,8 @@ groups:
 
       - alert: StillframeUpdatesSlow
         expr: >
-          count(group by (instance) (histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) > 2))
+          count(group by (instance) (histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) > 2.048)
+            unless stillframe:guest)
           > stillframe:half{instance=""}
         for: 10m
         labels: { severity: warning }
@@ -72,7 +85,7 @@ groups:
   - name: stillframe-node
     rules:
       - alert: StillframeNodeDown
-        expr: up{job="stillframe"} == 0
+        expr: topk by (instance) (1, up{job="stillframe"} == 0)
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -80,7 +93,7 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeNodeNotReady
-        expr: stillframe_ready == 0 and on () stillframe:ready{instance=""} > stillframe:half{instance=""}
+        expr: topk by (instance) (1, stillframe_ready == 0 and on () stillframe:ready{instance=""} > stillframe:half{instance=""})
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -88,14 +101,14 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeServedPastEnd
-        expr: stillframe_served_past_end == 1
+        expr: topk by (instance) (1, stillframe_served_past_end == 1)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} served under a roster that had ended, so updates may be lost"
           runbook: An ended roster has served
 
       - alert: StillframeScansSlow
-        expr: histogram_quantile(0.99, rate(stillframe_scan_seconds_bucket[5m])) > 0.5
+        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_scan_seconds_bucket[5m])) > 0.512)
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -103,7 +116,7 @@ groups:
           runbook: Slow scans
 
       - alert: StillframeRequestsAbandoned
-        expr: rate(stillframe_requests_abandoned_total[5m]) > 0.1 and stillframe_ready == 1
+        expr: topk by (instance) (1, rate(stillframe_requests_abandoned_total[5m]) > 0.1 and stillframe_ready == 1)
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -111,7 +124,7 @@ groups:
           runbook: Slow scans
 
       - alert: StillframeDiskSlow
-        expr: histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 0.5
+        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 0.512)
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -119,14 +132,14 @@ groups:
           runbook: A full, failing or damaged disk
 
       - alert: StillframeDiskDamaged
-        expr: stillframe_disk_damaged == 1
+        expr: topk by (instance) (1, stillframe_disk_damaged == 1)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found its data damaged when it started"
           runbook: A full, failing or damaged disk
 
       - alert: StillframePeersRefused
-        expr: rate(stillframe_peer_connections_refused_total[10m]) > 0.1
+        expr: topk by (instance) (1, rate(stillframe_peer_connections_refused_total[10m]) > 0.1)
         for: 15m
         labels: { severity: warning }
         annotations:

@@ -222,3 +222,54 @@ tests:
               summary: The roster has used over half of its seqs
               runbook: Seqs run out
       - { eval_time: 2m, alertname: StillframeSeqsLow }
+
+  - name: guests have no vote, whether they are not ready or have been switched off
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_build_info{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_members{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_members_equivocating{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_ready{instance="unready"}', values: 0x20 }
+      - { series: 'stillframe_build_info{instance="unready"}', values: 1x20 }
+      - { series: 'up{job="stillframe",instance="off"}', values: 1x2 0x17 }
+      - { series: 'stillframe_build_info{instance="off"}', values: 1x2 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{severity="critical"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="StillframeEquivocation"}', value: 1 }]
+
+  - name: one site silences no alert, by infinite values or by series that a rule's labels make equal
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_members{instance="a"}', values: 4x10 }
+      - { series: 'stillframe_quorum{instance="a"}', values: 3x10 }
+      - { series: 'stillframe_margin{instance="a"}', values: 0x10 }
+      - { series: 'stillframe_margin{instance="b"}', values: 0x10 }
+      - { series: 'stillframe_margin{instance="c"}', values: Inf Inf Inf Inf Inf Inf Inf Inf }
+      - { series: 'up{job="stillframe",instance="c",severity="x"}', values: 0x10 }
+      - { series: 'up{job="stillframe",instance="c",severity="y"}', values: 0x10 }
+      - { series: 'up{job="stillframe",instance="d"}', values: 0x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="StillframeMarginLow",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="StillframeNodeDown",instance="d",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: waits in the bucket below a bound raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+      - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
+      - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }
+      - { series: 'stillframe_scan_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="1.024"}', values: 0+0x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="2.048"}', values: 0+9x20 }
+      - { series: 'stillframe_update_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 20m, exp_samples: [] }

@@ -79,13 +79,12 @@ impl SentViews {
         let (id, held) = ((id, chosen.clone()), held.map(|held| (held, chosen)));
         let held = views.iter().find(|(known, _)| Some(known) == held.as_ref());
         let held = held.map(|(_, held)| held.clone()).filter(|held| held.fits(shown));
-        match views.iter_mut().find(|(known, _)| *known == id) {
-            Some((_, sent)) => sent.marked.extend(marked.iter()),
-            None => {
-                views.push_front((id, Held::of(shown)));
-                views.truncate(VIEWS_MAX);
-            }
-        }
+        let known =
+            views.iter().position(|(known, _)| *known == id).and_then(|at| views.remove(at));
+        let mut sent = known.map_or_else(|| Held::of(shown), |(_, sent)| sent);
+        sent.marked.extend(marked.iter());
+        views.push_front((id, sent));
+        views.truncate(VIEWS_MAX);
         held
     }
 }
