@@ -1,6 +1,7 @@
 //! Sites join with one visit, and the operator applies a host list that names them.
 
 use std::fs;
+use std::net::TcpListener;
 
 use rustix::process::Signal;
 
@@ -198,4 +199,46 @@ async fn no_step_waits_for_dead_sites_that_the_plan_retires() {
     for node in new {
         cluster.ready(node).await;
     }
+}
+
+#[tokio::test]
+async fn no_further_site_moves_while_one_is_not_at_its_new_address() {
+    let cluster = named_cluster().await;
+    let hosts = cluster.dir.path().join("hosts.csv");
+    let row = |node: usize| format!("Site <b>{node},127.0.0.1,{}\n", cluster.ports.peer(node + 4));
+    fs::write(&hosts, format!("name,host,port\n{}", String::from_iter((0..4).map(row)))).unwrap();
+    // Something listens there, but it lacks the site's key.
+    let _stranger = TcpListener::bind(("127.0.0.1", cluster.ports.peer(4))).unwrap();
+    let is_refused = async || cluster.apply(" --wait=0").unwrap_err().contains("takes no call");
+    until("the second step is refused", is_refused).await;
+    assert_eq!(cluster.client(0).status().await.unwrap().roster, 1);
+}
+
+#[tokio::test]
+async fn a_listener_without_the_key_does_not_pass_for_a_second_site() {
+    let mut cluster = Cluster::running(1).await;
+    let (node, site) = cluster.new_site();
+    let _stranger = TcpListener::bind(("127.0.0.1", cluster.ports.peer(node))).unwrap();
+    cluster.operate(&format!("roster add {site}")).unwrap();
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "a pair needs both");
+    cluster.update(0, "it still serves").await;
+}
+
+#[tokio::test]
+async fn a_site_joins_a_roster_that_has_no_certificate_without_it() {
+    let mut cluster = Cluster::running(2).await;
+    cluster.update(1, "kept").await;
+    cluster.copy("roster.toml", "first.toml");
+    fs::create_dir(cluster.dir.path().join("keys")).unwrap();
+    let new = cluster.visit();
+    cluster.operate(&format!("roster rekey 1 --key=node-{new}/public.key")).unwrap();
+    let has_entered = async || {
+        cluster.operate(&format!("roster submit --node={} --timeout-ms=1000", cluster.url(0))).ok();
+        cluster.client(0).status().await.unwrap().roster == 1
+    };
+    until("the old roster has ended", has_entered).await;
+    cluster.kill(1);
+    cluster.start(new);
+    cluster.ready(new).await;
+    assert_eq!(cluster.scan(new).await, ["", "kept"]);
 }

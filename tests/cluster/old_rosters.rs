@@ -216,7 +216,7 @@ async fn a_site_that_began_a_withdrawn_restart_returns_with_the_right_file() {
     let mut cluster = Cluster::running(4).await;
     cluster.update(3, "kept").await;
     cluster.operate("roster restart --empty").unwrap();
-    cluster.kill(3);
+    cluster.lose_data(3);
     cluster.copy("roster.toml", "node-3/roster.toml");
     cluster.operate("roster begin --dir=node-3").unwrap();
     let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
@@ -506,7 +506,10 @@ async fn a_site_that_moves_between_shared_hosts_takes_only_its_own_port() {
     let listens = |host, port| std::net::TcpStream::connect((host, port)).is_ok();
     assert!(!listens("127.0.0.1", old) && !listens("127.0.0.2", new));
 
-    cluster.submit(1, "roster.toml").unwrap();
+    assert_says(cluster.submit(1, "roster.toml").unwrap_err(), "slot 3 takes no call");
+    cluster.kill(3);
+    cluster.start_with_roster(3).await;
+    cluster.submit_once_all_are_heard(1).await;
     until("it takes its new port", async || listens("127.0.0.2", new)).await;
     cluster.update(0, "after").await;
 }

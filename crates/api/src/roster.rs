@@ -1,5 +1,6 @@
 //! Takes the operator's next roster, and gives out the view that a restart may begin from.
 
+mod presence;
 mod prospects;
 
 use std::sync::Arc;
@@ -73,6 +74,8 @@ pub(crate) async fn submit(
         }
         let next = follow(current, signed.clone()).await?;
         check_version(&next).map_err(conflict)?;
+        presence::check_moves(&app, &next, deadline).await?;
+        presence::check_speakers(&app, &next, deadline).await?;
         await_quorum(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;
         app.handle.submit(signed.clone()).await?;

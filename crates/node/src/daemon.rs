@@ -158,6 +158,7 @@ fn serve<P: Machine + Send>(
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());
     inbox.set_volatile(volatile);
+    inbox.set_probe(crate::transport::probe(&config)?);
     let evidence = Evidence::open(&config.folder.data(), site.roster(), wakes_rounds.clone())?;
     inbox.set_evidence(evidence.saved().to_vec());
     tracing::info!(

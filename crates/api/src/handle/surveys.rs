@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
 use stillframe_core::message::Health;
-use stillframe_core::roster::Challenge;
+use stillframe_core::roster::{Challenge, Member};
 use stillframe_core::{NodeId, Time};
 
 use super::{Handle, Inbox};
@@ -22,6 +23,8 @@ pub(crate) struct Word {
     pub health: Health,
 }
 
+type Probe = dyn Fn(Member) -> BoxFuture<'static, bool> + Send;
+
 #[derive(Clone, Default)]
 pub(super) struct Surveys(Arc<Mutex<State>>);
 
@@ -31,6 +34,7 @@ struct State {
     /// Each member's last signature on its wire versions. Answers that have none leave it.
     signatures: BTreeMap<NodeId, (Challenge, Signature)>,
     wanted: (Vec<NodeId>, Option<Challenge>),
+    probe: Option<Box<Probe>>,
 }
 
 impl Surveys {
@@ -43,6 +47,11 @@ impl Inbox {
     /// The round of the newest view that clients can be shown.
     pub fn round(&self) -> Round {
         self.newest.borrow().snapshot.round()
+    }
+
+    /// `probe` says whether a site's key answers a call at its address.
+    pub fn set_probe(&self, probe: impl Fn(Member) -> BoxFuture<'static, bool> + Send + 'static) {
+        self.surveys.state().probe = Some(Box::new(probe));
     }
 
     /// Look after each [`Command::Status`](super::Command::Status).
@@ -62,6 +71,13 @@ impl Inbox {
 }
 
 impl Handle {
+    /// Whether the site's key answers a call at its address. It has no timeout of its own.
+    pub(crate) async fn reaches(&self, site: Member) -> bool {
+        let call = self.0.surveys.state().probe.as_ref().map(|probe| probe(site));
+        let Some(call) = call else { return false };
+        call.await
+    }
+
     /// The member's last answer, unless that is older than `age`.
     pub(crate) fn word_of(&self, member: NodeId, age: Duration) -> Option<Word> {
         let word = self.0.surveys.state().words.get(&member).copied();

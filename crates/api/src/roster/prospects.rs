@@ -9,26 +9,26 @@ use stillframe_client::Standing;
 use stillframe_core::lattice::View;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::app::App;
+use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::status::diagnosis;
 
 /// A node's status learns within this time that a member can vote again.
-const STATUS_LAG: Duration = Duration::from_millis(1500);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+pub(super) const STATUS_LAG: Duration = Duration::from_millis(1500);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Refuses only once the status has had the time to be right. It is slower still to miss a member,
-/// so one counts only if it has been heard since the call began.
+/// so one counts only once it has answered a question of this call. One that hears nothing may still send.
 pub(super) async fn await_quorum(
     app: &App,
     next: &Roster,
     deadline: Instant,
 ) -> Result<(), Failure> {
     let refuse = |code, message| Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message);
-    let began = Instant::now();
+    let (began, asked_at) = (Instant::now(), since_boot());
     let last_look_at = deadline.min(began + STATUS_LAG);
     loop {
         let has_partner = meets_partner(app, next, last_look_at).await;
@@ -42,11 +42,11 @@ pub(super) async fn await_quorum(
             let voters = next.previous().into_iter().flat_map(|current| current.voters().iter());
             let live: Members = voters.filter(|id| status.has_vote_of(*id)).collect();
             let Some(why) = lack(&live, &status.hidden, &snapshot.view, next, has_partner) else {
-                let waited = began.elapsed();
-                let silences = app.handle.status().await?.status.silences;
-                let silent: Members =
-                    silences.iter().filter(|it| it.1 > waited).map(|it| it.0).collect();
-                let heard = live.iter().filter(|id| !silent.contains(*id)).collect();
+                let has_answered = |id: &NodeId| {
+                    let word = app.handle.word_of(*id, began.elapsed());
+                    *id == status.slot || word.is_some_and(|it| it.came_at >= asked_at + it.trip)
+                };
+                let heard = live.iter().filter(has_answered).collect();
                 let Some(why) = lack(&heard, &status.hidden, &snapshot.view, next, has_partner)
                 else {
                     return Ok(());
@@ -58,10 +58,11 @@ pub(super) async fn await_quorum(
                     );
                     return Err(refuse("no_quorum", message));
                 }
-                // Its poll hears from a quorum sooner than an idle node would.
-                let pause = sleep(LOOK_EVERY);
-                timeout(LOOK_EVERY, app.handle.scan()).await.ok();
-                pause.await;
+                // The driver asks them as it gives its next status.
+                let silent = live.iter().filter(|id| !heard.contains(*id)).collect();
+                app.handle.want_surveyed(silent, None);
+                app.handle.status().await?;
+                sleep(LOOK_EVERY).await;
                 continue;
             };
             let (number, warnings) = (next.number(), status.warnings.join(" "));
@@ -89,7 +90,7 @@ async fn meets_partner(app: &App, next: &Roster, deadline: Instant) -> bool {
     let Some(slot) = partner.filter(|_| next.voters().len() == 2) else { return false };
     let member = &next.listing().members[usize::from(slot)];
     app.handle.was_called_by(&member.keys.signing)
-        || matches!(timeout_at(deadline, TcpStream::connect(&member.address)).await, Ok(Ok(_)))
+        || timeout_at(deadline, app.handle.reaches(member.clone())).await == Ok(true)
 }
 
 /// Why `next` could not serve, or could not after a restart of one site.

@@ -165,7 +165,9 @@ impl Task {
     /// Makes its answer if it is time. Returns what that cost, as so many bytes.
     pub fn answer(&mut self, stock: &mut Stock, is_listed: bool, has_room: bool) -> usize {
         let number = stock.roster.number();
-        if !self.outbox.is_empty() || self.is_done() || !stock.is_certified() {
+        // A guest needs a certificate. A voter that has just been added may be needed to make one.
+        let is_early = is_listed && !stock.is_certified();
+        if !self.outbox.is_empty() || self.is_done() || is_early {
             return 0;
         }
         if self.ask.roster < number && has_room {
