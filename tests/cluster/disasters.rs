@@ -29,6 +29,11 @@ impl Cluster {
         self.operate(&format!("roster begin --dir=node-{node}{view}"))
     }
 
+    fn give_up_later_updates(&mut self, node: usize, view: &str) {
+        assert_says(self.begin(node, view).unwrap_err(), "that the restart lacks");
+        self.lose_data(node);
+    }
+
     /// Starts a stopped node, and saves its salvage under its number.
     async fn salvage_disk(&mut self, node: usize) {
         self.start(node);
@@ -176,6 +181,7 @@ async fn a_log_that_is_older_than_its_receipt_is_salvaged_but_not_trusted() {
     (1..3).for_each(|node| cluster.start(node));
     cluster.assert_down(1).await;
     cluster.operate("roster restart 0.json").unwrap();
+    (1..3).for_each(|node| cluster.give_up_later_updates(node, " 0.json"));
     (0..4).for_each(|node| drop(cluster.begin(node, " 0.json").unwrap()));
     cluster.start_all().await;
     assert_eq!(cluster.scan(3).await, ["", "", "two", ""]);
@@ -213,6 +219,7 @@ async fn an_old_quorum_and_a_restart_never_both_serve() {
     cluster.assert_down(3).await;
     let lost = cluster.client(1).update("lost").await.unwrap().seq;
 
+    cluster.give_up_later_updates(2, " newer.json");
     cluster.begin(2, " newer.json").unwrap();
     cluster.start(2);
     for node in 0..4 {
@@ -221,6 +228,7 @@ async fn an_old_quorum_and_a_restart_never_both_serve() {
 
     // The last old node is cut off meanwhile, and comes back on its old data and file.
     cluster.kill(0);
+    cluster.give_up_later_updates(1, " newer.json");
     cluster.begin(1, " newer.json").unwrap();
     cluster.start(1);
     cluster.ready(1).await;
@@ -362,4 +370,49 @@ async fn a_start_with_a_file_from_before_the_restart_keeps_no_further_log() {
         cluster.kill(0);
     }
     assert!(!cluster.folder(0).join("data/log.before-restart.2").exists());
+}
+
+#[tokio::test]
+async fn no_site_begins_a_restart_that_lacks_an_update_on_its_disk() {
+    let mut cluster = Cluster::running(4).await;
+    // Node 0 is then in every quorum.
+    cluster.kill(3);
+    cluster.update(0, "before").await;
+    cluster.salvage(0, "old.json").unwrap();
+    cluster.operate("roster restart old.json").unwrap();
+    cluster.update(2, "after").await;
+    (0..3).for_each(|node| cluster.kill(node));
+    assert_says(cluster.begin(0, " old.json").unwrap_err(), "the restart lacks, such as [2]");
+
+    cluster.salvage_disk(0).await;
+    cluster.salvage_disk(1).await;
+    cluster.begin_from_first_two();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, ["before", "", "after", ""]);
+}
+
+#[tokio::test]
+async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() {
+    let mut cluster = Cluster::running(4).await;
+    // The other three are then in every quorum.
+    cluster.kill(3);
+    cluster.update(0, "before").await;
+    cluster.salvage(0, "old.json").unwrap();
+    let large = "large".repeat(4000);
+    cluster.update(2, &large).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.operate("roster restart old.json").unwrap();
+    assert_says(cluster.begin(0, " old.json").unwrap_err(), "the restart lacks, such as [2]");
+
+    cluster.salvage_disk(0).await;
+    let summary = cluster.operate("roster restart 0.json").unwrap();
+    assert_says(summary, "LOST: the newest update of slot(s) 2,");
+    assert_says(cluster.begin(1, " 0.json").unwrap_err(), "the restart lacks, such as [2]");
+    // This site's fragment is in the file.
+    cluster.begin(0, " 0.json").unwrap();
+
+    cluster.salvage_disk(1).await;
+    cluster.begin_from_first_two();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, ["before", "", &large, ""]);
 }

@@ -155,6 +155,7 @@ async fn so_it_does_where_the_whole_folder_falls_back() {
         let mut cluster = Cluster::init(1);
         if is_restart {
             cluster.use_key_after("true").await;
+            cluster.lose_data(0);
             cluster.operate("roster restart --empty").unwrap();
             cluster.copy("roster.toml", "node-0/roster.toml");
             cluster.operate("roster begin --dir=node-0").unwrap();

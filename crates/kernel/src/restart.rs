@@ -1,10 +1,13 @@
 //! Puts a stopped site under a roster that begins from the operator's choice of view (H8).
 
+use std::sync::Arc;
+
 use crate::crypto::Digest;
 use crate::lattice::Certificate;
-use crate::log::Header;
+use crate::log::{Header, Stored, recover};
+use crate::members::Members;
 use crate::roster::Edit;
-use crate::{Kernel, Roster, RosterProof, Salvage};
+use crate::{Kernel, NodeId, Roster, RosterProof, Salvage};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum RestartError {
@@ -15,6 +18,8 @@ pub enum RestartError {
     Begun,
     /// The site has been under a roster that does not lead to that one.
     Rival,
+    /// The site holds updates of these slots, whole or in fragments, that the restart would drop.
+    Later(Members),
 }
 
 /// The edit that restarts `roster` from a verified salvage.
@@ -23,14 +28,17 @@ pub fn restart_edit(roster: &Roster, from: &Salvage) -> Edit {
     Edit::Restart { view: contents.hash(), weight: contents.view().weight() }
 }
 
-/// The checkpoint that replaces a site's `records`. `proof` is the one in its folder.
+/// The checkpoint that replaces the store of member `me`. `records` are those of a whole store, and
+/// `remains` the intact ones of a damaged store. `proof` is the one in its folder.
 pub fn restart_record(
-    listed: &Roster,
+    listed: &Arc<Roster>,
+    me: NodeId,
     from: &Salvage,
-    mut records: Vec<Vec<u8>>,
+    (mut records, remains): (Vec<Vec<u8>>, Vec<Vec<u8>>),
     proof: Option<RosterProof>,
 ) -> Result<Vec<u8>, RestartError> {
     let restart = Certificate::restart(listed).ok_or(RestartError::NoRestart)?;
+    let held = held_in(listed, me, [records.clone(), remains].concat());
     let stored = Header::take_from(&mut records).unwrap_or_default();
     let mut entered = vec![stored.changes];
     if let Some(RosterProof { changes, .. }) = proof {
@@ -46,6 +54,10 @@ pub fn restart_record(
     }
     let mut record =
         Kernel::restart_record(listed, &from.contents(listed)).ok_or(RestartError::OtherView)?;
+    let later = from.lacks(&held, listed);
+    if !later.is_empty() {
+        return Err(RestartError::Later(later));
+    }
     Header { proof: Some(restart), ..Header::under(listed) }.put_before(&mut record);
     Ok(record)
 }
@@ -58,4 +70,19 @@ pub fn unused_restart(mut records: Vec<Vec<u8>>) -> Option<Digest> {
     let mut stated = records.iter().filter_map(|record| Kernel::stated_in(record));
     let is_unused = stated.all(|(voted, snapshot)| voted.max(snapshot) <= begun_at);
     changes.last().filter(|_| is_unused).map(|last| last.change.digest())
+}
+
+/// What the `records` of member `me` hold. `listed` is the last roster in its folder's file.
+fn held_in(listed: &Arc<Roster>, me: NodeId, mut records: Vec<Vec<u8>>) -> Salvage {
+    let roster = match Header::take_from(&mut records) {
+        Some(header) => header.roster(listed),
+        None => {
+            let own = &listed.listing().members[usize::from(me)].keys;
+            listed.arrival_of(own).and_then(|number| listed.earlier(number)).map(Arc::new)
+        }
+    };
+    let Some(roster) = roster else { return Salvage::default() };
+    let Stored { mut kept, rebuild, .. } = recover(&roster, me, records);
+    rebuild.inspect(|rebuild| kept.extend(&rebuild.progress.salvage));
+    kept
 }

@@ -113,12 +113,14 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let data = Locked::take(&folder.data())?;
     let mut held = data.read(identity)?;
     let records = match &mut held {
-        Held::Whole(found) => std::mem::take(&mut found.records),
-        Held::Nothing | Held::Damaged(..) => Vec::new(),
+        Held::Whole(found) => (std::mem::take(&mut found.records), Vec::new()),
+        Held::Damaged(_, remains) => (Vec::new(), std::mem::take(remains)),
+        Held::Nothing => Default::default(),
     };
     let usage = Usage::of(folder, &config.keys);
     let cause = match restart_record(
         roster,
+        config.me,
         from,
         records,
         read_proof(folder).and_then(Note::into_proof),
@@ -134,6 +136,14 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
             return Log::create(data, identity, &records).map(|_| true);
         }
         Err(RestartError::Begun) => return Ok(false),
+        Err(RestartError::Later(slots)) => &format!(
+            "it holds updates of {} slot(s) that the restart lacks, such as {:?}. Start its node. \
+             If the fleet then serves under its old roster, `roster withdraw` calls the restart \
+             off. If it is down, salvage this node too, and sign a second restart from all the \
+             files. To give those updates up, move its data/ away",
+            slots.len(),
+            Vec::from_iter(slots.iter().take(10))
+        ),
         Err(RestartError::NoRestart) => {
             "its roster.toml does not end in a restart: copy in the one that `roster restart` wrote"
         }

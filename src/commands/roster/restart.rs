@@ -8,6 +8,8 @@ use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
 use stillframe_config::Folder;
 use stillframe_core::handover::{Fate, restart_edit};
+use stillframe_core::lattice::slot_of;
+use stillframe_core::members::Members;
 use stillframe_core::roster::Edit;
 use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::begin_restart;
@@ -67,7 +69,7 @@ impl Views {
         let saved = saved.collect::<Result<Vec<_>>>()?;
         let mut all = Salvage::default();
         saved.iter().for_each(|(it, _)| all.extend(&it.salvage));
-        let all = all.decoded(listed);
+        let all = all.decoded_with_fragments(listed);
         let shown = all.in_force().max(fate.in_force());
         ensure!(
             shown <= listed.number() - self.left_out(fate),
@@ -76,14 +78,16 @@ impl Views {
         );
         overlap::check(listed, roster, shown, &self.stopped)?;
         let edit = restart_edit(roster, &all);
-        let is_enough = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
-        let rank = |it: &Saved| (is_enough(it), it.snapshot.height());
+        let has_view = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
+        let rank = |it: &Saved| (has_view(it), it.snapshot.height());
         let Some((newest, path)) = saved.iter().max_by_key(|(it, _)| rank(it)) else {
             let text = "  The cluster restarts with every slot empty.\n  \
                         LOST: every update that it has ever acknowledged.\n";
             return Ok(Choice { edit, remarks: text.into(), joined: None, shown });
         };
-        let (round, written) = (newest.snapshot.round(), all.contents(roster).items().count());
+        let (round, contents) = (newest.snapshot.round(), all.contents(roster));
+        let written =
+            Members::from_iter(contents.view().entries().map(|it| slot_of(it.slot))).len();
         let mut remarks = format!(
             "  The cluster restarts from {}, the newest of {} view(s): round {round}, with \
              {written} written slot(s).\n  \
@@ -92,7 +96,18 @@ impl Views {
             path.display(),
             saved.len()
         );
-        let joined = (!is_enough(newest)).then(|| (path.to_path_buf(), newest.text_with(&all)));
+        let lost = Vec::from_iter(all.lost(listed).iter().map(|slot| listed.title(slot)));
+        if !lost.is_empty() {
+            remarks += &format!(
+                "  LOST: the newest update of slot(s) {}, of which those files hold too few \
+                 fragments. They go back to earlier values, while later updates of other slots \
+                 stay. Salvage more sites if any have data.\n",
+                lost.join(", ")
+            );
+        }
+        // `begin` tells by the file's fragments whether a site's own were considered.
+        let is_enough = has_view(newest) && newest.salvage.lacks(&all, listed).is_empty();
+        let joined = (!is_enough).then(|| (path.to_path_buf(), newest.text_with(&all)));
         if joined.is_some() {
             remarks +=
                 "  What only the other files hold is added to that one, so copy it afresh.\n";

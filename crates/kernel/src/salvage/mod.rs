@@ -1,6 +1,7 @@
 //! All that members hold of the slots, in a form that can be checked and restarted from (R16, H8).
 
 mod coded;
+mod fragments;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

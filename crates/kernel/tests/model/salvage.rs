@@ -6,6 +6,7 @@ use stillframe_kernel::crypto::{Digest, SecretKeys};
 use stillframe_kernel::lattice::{Entry, Round, View};
 use stillframe_kernel::roster::Edit;
 use stillframe_kernel::{Entrance, Freshness, Kernel, Nonce, Salvage, Snapshot, Storage};
+use stillframe_kernel::{RestartError, restart_edit, restart_record};
 
 use crate::member::Member;
 use crate::refusals::{ballot_for, view_of};
@@ -115,6 +116,29 @@ fn shards_outlast_their_roster_and_are_decoded_from_several_salvages() {
         all.extend(&saved);
     }
     assert_gives(&all.decoded(world::roster(1)), 4, &[entries[0], entries[2]]);
+}
+
+#[test]
+fn no_restart_begins_on_a_disk_that_would_add_to_it() {
+    for is_coded in [false, true] {
+        let [mut member, mut peer] = [1, 2].map(|slot| Member::voting(slot, 4));
+        let early = member.saved();
+        for it in [&mut member, &mut peer] {
+            it.vote_for(entry(LIAR, 14, 1), is_coded);
+        }
+        let (own, peers) = (member.restarted().saved(), peer.restarted().saved());
+        let refusal = |from: &Salvage| {
+            let change = world::roster(0).propose(vec![restart_edit(world::roster(0), from)]);
+            let signed = change.sign(&SecretKeys::from_seed(&[0; 32]));
+            let roster = Arc::new(world::roster(0).follow(&[signed]).unwrap());
+            restart_record(&roster, 1, from, (member.disk.1.clone(), Vec::new()), None).err()
+        };
+        let later = || RestartError::Later([LIAR].into_iter().collect());
+        assert_eq!(refusal(&early), Some(later()));
+        assert_eq!(refusal(&peers), is_coded.then(later));
+        assert_eq!(refusal(&own), None);
+        assert_eq!(own.lost(world::roster(0)).contains(LIAR), is_coded);
+    }
 }
 
 #[test]
