@@ -18,14 +18,16 @@ use crate::failure::Failure;
 const CALL_MAX: Duration = Duration::from_secs(3);
 const CALL_EVERY: Duration = Duration::from_millis(500);
 
-/// H13: a voter stops at a version that it does not speak, so n−f must sign that they do.
+/// H13: a voter stops at a version that it does not speak, so n−f must sign that they do. The
+/// hidden ones meet only by way of public sites, so none of those is left behind unless over f stay.
 pub(super) async fn check_speakers(
     app: &App,
     next: &Roster,
     deadline: Instant,
 ) -> Result<(), Failure> {
     let (handle, current, version) = (&app.handle, app.handle.roster(), next.wire_version());
-    if version == current.wire_version() {
+    let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
+    if !edits.any(|it| matches!(it, Edit::Version(_))) {
         return Ok(());
     }
     let mut challenge = Challenge::default();
@@ -37,14 +39,22 @@ pub(super) async fn check_speakers(
                 && current.are_versions_signed(challenge, spoken, id, &signature)
         })
     };
-    let mut behind = Vec::from_iter(next.voters().iter());
-    while behind.len() > next.faults() {
+    let (mut behind, status) = (Vec::from_iter(next.voters().iter()), app.status().await?);
+    let is_relay = |id: &NodeId| status.has_vote_of(*id) && !status.hidden.contains(id);
+    loop {
+        let relays = next.voters().iter().filter(|id| is_relay(id) && !behind.contains(id)).count();
+        let needed = behind.iter().copied().find(is_relay).filter(|_| relays <= next.faults());
+        if behind.len() <= next.faults() && needed.is_none() {
+            return Ok(());
+        }
         if Instant::now() + LOOK_EVERY >= deadline {
+            let relay = needed.map(|id| format!(", among them the public site {}", next.title(id)));
             let message = format!(
-                "Roster {} was not taken: {} voters have not signed that they speak wire version \
-                 {version}. Upgrade or start them, or withdraw the change.",
+                "Roster {} was not taken: {} voter(s) have not signed that they speak wire version \
+                 {version}{}. Upgrade or start them, or withdraw the change.",
                 next.number(),
-                behind.len()
+                behind.len(),
+                relay.unwrap_or_default()
             );
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
         }
@@ -54,7 +64,6 @@ pub(super) async fn check_speakers(
         sleep(LOOK_EVERY).await;
         behind.retain(|id| !speaks(*id));
     }
-    Ok(())
 }
 
 /// The voters whose address a change may have replaced.
