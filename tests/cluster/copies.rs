@@ -132,3 +132,17 @@ async fn a_backup_from_before_an_upgrade_is_a_copy_in_a_folder_that_has_been_upg
         cluster.blackout();
     }
 }
+
+#[tokio::test]
+async fn an_idle_node_stops_when_its_log_is_replaced_and_then_catches_up() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.shell("cp node-0/data/log backup");
+    // The update needs the vote of node 0.
+    cluster.kill(3);
+    cluster.update(0, "saved").await;
+    cluster.start_all().await;
+    cluster.shell("mv backup node-0/data/log");
+    cluster.nodes[0].take().unwrap().fails_with("deleted or replaced").await;
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await[0], "saved");
+}

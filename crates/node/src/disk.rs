@@ -12,6 +12,9 @@ use stillframe_store::Log;
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 
+/// An idle node looks this often whether its log is still there, or it would go on counting as ready without one.
+const IDLE_CHECK_EVERY: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 struct Mailbox {
     /// Only the first can be a checkpoint. The core asks for one whenever its records have grown
@@ -110,7 +113,13 @@ fn commit_all(
 ) {
     loop {
         let mut mailbox = shared.mailbox.lock();
-        shared.work.wait_while(&mut mailbox, |mail| mail.waiting.is_empty() && !mail.closed);
+        let is_idle = |mail: &mut Mailbox| mail.waiting.is_empty() && !mail.closed;
+        if shared.work.wait_while_for(&mut mailbox, is_idle, IDLE_CHECK_EVERY).timed_out() {
+            drop(mailbox);
+            let Err(error) = log.check() else { continue };
+            shared.mailbox.lock().outcome = Some(Err(error));
+            return waker.wake_by_ref();
+        }
         let group = std::mem::take(&mut mailbox.waiting);
         let (Some(first), Some(last)) = (group.first(), group.last()) else { return };
         let start = *mailbox.busy_since.insert(Instant::now());

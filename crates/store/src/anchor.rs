@@ -1,18 +1,22 @@
 //! Tells a log from a copy of it, which may be a backup that has forgotten votes.
 //!
-//! Each log has an empty file beside it, its anchor, and records what the file system says of that
+//! Each log has a small file beside it, its anchor, and records what the file system says of that
 //! file and no copying program can keep. The log's own file would not do, since a backup can be
 //! written over it in place. An anchor's name is new at every checkpoint, so a backup's has to be
 //! created again. See `journal/bugs/earlier-roster-serves.md`.
+//!
+//! Where files have no time of creation, the anchor holds its inode's generation, since a restored
+//! file may get its old inode number again. Elsewhere it is empty.
 
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::birth;
 use crate::format::{BLOCK_BYTES, Header};
 
 const PREFIX: &str = "anchor.";
@@ -34,16 +38,20 @@ impl Anchor {
 
     /// Makes the anchor of a new log. The caller must sync `folder`.
     pub(crate) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
-        let file = File::create_new(folder.join(name(header)))?;
+        let mut file = File::create_new(folder.join(name(header)))?;
+        if birth::time(&file.metadata()?).is_none()
+            && let Some(generation) = birth::generation(&file)
+        {
+            file.write_all(&generation.to_le_bytes())?;
+        }
         file.set_modified(UNIX_EPOCH + DATE).ok();
         file.sync_all()?;
         file.metadata().map(Self::of)
     }
 
     fn of(file: Metadata) -> Self {
-        let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
         Self {
-            born: born.map(|it| it.as_nanos()).filter(|it| *it > 0),
+            born: birth::time(&file),
             inode: file.ino(),
             changed: (file.ctime(), file.ctime_nsec()),
         }
@@ -51,7 +59,9 @@ impl Anchor {
 
     /// Whether `folder` has the very file that was made for the log with that header.
     pub(crate) fn is_in(&self, folder: &Path, header: &Header) -> bool {
-        fs::metadata(folder.join(name(header))).is_ok_and(|file| self.is_same(&Self::of(file)))
+        let path = folder.join(name(header));
+        fs::metadata(&path).is_ok_and(|file| self.is_same(&Self::of(file)))
+            && generations(&path).is_none_or(|(noted, found)| noted == found)
     }
 
     /// A mount may renumber inodes, as on exFAT, and a container's start may change their owner.
@@ -76,7 +86,17 @@ impl Anchor {
     }
 }
 
-/// The salt is hashed, since it must never leave the log.
+/// The generation that an anchor holds, and its own.
+fn generations(path: &Path) -> Option<(u32, u32)> {
+    let noted = u32::from_le_bytes(fs::read(path).ok()?.try_into().ok()?);
+    Some((noted, birth::generation(&File::open(path).ok()?)?))
+}
+
 fn name(header: &Header) -> String {
-    format!("{PREFIX}{}", &blake3::hash(&header.salt).to_hex()[..16])
+    format!("{PREFIX}{}", label(header))
+}
+
+/// Names a log. The salt is hashed, since it must never leave the log.
+pub(crate) fn label(header: &Header) -> String {
+    blake3::hash(&header.salt).to_hex()[..16].into()
 }

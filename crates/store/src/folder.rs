@@ -14,6 +14,7 @@ use crate::anchor::Anchor;
 use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
 use crate::receipt::Receipt;
 use crate::tail::Tail;
+use crate::watermark::Watermarks;
 
 const LOG: &str = "log";
 /// The log before the last checkpoint, which the next one is written over.
@@ -26,7 +27,8 @@ const PARTIAL: &str = "log.partial";
 pub struct Locked {
     path: PathBuf,
     handle: File,
-    pub(crate) receipt: Receipt,
+    receipt: Receipt,
+    watermarks: Watermarks,
 }
 
 /// What a folder has for a log.
@@ -56,6 +58,7 @@ impl Locked {
         match handle.try_lock() {
             Ok(()) => Ok(Self {
                 path: path.into(),
+                watermarks: Watermarks::read(&handle),
                 handle,
                 receipt: Receipt::open(path).with_context(shut)?,
             }),
@@ -103,8 +106,20 @@ impl Locked {
 
     /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
     pub(crate) fn is_copy(&self, found: &Recovered) -> bool {
-        found.version == VERSION
-            && !found.anchor.is_some_and(|anchor| anchor.is_in(&self.path, &found.header))
+        let is_anchored = found.anchor.is_some_and(|it| it.is_in(&self.path, &found.header));
+        found.version == VERSION && (!is_anchored || self.may_be_set_back(found))
+    }
+
+    /// Whether `found` may be an earlier state of its log, which its anchor cannot show.
+    pub(crate) fn may_be_set_back(&self, found: &Recovered) -> bool {
+        self.receipt.was_missing || self.watermarks.disprove(&self.handle, &self.log(), found)
+    }
+
+    /// Notes how far `tail` is synced. Returns the number of bytes written.
+    pub(crate) fn confirm(&mut self, tail: &Tail) -> io::Result<u64> {
+        let written = self.receipt.write(&tail.header, tail.end)?;
+        self.watermarks.raise(&self.handle, tail.file(), &tail.header, tail.end);
+        Ok(written)
     }
 
     /// Makes a log of `records` and puts it in the old one's place, atomically. A copy gets no

@@ -3,6 +3,7 @@
 //! Records are opaque bytes here. The kernel says what they hold.
 
 mod anchor;
+mod birth;
 mod direct;
 mod folder;
 pub mod format;
@@ -11,6 +12,7 @@ mod receipt;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod watermark;
 
 pub use folder::{Held, Locked};
 pub use log::{Found, Log};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::folder::{DAMAGED, Held, Locked};
 use crate::format::{Identity, Recovered, VERSION};
@@ -36,7 +36,7 @@ impl Log {
     }
 
     fn confirm(&mut self) -> io::Result<()> {
-        self.tail.written += self.folder.receipt.write(&self.tail.header, self.tail.end)?;
+        self.tail.written += self.folder.confirm(&self.tail)?;
         Ok(())
     }
 
@@ -84,12 +84,16 @@ impl Log {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
         if found.version < VERSION {
+            // The release that wrote it cannot read the converted log, whose records may prove unusable.
+            folder.keep_copy("log.before-upgrade")?;
             amend(&mut found);
         }
         let is_copy = folder.is_copy(&found);
         let tail = if let Some(confirmed) = found.confirmed
             && found.version == VERSION
             && found.header.identity == identity
+            // The next sync removes the signs of that, so the log must lose its anchor first.
+            && !folder.may_be_set_back(&found)
         {
             Tail::resume(&folder.log(), &found, confirmed)
         } else {
@@ -126,6 +130,7 @@ impl Log {
     /// Makes `records` durable as one group: after all earlier ones or, as a checkpoint, in their
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
+        let earlier_end = (!checkpoint).then_some(self.tail.end);
         let outcome = if checkpoint {
             let tail = self.folder.replace(self.tail.header.identity, records, false);
             tail.and_then(|tail| std::mem::replace(&mut self.tail, tail).retire())
@@ -133,7 +138,27 @@ impl Log {
             self.tail.commit(records)
         };
         outcome.and_then(|()| self.confirm()).with_context(|| self.folder.failure())?;
+        // A backup that was written over the file in place has left a hole before this group.
+        earlier_end.into_iter().try_for_each(|end| self.check_group(end))?;
+        self.check()?;
         Ok(std::mem::take(&mut self.tail.written))
+    }
+
+    /// Fails if the log has been deleted, replaced or written over, so that a start would not find
+    /// what was last committed.
+    pub fn check(&self) -> Result<()> {
+        self.check_group(self.tail.end)
+    }
+
+    fn check_group(&self, end: u64) -> Result<()> {
+        let path = self.folder.log();
+        ensure!(
+            !self.tail.is_gone_from(&path, end),
+            "{} was deleted or replaced while this node ran, so it stops. Start it again, and it \
+             will catch up from its peers. Always stop a node before you restore its folder",
+            path.display()
+        );
+        Ok(())
     }
 
     /// The size of the log's file, and of the one that the next checkpoint will use.

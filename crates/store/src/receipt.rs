@@ -16,10 +16,13 @@ pub struct Receipt {
     is_written: bool,
     /// What it held when it was opened.
     pub found: [u8; RECEIPT_BYTES],
+    /// A power cut can garble the file, but cannot remove it.
+    pub was_missing: bool,
 }
 
 impl Receipt {
     pub fn open(folder: &Path) -> io::Result<Self> {
+        let was_missing = !folder.join(NAME).try_exists()?;
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let (file, mut found) = (options.open(folder.join(NAME))?, [0; RECEIPT_BYTES]);
@@ -27,7 +30,7 @@ impl Receipt {
         if file.read_exact_at(&mut found, 0).is_err() {
             file.set_len(0)?;
         }
-        Ok(Self { disk: Direct::new(file), is_written: false, found })
+        Ok(Self { disk: Direct::new(file), is_written: false, found, was_missing })
     }
 
     /// Returns the number of bytes written.

@@ -2,11 +2,14 @@
 //! before. A sync then leaves the file system nothing to journal: see `journal/store.md`.
 
 use std::fs::{File, OpenOptions};
-use std::io;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::direct::{Direct, aligned};
-use crate::format::{BLOCK_BYTES, Confirmed, Header, Layout, MASK, Recovered, SECTOR_BYTES};
+use crate::format::{
+    BLOCK_BYTES, Confirmed, Header, Layout, MASK, Recovered, SECTOR_BYTES, STAMP_BYTES,
+};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -51,6 +54,24 @@ impl Tail {
     /// Gives back the room that a log as long as this one would not need.
     pub fn retire(self) -> io::Result<()> {
         self.disk.file.set_len(self.size.min((2 * self.end).next_multiple_of(BLOCK_BYTES as u64)))
+    }
+
+    pub fn file(&self) -> &File {
+        &self.disk.file
+    }
+
+    /// Whether the file at `path` is seen to lack the group of this log that ended at `end`. A lack of
+    /// descriptors or a failed read shows nothing.
+    pub fn is_gone_from(&self, path: &Path, end: u64) -> bool {
+        // The end mark may begin in the sector before, and a stamp then parts it.
+        let in_sector = ((end - 1) % SECTOR_BYTES as u64) as usize + 1 - STAMP_BYTES;
+        let mark = &self.header.salt[self.header.salt.len().saturating_sub(in_sector)..];
+        let mut found = vec![0; mark.len()];
+        match File::open(path).and_then(|it| it.read_exact_at(&mut found, end - mark.len() as u64))
+        {
+            Ok(()) => found != mark,
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
+        }
     }
 
     fn position(&self) -> u64 {

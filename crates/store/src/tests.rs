@@ -1,3 +1,5 @@
+mod restores;
+
 use std::fs;
 use std::path::Path;
 
@@ -251,6 +253,7 @@ fn a_released_log_is_converted_whole_even_with_a_torn_tail() {
             for _ in 0..2 {
                 assert!(open(folder.path(), whole.header.identity).unwrap().1 == kept, "{name}");
                 assert_eq!(recover(&read(&folder, "log")).unwrap().version, VERSION);
+                assert!(read(&folder, "log.before-upgrade") == bytes[..whole.end - lost_bytes]);
             }
         }
     }
