@@ -130,6 +130,38 @@ fn any_quorum_of_the_fixture_has_every_value() {
     }
 }
 
+/// Release 0.3.0 wrote the fixture. The first value is in its checkpoints, and the rest only in shards.
+#[tokio::test]
+async fn old_values_that_end_like_claims_keep_their_bytes_and_their_proof() {
+    let mark = b"\x76\x6b\xcd\xb2\x50\x81\xd2\x7e\xb4\x7d\x8f\x7f\xef\x94\x62\x29";
+    let marked = |start: &[u8]| [start, mark].concat();
+    let values = [
+        marked(b"in a checkpoint\0\0\x01"),
+        marked(b"in shards\x09\0\0"),
+        b"plain".to_vec(),
+        marked(b"in a lock\x02\0\x01"),
+    ];
+    let mut cluster = restore("disk-4-marked");
+    let saved = cluster.dir.path().join("proof.json");
+    fs::copy(fixture("disk-4-marked").join("proof.json"), &saved).unwrap();
+    let verify = "verify proof.json --roster=node-0/roster.toml";
+    cluster.operate(verify).unwrap();
+    // The second time, node 3 has lost its disk and fetches the values.
+    for _ in 0..2 {
+        cluster.start_all().await;
+        for node in 0..NODES {
+            let slots = cluster.client(node).scan().await.unwrap().slots;
+            assert_eq!(Vec::from_iter(slots.into_iter().flat_map(|it| it.value)), values);
+            assert_eq!(cluster.metric(node, "stillframe_disk_damaged").await, 0.0);
+        }
+        let proof = cluster.operate(&format!("scan --proof --node={}", cluster.url(3)));
+        fs::write(&saved, proof.unwrap()).unwrap();
+        cluster.operate(verify).unwrap();
+        cluster.blackout();
+        fs::remove_dir_all(cluster.folder(3).join("data")).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn any_quorum_of_format_5_has_every_claim_and_serves_its_guests() {
     let without = async |absent: usize| {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Body, Equivocation, Seq};
+use stillframe_core::lattice::{Body, CLAIMS_BYTES_MAX, Equivocation, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Snapshot};
 
@@ -65,7 +65,8 @@ impl Shown {
 
 /// The value in a body with that digest. The digest mostly tells, which spares a read of cold memory.
 pub(crate) fn value_in(body: &[u8], digest: Digest) -> Option<&[u8]> {
-    if Body::may_have_tail(digest) { Body::of(body).value } else { Some(body) }
+    let may_be_wrapped = body.len() > CLAIMS_BYTES_MAX;
+    if Body::may_have_tail(digest) || may_be_wrapped { Body::of(body).value } else { Some(body) }
 }
 
 /// One slot of an answer.

@@ -157,6 +157,8 @@ fn parse(saved: Bytes) -> Result<View> {
     Ok(answer.view)
 }
 
+const UNCERTIFIED: &str = "its values or seqs are not the ones that were certified";
+
 /// The certificate of `view`, if a quorum of `roster` made it.
 pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     let proof = view.proof.as_ref().context("it has no proof: save it with `scan --proof`")?;
@@ -170,10 +172,7 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
         decode(&proof.certificate).context("its certificate is damaged")?;
     let Certificate { ballot, votes } = &certificate;
 
-    ensure!(
-        is_in(view, roster.slots(), ballot.view)?,
-        "its values or seqs are not the ones that were certified"
-    );
+    ensure!(is_in(view, roster.slots(), ballot.view)?, UNCERTIFIED);
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
     ensure!(view.retired == roster.retired_by(number), "its retired slots are not the roster's");
     // Proofs that release 0.2.0 saved do not name it.
@@ -244,7 +243,7 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
         ensure!(number < slots, "this roster has no slot {number}");
         let body: Option<Bytes> = match tails.remove(&slot.slot) {
             Some(tail) => Some([slot.value.clone().unwrap_or_default(), tail].concat().into()),
-            None => slot.value.clone(),
+            None => slot.value.clone().map(Body::bare),
         };
         ensure!(
             body.is_some() == (slot.seq > 0 && !slot.void),
@@ -266,5 +265,5 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
     }
     ensure!(tails.is_empty(), "it has claims of a slot that it does not list");
     bodies.extend(annexed);
-    Ok((versions.with_annexes(annexes).context("its claims are damaged")?, bodies))
+    Ok((versions.with_annexes(annexes).context(UNCERTIFIED)?, bodies))
 }

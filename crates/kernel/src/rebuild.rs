@@ -122,9 +122,7 @@ impl Rebuild {
             return Some(is_new);
         }
         // A quorum checked this coding, so only a damaged record can fail here.
-        let values = code.decode(shards.values())?;
-        let batch = Batch::of(&places, &values)?;
-        (batch.id() == id).then_some(())?;
+        let (batch, values) = Batch::decoded(id, &places, code.decode(shards.values())?)?;
         if self.certified.iter().any(|coded| coded.id == id) {
             batch.entries().iter().for_each(|entry| _ = self.view.join(entry));
         }

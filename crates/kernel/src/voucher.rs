@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use crate::crypto::Digest;
-use crate::lattice::{Coding, Cut, LIVE_ROUNDS, Round, may_cut};
+use crate::lattice::{Body, Coding, Cut, LIVE_ROUNDS, Round, may_cut};
 use crate::{Code, Filled, Kernel, Sealed, Shard, Subject};
 
 /// Beyond this only renewals and cuts with no coding are vouched for. Those still open new rounds, which
@@ -51,7 +53,10 @@ impl Kernel {
         let (code, me) = (Code::new(&self.roster)?, (self.roster.digest(), self.me));
         let encode = || {
             let values = filled.items().iter().map(|held| held.value());
-            code.encode(values, code.index(&self.roster, self.me))
+            // A seal that is renewed may be from before its values were wrapped.
+            let raw = |it: &Bytes| it.slice_ref(Body::unwrapped(it).unwrap_or(it));
+            let values = Vec::from_iter(values.map(raw));
+            code.encode(values.iter(), code.index(&self.roster, self.me))
         };
         let (holder, shard) = filled.shard.get_or_init(|| (me, encode()));
         Some(if *holder == me { shard.clone() } else { encode() })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Entry, Seq, is_annex, slot_of};
+use super::{Body, Entry, Seq, is_annex, slot_of};
 use crate::NodeId;
 use crate::crypto::{Digest, hash_of};
 use crate::members::Members;
@@ -33,6 +33,18 @@ impl Batch {
         let entry =
             |((slot, seq), value): (_, &Bytes)| Entry { slot, seq, digest: Digest::of(value) };
         Self::new(places.into_iter().zip(values).map(entry).collect())
+    }
+
+    /// The cut with this `id` and its bodies, from what its shards gave. A release from before there
+    /// were claims may have made it, and all its values are then bare.
+    pub(crate) fn decoded(
+        id: Digest,
+        places: &[(NodeId, Seq)],
+        values: Vec<Bytes>,
+    ) -> Option<(Self, Vec<Bytes>)> {
+        let with =
+            |bodies: Vec<_>| Some((Self::of(places, &bodies).filter(|it| it.id == id)?, bodies));
+        with(values.clone()).or_else(|| with(values.into_iter().map(Body::bare).collect()))
     }
 
     pub fn id(&self) -> Digest {

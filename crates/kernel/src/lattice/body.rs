@@ -15,9 +15,10 @@ pub const CLAIMS_BYTES_MAX: usize = 8192;
 /// The most that an entry holds.
 pub const BODY_BYTES_MAX: usize = VALUE_BYTES_MAX + CLAIMS_BYTES_MAX + 3 + MARK.len();
 
-/// It was drawn at random, so no value that a release has stored ends with it. A new value that does
-/// gets a tail with no claims.
-const MARK: &[u8; 16] = b"\x76\x6b\xcd\xb2\x50\x81\xd2\x7e\xb4\x7d\x8f\x7f\xef\x94\x62\x29";
+/// It was drawn at random, so no value ends with it by chance. A new value that does gets a tail with
+/// no claims, and one from before there were claims is [wrapped](super::wrapped).
+pub(super) const MARK: &[u8; 16] =
+    b"\x76\x6b\xcd\xb2\x50\x81\xd2\x7e\xb4\x7d\x8f\x7f\xef\x94\x62\x29";
 
 /// The digest of a body with claims and no value begins with this, and no other does.
 const CLAIMS_MARK: &[u8; 6] = b"\xc1\xa1\x5e\x93\x0d\x74";
@@ -39,10 +40,11 @@ pub struct Body<'a> {
 
 impl<'a> Body<'a> {
     pub fn of(bytes: &'a [u8]) -> Self {
-        Self::with_tail(bytes).unwrap_or(Self { value: Some(bytes), ..Self::default() })
+        let bare = |value| Self { value: Some(value), ..Self::default() };
+        Self::unwrapped(bytes).map(bare).or_else(|| Self::with_tail(bytes)).unwrap_or(bare(bytes))
     }
 
-    fn with_tail(bytes: &'a [u8]) -> Option<Self> {
+    pub(super) fn with_tail(bytes: &'a [u8]) -> Option<Self> {
         let (rest, &[low, high, flags]) = bytes.strip_suffix(MARK)?.split_last_chunk()?;
         let length = usize::from(u16::from_le_bytes([low, high]));
         let (value, claims) = rest.split_at(rest.len().checked_sub(length)?);
@@ -52,7 +54,10 @@ impl<'a> Body<'a> {
 
     /// The value and the tail, either of which may be empty.
     pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
-        bytes.split_at(Body::of(bytes).value.map_or(0, <[u8]>::len))
+        match Self::unwrapped(bytes) {
+            Some(value) => (value, &[]),
+            None => bytes.split_at(Body::of(bytes).value.map_or(0, <[u8]>::len)),
+        }
     }
 
     /// Whether the value has at most `value_max` bytes, and the claims are within their limit.

@@ -5,7 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::{Ballot, Body, Entry, View, slot_of};
+use super::body::MARK;
+use super::{
+    BODY_BYTES_MAX, Ballot, Batch, Body, Entry, StoredBodies, VALUE_BYTES_MAX, View, slot_of,
+};
+use crate::Roster;
 use crate::crypto::{Digest, encode};
 
 /// So few bytes are used that a value often equals another body, or its claims.
@@ -14,6 +18,9 @@ fn body(rng: &mut Rng, depth: u32) -> Bytes {
         return (0..rng.usize(..3)).map(|_| rng.u8(..2)).collect();
     }
     let [value, claims] = [(); 2].map(|()| body(rng, depth - 1));
+    if rng.u8(..16) == 0 {
+        return Body::bare(value);
+    }
     let value = rng.bool().then_some(&value[..]);
     let mut bytes =
         Body { value, claims: &claims, is_of_earlier_key: rng.bool() }.encode().to_vec();
@@ -35,6 +42,23 @@ fn no_two_bodies_or_sets_of_claims_share_a_digest() {
         assert_eq!(*seen.entry(digest).or_insert(body.clone()), body);
     }
     assert!(seen.len() > 10_000);
+}
+
+#[test]
+fn any_value_from_before_there_were_claims_keeps_its_bytes_and_its_digest() {
+    let (mut rng, roster) = (Rng::with_seed(1), Roster::stand_in(1, 1).0);
+    let largest = [&[0xff; VALUE_BYTES_MAX - 18][..], &[0x80, 1], MARK].concat().into();
+    for value in (0..5_000).map(|_| body(&mut rng, 3)).chain([largest]) {
+        let entry = Entry { slot: 0, seq: 4, digest: Digest::plain(&value) };
+        let body = StoredBodies::new([value.clone()]).find(&entry).unwrap();
+        assert_eq!(Body::of(&body), Body { value: Some(&value), ..Body::default() });
+        assert_eq!(Digest::of(&body), entry.digest);
+        assert!(Body::fits(&body, VALUE_BYTES_MAX) && body.len() <= BODY_BYTES_MAX);
+        assert_eq!(roster.allows(0, &body), body == value);
+        assert_eq!(StoredBodies::new([body.clone()]).find(&entry).unwrap(), body);
+        let id = Batch::new(vec![entry]).unwrap().id();
+        assert_eq!(Batch::decoded(id, &[(0, 4)], vec![value]).unwrap().1, [body]);
+    }
 }
 
 /// A join of random entries, and their bodies.

@@ -9,6 +9,7 @@ mod hashes;
 mod path;
 mod seal;
 mod view;
+mod wrapped;
 
 pub use batch::{Batch, Places};
 pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
@@ -19,6 +20,7 @@ pub use entry::{
 pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
 pub use view::{Part, Snapshot, Version, View};
+pub(crate) use wrapped::StoredBodies;
 
 use crate::roster::{first_round_at, number_at};
 

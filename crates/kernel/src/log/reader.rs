@@ -1,6 +1,5 @@
 //! Reads a member's state back from its records.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +7,7 @@ use bytes::Bytes;
 use super::Header;
 use super::record::{Record, State, Trust};
 use crate::crypto::Digest;
-use crate::lattice::{Certificate, Coding, Entry, Height, View};
+use crate::lattice::{Certificate, Coding, Entry, Height, StoredBodies, View};
 use crate::rebuild::{Progress, Rebuild};
 use crate::roster::number_at;
 use crate::salvage::{Coded, Packed};
@@ -101,8 +100,8 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
         }
     }
     values.extend(states.iter_mut().flat_map(|state| std::mem::take(&mut state.values)));
-    let values: HashMap<_, _> = values.into_iter().map(|it| (Digest::of(&it), it)).collect();
-    let find = |entry: &Entry| values.get(&entry.digest).cloned();
+    let bodies = StoredBodies::new(values);
+    let find = |entry: &Entry| bodies.find(entry);
 
     let mut view = View::empty(roster.slots());
     states.first()?.entries.iter().for_each(|entry| _ = view.join(entry));

@@ -256,12 +256,14 @@ impl Roster {
         self.limits(slot).is_some()
     }
 
-    /// G5: whether the slot may hold `body`, if its owner is a light site.
+    /// Whether a new entry of the slot may have `body`. It must not be wrapped (C1), and a light
+    /// site's must be within its limits (G5).
     pub fn allows(&self, slot: NodeId, body: &[u8]) -> bool {
-        self.limits(slot).is_none_or(|limits| {
-            Body::fits(body, limits.value_bytes.into())
-                && Body::of(body).claims.len() <= self.claims_bytes(slot)
-        })
+        Body::unwrapped(body).is_none()
+            && self.limits(slot).is_none_or(|limits| {
+                Body::fits(body, limits.value_bytes.into())
+                    && Body::of(body).claims.len() <= self.claims_bytes(slot)
+            })
     }
 
     /// The most that the site's claims on pools may take.

@@ -50,7 +50,8 @@ fn decode(roster: &Roster, stored: &StoredSeal, shards: &BTreeMap<u16, &Shard>) 
     let code = Code::new(roster).filter(|code| shards.len() >= code.needed)?;
     let quorate = Quorate::check(roster, &stored.seal)?;
     let values = code.decode(shards.values().copied())?;
-    let batch = Batch::of(&stored.places.list_cells(roster.slots())?, &values)?;
+    let places = stored.places.list_cells(roster.slots())?;
+    let (batch, values) = Batch::decoded(stored.seal.warrant.batch(), &places, values)?;
     let values = BTreeMap::from_iter(batch.entries().iter().copied().zip(values));
     let stored = StoredSeal { entries: Some(batch.entries().to_vec()), ..stored.clone() };
     let sealed = stored.restore(roster.digest(), |entry: &Entry| values.get(entry).cloned())?;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 pub(crate) use self::coded::Coded;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Certificate, Entry, View, Warrant, slot_of};
+use crate::lattice::{Certificate, Entry, StoredBodies, View, Warrant, slot_of};
 use crate::log::{Stored, StoredSeal, recover};
 use crate::roster::number_at;
 use crate::{Contents, Held, Kernel, Quorate, Roster, Sealed, Snapshot};
@@ -186,9 +186,8 @@ impl Salvage {
         let (packed, values): (Packed, Vec<Bytes>) =
             beyond.map_or(Some(Default::default()), |it| borsh::from_slice(it).ok())?;
         packed.views.iter().all(|(_, view)| view.0.len() <= roster.slots()).then_some(())?;
-        let values = values.into_iter().chain(snapshot.values.iter().cloned());
-        let values = BTreeMap::from_iter(values.map(|it| (Digest::of(&it), it)));
-        let mut all = Self::unpack(packed, |entry| values.get(&entry.digest).cloned())?;
+        let bodies = StoredBodies::new(values.into_iter().chain(snapshot.values.iter().cloned()));
+        let mut all = Self::unpack(packed, |entry| bodies.find(entry))?;
         all.views.push(snapshot);
 
         let views = all.views.iter().map(|it| number_at(it.round()));
