@@ -21,6 +21,16 @@ impl Cluster {
         assert_says(said, "may now vote");
     }
 
+    async fn grow_to_a_pair(&mut self) {
+        let (second, site) = self.new_site();
+        self.operate(&format!("roster add {site}")).unwrap();
+        self.copy("roster.toml", "node-1/roster.toml");
+        self.start(second);
+        self.ready_to_listen(second).await;
+        self.submit(0, "roster.toml").unwrap();
+        self.ready(second).await;
+    }
+
     async fn assert_waits_as_a_copy(&mut self, node: usize) {
         self.process(node).logs("its data is a copy").await;
         self.assert_serves_nothing(node).await;
@@ -35,13 +45,7 @@ fn a_founders_backup_does_not_serve_its_first_roster() {
         cluster.kill(0);
         cluster.shell("cp -a node-0 backup");
         cluster.start_all().await;
-        let (second, site) = cluster.new_site();
-        cluster.operate(&format!("roster add {site}")).unwrap();
-        cluster.copy("roster.toml", "node-1/roster.toml");
-        cluster.start(second);
-        cluster.ready_to_listen(second).await;
-        cluster.submit(0, "roster.toml").unwrap();
-        cluster.ready(second).await;
+        cluster.grow_to_a_pair().await;
         cluster.grow().await;
         cluster.grow().await;
         cluster.update(0, "saved").await;
@@ -143,6 +147,33 @@ async fn an_idle_node_stops_when_its_log_is_replaced_and_then_catches_up() {
     cluster.start_all().await;
     cluster.shell("mv backup node-0/data/log");
     cluster.nodes[0].take().unwrap().fails_with("deleted or replaced").await;
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(0).await[0], "saved");
+}
+
+#[tokio::test]
+async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
+    let locked_with = |data: &str| {
+        format!(
+            "mount --bind node-0 node-0 && mount --bind node-0/secret.key node-0/secret.key && \
+             mount --bind {data} node-0/data && mount -o remount,bind,ro node-0"
+        )
+    };
+    let mut cluster = Cluster::running(1).await;
+    cluster.kill(0);
+    cluster.shell("mv node-0/data beneath; cp -a beneath node-0/data");
+    cluster.trust_copy(0);
+    cluster.shell("mv node-0/data volume; mv beneath node-0/data");
+    cluster.start_after(&locked_with("volume"));
+    cluster.ready(0).await;
+    cluster.grow_to_a_pair().await;
+    cluster.update(0, "saved").await;
+
+    cluster.blackout();
+    cluster.start_after(&locked_with("node-0/data"));
+    cluster.assert_waits_as_a_copy(0).await;
+    cluster.kill(0);
+    cluster.start_after(&locked_with("volume"));
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[0], "saved");
 }

@@ -134,8 +134,7 @@ fn serve<P: Machine + Send>(
     let log_is_past = last_restart_in(checkpoint, site.roster());
     // The core has used up the log's records, so their memory can go back too.
     mimalloc::collect(true);
-    let first_roster = site.roster().clone();
-    let note_use = move || usage.note(&first_roster);
+    let note_use = usage.into_notes(site.roster().clone());
     disk.volatile.set(volatile.is_some().into());
     disk.damaged.set((is_damaged || site.has_dropped_records()).into());
 

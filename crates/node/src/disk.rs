@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
+use stillframe_kernel::Kernel;
 use stillframe_store::Log;
 
 use crate::daemon::lower_priority;
@@ -14,6 +15,8 @@ use crate::metrics::DiskMetrics;
 
 /// An idle node looks this often whether its log is still there, or it would go on counting as ready without one.
 const IDLE_CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A stop waits this long for the log to be closed, since the disk may hang.
+const CLOSE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Mailbox {
@@ -27,12 +30,14 @@ struct Mailbox {
     /// The newest write that is durable, or why there will be no more.
     outcome: Option<Result<u64>>,
     closed: bool,
+    has_ended: bool,
 }
 
 #[derive(Default)]
 struct Shared {
     mailbox: Mutex<Mailbox>,
     work: Condvar,
+    ended: Condvar,
 }
 
 /// The driver's end of the disk thread.
@@ -40,10 +45,10 @@ pub(crate) struct Store(Arc<Shared>);
 
 impl Store {
     /// `waker` is woken whenever [`Store::poll_synced`] has news. It tells of no write until
-    /// `after_first` has run, which is once the first is durable.
+    /// it is durable, and `after_commit` has seen its group.
     pub fn spawn(
-        log: Log,
-        after_first: impl FnOnce() -> Result<()> + Send + 'static,
+        mut log: Log,
+        after_commit: impl FnMut(&[Write]) -> Result<()> + Send + 'static,
         metrics: DiskMetrics,
         waker: Waker,
         nice: u8,
@@ -54,7 +59,10 @@ impl Store {
         let thread = std::thread::Builder::new().name("disk".into());
         thread.spawn(move || {
             lower_priority(nice);
-            commit_all(log, Some(after_first), &shared, &metrics, &waker)
+            commit_all(&mut log, after_commit, &shared, &metrics, &waker);
+            log.close();
+            shared.mailbox.lock().has_ended = true;
+            shared.ended.notify_one();
         })?;
         Ok(store)
     }
@@ -98,15 +106,17 @@ impl Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
-        self.0.mailbox.lock().closed = true;
+        let mut mailbox = self.0.mailbox.lock();
+        mailbox.closed = true;
         self.0.work.notify_one();
+        self.0.ended.wait_while_for(&mut mailbox, |mail| !mail.has_ended, CLOSE_WAIT_MAX);
     }
 }
 
 /// Commits all that is waiting as one group, over and over, until the first failure.
 fn commit_all(
-    mut log: Log,
-    mut after_first: Option<impl FnOnce() -> Result<()>>,
+    log: &mut Log,
+    mut after_commit: impl FnMut(&[Write]) -> Result<()>,
     shared: &Shared,
     metrics: &DiskMetrics,
     waker: &Waker,
@@ -130,7 +140,10 @@ fn commit_all(
         let kept = if is_restarted { log.keep_before_restart() } else { Ok(()) };
         let outcome =
             kept.and_then(|()| log.commit(first.checkpoint, &records)).and_then(|bytes| {
-                after_first.take().map_or(Ok(()), |run| run())?;
+                after_commit(&group)?;
+                if log.is_outdated() && records.iter().any(|it| Kernel::is_sound_in(it)) {
+                    log.note_caught_up()?;
+                }
                 metrics.bytes_written.inc_by(bytes);
                 metrics.bytes_used.set(log.bytes() as i64);
                 metrics.sync_seconds.observe(start.elapsed().as_secs_f64());

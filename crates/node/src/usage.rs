@@ -8,16 +8,19 @@
 //! the new one. A container may have memory of its own, so the lack of a note counts only in the
 //! memory that the command saw.
 
+mod key_date;
+
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Access, access};
 use stillframe_config::{Folder, replace_text};
 use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
 use stillframe_core::handover::unused_restart;
+use stillframe_core::io::Write;
 use stillframe_core::{Node, Roster};
 use stillframe_kernel::Kernel;
 use stillframe_store::format::{GAPLESS_VERSION, Identity, Recovered};
@@ -36,11 +39,6 @@ const PERMIT: &[u8] = b"\xfdfirst start in boot ";
 /// Names the file in memory that a command leaves with a permit. No roster's digest is so short.
 const WITNESS: &[u8] = b"permit";
 
-/// What `secret.key` is dated in a folder that the node cannot write to. That takes only its owner.
-fn date_of_use() -> SystemTime {
-    UNIX_EPOCH + Duration::from_secs(1_000_000_002)
-}
-
 pub struct Usage {
     folder: Folder,
     keys: SecretKeys,
@@ -58,6 +56,10 @@ pub fn mark_if_unused(found: &mut Recovered) {
     if found.version == GAPLESS_VERSION {
         found.records.extend(unused_restart(found.records.clone()).map(unused_under));
     }
+}
+
+fn is_writable(path: &Path) -> bool {
+    access(path, Access::WRITE_OK).is_ok()
 }
 
 fn permit_of_this_boot() -> Vec<u8> {
@@ -112,7 +114,8 @@ impl Usage {
     pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>) -> Result<bool> {
         let Some(mut unused) = Unused::of(records) else {
             let has_written = !records.is_empty();
-            records.extend((has_written && log.was_copy()).then(Kernel::copied_record));
+            let is_copy = has_written && (log.was_copy() || self.has_left_roster_of(records)?);
+            records.extend(is_copy.then(Kernel::copied_record));
             return Ok(has_written);
         };
         let (dir, data) = (self.folder.0.display(), self.folder.data());
@@ -136,7 +139,6 @@ impl Usage {
                 );
                 return Ok(false);
             }
-            let is_writable = |path: &Path| access(path, Access::WRITE_OK).is_ok();
             ensure!(
                 is_writable(&self.folder.0) || is_writable(MEMORY.as_ref()),
                 "a first start must be noted outside data/: let this node write to {dir} or {MEMORY}"
@@ -182,10 +184,15 @@ impl Usage {
 
     /// Whether any note shows that the key has been in use since that log was made.
     pub fn has_outlived(&self, unused: &Unused) -> Result<bool> {
-        let dated = self.folder.secret_key().metadata()?.modified()?;
         Ok(self.has_noted(&unused.roster)?
-            || (unused.roster.is_empty() && dated == date_of_use())
+            || (unused.roster.is_empty() && key_date::read(&self.folder)?.is_some())
             || self.in_memory(&unused.roster).exists())
+    }
+
+    /// Whether the key's date shows that it has been in use under a later roster than a log with these records.
+    pub fn has_left_roster_of(&self, records: &[Vec<u8>]) -> Result<bool> {
+        let both = key_date::read(&self.folder)?.zip(records.first());
+        Ok(both.is_some_and(|(dated, checkpoint)| dated > Kernel::roster_number_in(checkpoint)))
     }
 
     /// Drops the note in memory, as a boot would.
@@ -213,11 +220,28 @@ impl Usage {
         }
         let text = format!("{noted}{line}\n");
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
-        let date = |key: File| key.set_modified(date_of_use()).and_then(|()| key.sync_all());
-        match File::open(self.folder.secret_key()).and_then(date).map_err(|it| it.kind()) {
-            // Only `data/` must be writable.
-            Ok(()) | Err(ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) => Ok(()),
-            Err(_) => Err(error),
+        key_date::write(&self.folder, key_date::read(&self.folder)?.unwrap_or(0)).map_err(|_| error)
+    }
+
+    /// What to call with each group of writes once it is durable, at a node that starts under `roster`.
+    pub fn into_notes(self, roster: Arc<Roster>) -> impl FnMut(&[Write]) -> Result<()> {
+        let (mut first, mut undated) = (Some(roster), None);
+        move |group| {
+            first.take().map_or(Ok(()), |roster| self.note(&roster))?;
+            for write in group {
+                if write.checkpoint {
+                    let dated = key_date::read(&self.folder).unwrap_or(None);
+                    let is_needed = dated.is_some() || !is_writable(&self.folder.0);
+                    let number = is_needed.then(|| Kernel::roster_number_in(&write.record));
+                    undated = number.filter(|it| Some(*it) != dated);
+                }
+                // Any other store may be under a roster that never comes into force.
+                if let Some(number) = undated.take_if(|_| Kernel::is_sound_in(&write.record)) {
+                    key_date::write(&self.folder, number)
+                        .context("cannot note the roster in the date of secret.key")?;
+                }
+            }
+            Ok(())
         }
     }
 

@@ -17,6 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::birth;
+use crate::folder::names_after;
 use crate::format::{BLOCK_BYTES, Header};
 
 const PREFIX: &str = "anchor.";
@@ -71,6 +72,11 @@ impl Anchor {
             Some((made, found)) => made == found,
             None => self.inode == found.inode || self.changed == found.changed,
         }
+    }
+
+    /// The labels of the logs whose anchors are in `folder`.
+    pub(crate) fn labels(folder: &Path) -> impl Iterator<Item = String> {
+        names_after(folder, PREFIX)
     }
 
     /// Removes the anchors of all logs but the one with that header.

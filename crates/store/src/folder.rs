@@ -10,8 +10,9 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use stillframe_config::keys::random;
 
-use crate::anchor::Anchor;
+use crate::anchor::{Anchor, label};
 use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
+use crate::milestone::Milestones;
 use crate::receipt::Receipt;
 use crate::tail::Tail;
 use crate::watermark::Watermarks;
@@ -22,10 +23,12 @@ const NEXT: &str = "log.next";
 pub(crate) const DAMAGED: &str = "log.damaged";
 /// A copy that is not whole yet.
 const PARTIAL: &str = "log.partial";
+/// An empty file. The log comes from an old backup, and the node has not caught up since.
+const OUTDATED: &str = "outdated";
 
 /// A `data/` folder that no other process can use while this lives.
 pub struct Locked {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     handle: File,
     receipt: Receipt,
     watermarks: Watermarks,
@@ -106,13 +109,51 @@ impl Locked {
 
     /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
     pub(crate) fn is_copy(&self, found: &Recovered) -> bool {
-        let is_anchored = found.anchor.is_some_and(|it| it.is_in(&self.path, &found.header));
-        found.version == VERSION && (!is_anchored || self.may_be_set_back(found))
+        found.version == VERSION && (!self.is_anchored(found) || self.may_be_set_back(found))
     }
 
-    /// Whether `found` may be an earlier state of its log, which its anchor cannot show.
+    fn is_anchored(&self, found: &Recovered) -> bool {
+        found.anchor.is_some_and(|it| it.is_in(&self.path, &found.header))
+    }
+
+    /// Whether `found` may have been put back in a way that its anchor cannot show.
     pub(crate) fn may_be_set_back(&self, found: &Recovered) -> bool {
-        self.receipt.was_missing || self.watermarks.disprove(&self.handle, &self.log(), found)
+        self.receipt.is_missing()
+            || self.is_past(found)
+            || self.watermarks.name_another_file(&self.handle, &self.log(), found)
+            || Milestones::read(&self.path).are_copied(found)
+    }
+
+    /// Whether a node has noted here that it had synced more than `found`.
+    fn is_past(&self, found: &Recovered) -> bool {
+        self.watermarks.are_past(found) || Milestones::read(&self.path).are_past(found)
+    }
+
+    /// Whether the folder shows that a node has run in it since `found` was copied.
+    pub fn is_outdated(&self, found: &Recovered) -> bool {
+        self.path.join(OUTDATED).exists()
+            || self.is_past(found)
+            || !self.is_anchored(found) && self.has_later_anchor(found)
+    }
+
+    /// This is all that release 0.4.0 left. A crash in a checkpoint leaves a second anchor too, whose log is the spare.
+    fn has_later_anchor(&self, found: &Recovered) -> bool {
+        let spare = fs::read(self.path.join(NEXT)).ok();
+        let spare = spare.and_then(|it| Header::decode(&it)).map(|(_, header)| label(&header));
+        let (own, milestones) = (label(&found.header), Milestones::read(&self.path));
+        Anchor::labels(&self.path)
+            .any(|it| it != own && !milestones.is_before(&it, &own) && Some(it) != spare)
+    }
+
+    /// Makes [`Locked::is_outdated`] hold of every log here, or ends that.
+    pub(crate) fn set_outdated(&self, is_outdated: bool) -> Result<()> {
+        let path = self.path.join(OUTDATED);
+        let changed = match is_outdated {
+            true => File::create(path).map(drop),
+            false if path.exists() => fs::remove_file(path),
+            false => Ok(()),
+        };
+        changed.and_then(|()| self.handle.sync_all()).with_context(|| self.failure())
     }
 
     /// Notes how far `tail` is synced. Returns the number of bytes written.
@@ -125,14 +166,17 @@ impl Locked {
     /// Makes a log of `records` and puts it in the old one's place, atomically. A copy gets no
     /// anchor, and so stays one.
     pub(crate) fn replace(
-        &self,
+        &mut self,
         identity: Identity,
         records: &[&[u8]],
         is_copy: bool,
     ) -> io::Result<Tail> {
         let header = Header { identity, salt: random() };
         let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
-        // A power cut must not leave the new log without its anchor.
+        if !is_copy {
+            self.receipt.create()?;
+        }
+        // A power cut must not leave the new log without its anchor or a receipt.
         self.handle.sync_all()?;
         let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
         let mut options = OpenOptions::new();
@@ -144,8 +188,9 @@ impl Locked {
         renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
             .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
+        Milestones::replace(&self.path, &header, tail.end);
         Anchor::remove_others(&self.path, &header)?;
-        tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES);
+        tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES) + Milestones::WEAR_BYTES;
         Ok(tail)
     }
 
@@ -206,6 +251,12 @@ impl Locked {
     pub(crate) fn failure(&self) -> String {
         format!("cannot save to {}, so this node stops: check the disk", self.path.display())
     }
+}
+
+/// The rest of each name in `folder` that begins with `prefix`.
+pub(crate) fn names_after(folder: &Path, prefix: &str) -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(folder).into_iter().flatten().map_while(Result::ok);
+    entries.filter_map(move |it| Some(it.file_name().to_str()?.strip_prefix(prefix)?.into()))
 }
 
 fn numbered(name: &str) -> impl Iterator<Item = String> {

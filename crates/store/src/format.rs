@@ -137,7 +137,7 @@ impl Header {
         bytes
     }
 
-    fn decode(bytes: &[u8]) -> Option<(u32, Self)> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<(u32, Self)> {
         let (version, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (&cluster, rest) = rest.split_first_chunk()?;
         let (&member, rest) = rest.split_first_chunk()?;

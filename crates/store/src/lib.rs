@@ -8,6 +8,7 @@ mod direct;
 mod folder;
 pub mod format;
 mod log;
+mod milestone;
 mod receipt;
 mod tail;
 #[cfg(test)]

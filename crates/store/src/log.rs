@@ -6,13 +6,17 @@ use anyhow::{Context, Result, ensure};
 
 use crate::folder::{DAMAGED, Held, Locked};
 use crate::format::{Identity, Recovered, VERSION};
+use crate::milestone::Milestones;
 use crate::tail::Tail;
 
 /// After any error, the log must not be used again.
 pub struct Log {
     folder: Locked,
     tail: Tail,
+    /// Where the last group that was synced ends.
+    confirmed: u64,
     was_copy: bool,
+    is_outdated: bool,
 }
 
 /// What [`Log::open`] found.
@@ -24,19 +28,22 @@ pub enum Found {
 }
 
 impl Log {
-    pub fn create(folder: Locked, identity: Identity, records: &[&[u8]]) -> Result<Self> {
+    pub fn create(mut folder: Locked, identity: Identity, records: &[&[u8]]) -> Result<Self> {
         let tail = folder.replace(identity, records, false).with_context(|| folder.failure())?;
+        // A command leaves nothing unsynced.
+        Milestones::sync(&folder.path).with_context(|| folder.failure())?;
         Self::begin(folder, tail, false)
     }
 
     fn begin(folder: Locked, tail: Tail, was_copy: bool) -> Result<Self> {
-        let mut log = Self { folder, tail, was_copy };
+        let mut log = Self { folder, tail, confirmed: 0, was_copy, is_outdated: false };
         log.confirm().with_context(|| log.folder.failure())?;
         Ok(log)
     }
 
     fn confirm(&mut self) -> io::Result<()> {
         self.tail.written += self.folder.confirm(&self.tail)?;
+        self.confirmed = self.tail.end;
         Ok(())
     }
 
@@ -61,7 +68,7 @@ impl Log {
     }
 
     fn open_or_begin(
-        folder: Locked,
+        mut folder: Locked,
         identity: Identity,
         amend: impl FnOnce(&mut Recovered),
     ) -> Result<(Self, Found)> {
@@ -88,7 +95,10 @@ impl Log {
             folder.keep_copy("log.before-upgrade")?;
             amend(&mut found);
         }
-        let is_copy = folder.is_copy(&found);
+        let (is_copy, is_outdated) = (folder.is_copy(&found), folder.is_outdated(&found));
+        if is_outdated {
+            folder.set_outdated(true)?;
+        }
         let tail = if let Some(confirmed) = found.confirmed
             && found.version == VERSION
             && found.header.identity == identity
@@ -101,13 +111,31 @@ impl Log {
             folder.replace(identity, &records, is_copy)
         };
         let tail = tail.with_context(|| folder.failure())?;
-        Ok((Self::begin(folder, tail, is_copy)?, Found::Records(found.records)))
+        Ok((
+            Self { is_outdated, ..Self::begin(folder, tail, is_copy)? },
+            Found::Records(found.records),
+        ))
     }
 
     /// Whether the log was a copy when it was opened. The next checkpoint is none, so its records
     /// must carry any doubt that is left.
     pub fn was_copy(&self) -> bool {
         self.was_copy
+    }
+
+    /// See [`Locked::is_outdated`]. It lasts through checkpoints and starts, until [`Log::note_caught_up`].
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
+    }
+
+    pub fn note_caught_up(&mut self) -> Result<()> {
+        self.is_outdated = false;
+        self.folder.set_outdated(false)
+    }
+
+    /// Notes how far the log has come, so that no backup of this run passes for its end. It may follow an error.
+    pub fn close(self) {
+        Milestones::leave(&self.folder.path, &self.tail.header, self.confirmed);
     }
 
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until

@@ -36,15 +36,22 @@ impl Watermarks {
         Self(names.split('\0').filter(|it| it.starts_with(PREFIX)).map(String::from).collect())
     }
 
-    /// Whether `found`, which was read from `log`, has been longer or in another file.
-    pub fn disprove(&self, folder: &File, log: &Path, found: &Recovered) -> bool {
-        let born = fs::metadata(log).ok().and_then(|it| birth::time(&it));
-        self.0.iter().any(|name| {
-            let Some(end) = name.strip_prefix(&prefix_of(&found.header)) else { return false };
+    /// Whether the folder has held more of `found`.
+    pub fn are_past(&self, found: &Recovered) -> bool {
+        let prefix = prefix_of(&found.header);
+        let mut ends = self.0.iter().filter_map(|it| it.strip_prefix(&prefix)?.parse().ok());
+        ends.any(|end: usize| end > found.end)
+    }
+
+    /// Whether `found`, which was read from `log`, was written to another file.
+    pub fn name_another_file(&self, folder: &File, log: &Path, found: &Recovered) -> bool {
+        let Some(born) = fs::metadata(log).ok().and_then(|it| birth::time(&it)) else {
+            return false;
+        };
+        self.0.iter().filter(|it| it.starts_with(&prefix_of(&found.header))).any(|name| {
             let mut noted = [0; size_of::<u128>()];
             let has_time = fgetxattr(folder, name, &mut noted) == Ok(size_of::<u128>());
-            end.parse().is_ok_and(|end: usize| end > found.end)
-                || has_time && born.is_some_and(|it| it.to_le_bytes() != noted)
+            has_time && noted != born.to_le_bytes()
         })
     }
 

@@ -53,15 +53,28 @@ pub(crate) fn recover(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Sto
 impl crate::Kernel {
     /// The heights of the last vote and of the snapshot in a record, if it has them.
     pub fn stated_in(record: &[u8]) -> Option<(Height, Height)> {
-        let mut records = vec![record.to_vec()];
-        Header::take_from(&mut records);
-        let (Record::State(state)
+        state_in(record).map(|state| (state.voted, state.snapshot.height()))
+    }
+
+    /// R12: whether a record marks its store as sound, and as no copy.
+    pub fn is_sound_in(record: &[u8]) -> bool {
+        state_in(record).is_some_and(|state| state.trust == Trust::Sound)
+    }
+
+    /// The number of the roster that a checkpoint was written under.
+    pub fn roster_number_in(checkpoint: &[u8]) -> u32 {
+        state_in(checkpoint).map_or(0, |state| number_at(state.snapshot.ballot.round))
+    }
+}
+
+fn state_in(record: &[u8]) -> Option<Box<State>> {
+    let mut records = vec![record.to_vec()];
+    Header::take_from(&mut records);
+    match borsh::from_slice(records.first()?).ok()? {
+        Record::State(state)
         | Record::Checkpoint(state, _)
-        | Record::CheckpointAndKept(state, ..)) = borsh::from_slice(records.first()?).ok()?
-        else {
-            return None;
-        };
-        Some((state.voted, state.snapshot.height()))
+        | Record::CheckpointAndKept(state, ..) => Some(state),
+        _ => None,
     }
 }
 

@@ -1,11 +1,12 @@
-//! Backups that are put back with no checkpoint in between, so that the anchor is the same.
+//! Backups that are put back over a folder's files.
 
+use std::fs::File;
 use std::process::Command;
 
 use tempfile::TempDir;
 
 use super::{IDENTITY, open, was_copy};
-use crate::Log;
+use crate::{Held, Locked, Log};
 
 const RESTORES: [&str; 5] = [
     "cp -a backup/. data",
@@ -44,6 +45,8 @@ fn an_earlier_state_of_the_same_log_is_a_copy_however_often_it_is_opened() {
 fn a_log_whose_receipt_has_been_removed_is_a_copy() {
     let (top, _) = backed_up();
     shell(&top, "rm data/receipt");
+    // As a start does that then finds its port taken.
+    Locked::take(&top.path().join("data")).unwrap();
     assert!(was_copy(&top.path().join("data")) && was_copy(&top.path().join("data")));
 }
 
@@ -63,7 +66,69 @@ fn new_owners_modes_and_dates_leave_a_log_as_it_was() {
     let meddle = || shell(&top, "chown -R $(id -u) data; chmod -R g+r data; touch data/*");
     meddle();
     log.commit(false, &[b"kept"]).unwrap();
-    drop(log);
+    log.close();
     meddle();
     assert!(!was_copy(&top.path().join("data")));
+}
+
+fn is_outdated(top: &TempDir, folder: &str) -> bool {
+    let folder = Locked::take(&top.path().join(folder)).unwrap();
+    let Held::Whole(found) = folder.read(IDENTITY).unwrap() else { panic!("the log is not whole") };
+    folder.is_outdated(&found)
+}
+
+/// As on exFAT, or after `rsync -X`.
+fn drop_attributes(top: &TempDir) {
+    let (data, mut names) = (File::open(top.path().join("data")).unwrap(), [0; 4096]);
+    let length = rustix::fs::flistxattr(&data, &mut names[..]).unwrap();
+    for name in names[..length].split(|it| *it == 0).filter(|it| it.starts_with(b"user.")) {
+        rustix::fs::fremovexattr(&data, name).unwrap();
+    }
+}
+
+#[test]
+fn after_a_stop_a_restore_shows_without_extended_attributes() {
+    // The last is as `rsync --inplace --delete` does it. File times move only with the kernel's tick.
+    let exact = "sleep 0.05; rm data/reached.*; cp -r backup/. data";
+    for restore in RESTORES.into_iter().chain([exact]) {
+        let (top, log) = backed_up();
+        log.close();
+        shell(&top, restore);
+        drop_attributes(&top);
+        let data = top.path().join("data");
+        assert!(was_copy(&data) && was_copy(&data), "{restore}");
+    }
+}
+
+#[test]
+fn a_backup_over_a_later_log_is_outdated_until_its_node_has_caught_up() {
+    let cases = RESTORES.into_iter().flat_map(|it| [(it, false), (it, true)]);
+    // Release 0.4.0 left only anchors.
+    for (restore, checkpoint) in cases.chain([("cp -r backup/. data; rm data/reached.*", true)]) {
+        let (top, mut log) = backed_up();
+        log.commit(checkpoint, &[b"later"]).unwrap();
+        drop(log);
+        shell(&top, restore);
+        for has_caught_up in [false, true] {
+            assert!(is_outdated(&top, "data"), "{restore}, {checkpoint}");
+            let mut log = open(&top.path().join("data"), IDENTITY).unwrap().0;
+            log.commit(true, &[b"started"]).unwrap();
+            if has_caught_up {
+                log.note_caught_up().unwrap();
+            }
+        }
+        assert!(!is_outdated(&top, "data"), "{restore}, {checkpoint}");
+    }
+}
+
+#[test]
+fn the_newest_copy_is_not_outdated_by_an_older_one_beneath_it_or_by_a_crash_in_a_checkpoint() {
+    let (top, mut log) = backed_up();
+    for _ in 0..3 {
+        shell(&top, "rm -rf before; cp -r data before");
+        log.commit(true, &[b"later"]).unwrap();
+    }
+    log.close();
+    shell(&top, "cp -a data/. backup; cp data/anchor.* before; cp data/log before/log.next");
+    assert!(!is_outdated(&top, "backup") && !is_outdated(&top, "before"));
 }

@@ -1,0 +1,16 @@
+# A node that could write only to `data/` served an earlier roster
+
+**Found by** a model tester.
+
+**How it showed.** A founder's `data/` was moved to a volume, and the fleet grew to four. After a blackout the mount failed. The founder served its first roster from the `data/` beneath, and acknowledged an update that was lost.
+
+**Cause.** Only `roster.proof` and `roster.toml` outlasted `data/`, and the folder took neither.
+
+**Fix.** Such a node already notes a first use in the date of `secret.key`. That date now gives a roster's number, and a log of an earlier one counts as a copy. The date is set once a sound state under that roster is durable, and before any vote rests on it.
+Set any earlier, as when the proof fails to save, it would make a copy of an intact disk whose power then failed.
+
+**What is left.** A key that is read-only or another user's takes no date, and the node then has nowhere to write that lasts.
+
+**Test.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`.
+
+**Cost.** In such a folder, one more sync for each roster, and each checkpoint is decoded once.
