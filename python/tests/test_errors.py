@@ -128,3 +128,12 @@ def test_bad_settings_name_their_cause(settings: dict[str, Any], cause: str) -> 
 def test_errors_cross_process_pools() -> None:
     error = pickle.loads(pickle.dumps(OutcomeUnknown("no_quorum", "cause")))
     assert (type(error), error.code, error.message) == (OutcomeUnknown, "no_quorum", "cause")
+
+
+def test_a_value_that_is_too_large_for_a_proxy_is_refused() -> None:
+    with (
+        scripted(reply(413, b"<html>")) as (url, _),
+        stillframe.Client(url) as node,
+        pytest.raises(Refused, match="a proxy"),
+    ):
+        node.update("long")

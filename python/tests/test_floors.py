@@ -72,3 +72,31 @@ def test_a_node_below_the_floor_that_a_command_saved_takes_no_update(
                 call()
             assert refusal.value.code == "behind"
     assert node.scan().slots[0].value == b"kept"
+
+
+def test_a_later_program_knows_the_round_of_its_own_path() -> None:
+    with scripted(naming(OLD, 7), naming(OLD, 9), *[naming(OLD, 8)] * 2) as (url, _):
+        with stillframe.Client(f"{url}/a") as node:
+            node.scan()
+            node.scan()
+        with stillframe.Client(f"{url}/A") as node:
+            assert node.scan().round == 8
+        with stillframe.Client(f"{url}/a/") as node, pytest.raises(Unavailable, match="round 9"):
+            node.scan()
+
+
+def test_a_slot_goes_back_only_in_another_cluster_or_through_a_restart() -> None:
+    def showing(cluster: str, round_: int, seq: int, restarted: int | None = None) -> bytes:
+        slots = [{"slot": 0, "seq": seq, "value": ""}]
+        body = {"round": round_, "id": "ab", "slots": slots, "restarted": restarted}
+        return naming(cluster, round_, json.dumps(body).encode())
+
+    ack = naming(OLD, 1, b'{"slot": 0, "seq": 9, "superseded": false}')
+    lower = showing(OLD, 2, 8), showing(NEW, 1, 7), showing(NEW, 2, 6)
+    replies = ack, *lower, showing(NEW, SECOND_ROSTER, 6, restarted=1)
+    with scripted(*replies) as (url, _), stillframe.Client(url) as node:
+        node.update("lost")
+        for floor, seq in (9, 7), (7, 6):
+            with pytest.raises(Unavailable, match=f"has shown seq {floor}"):
+                node.scan()
+            assert node.scan().slots[0].seq == seq

@@ -2,19 +2,16 @@
 
 mod ahead;
 mod reserving;
+mod updating;
 
-use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{Either, join, select};
 use http::header::{ACCEPT, AUTHORIZATION};
 use http::{HeaderValue, Method, Request};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
@@ -23,7 +20,7 @@ use crate::sink::Sink;
 use crate::stock::Stock;
 use crate::transport::{Payload, Transport};
 use crate::wire::{
-    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, Issued, JSON, Problem, TIMEOUT_MS_MAX,
+    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, JSON, Problem, TIMEOUT_MS_MAX,
 };
 use crate::{Ack, Choice, Error, Format, Scanner, Status, View, Watch};
 
@@ -36,7 +33,7 @@ const EXPLANATION_MAX: Duration = Duration::from_millis(250);
 /// the connection or the node. One that was given up on cannot undo a later one, of any client.
 /// Nothing that may have had an effect is sent again.
 ///
-/// It accepts no round below one that it has seen: see [`FloorKeeping`].
+/// It accepts no round, and no slot's seq, below one that it has seen: see [`FloorKeeping`].
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
@@ -70,7 +67,7 @@ impl Client {
 
     fn over(transport: Transport) -> Self {
         let timeout = Duration::from_secs(5);
-        let keeping = floor_folder().map_or(FloorKeeping::InMemory, FloorKeeping::EachRoster);
+        let keeping = floor_folder().map_or(FloorKeeping::InMemory, FloorKeeping::EachRound);
         Self {
             floors: Arc::new(Floors::new(keeping, &transport.file_name())),
             transport: Arc::new(transport),
@@ -101,7 +98,7 @@ impl Client {
     }
 
     /// Begins again with the floors that `keeping` has. The default is
-    /// [`EachRoster`](FloorKeeping::EachRoster), in [`floor_folder`].
+    /// [`EachRound`](FloorKeeping::EachRound), in [`floor_folder`].
     pub fn with_floors(self, keeping: FloorKeeping) -> Self {
         Self { floors: Arc::new(Floors::new(keeping, &self.transport.file_name())), ..self }
     }
@@ -151,19 +148,19 @@ impl Client {
         Self { stamp: Some((seq, 0, true)), ..self.clone() }
     }
 
-    /// Writes this node's slot, and returns once the value, or a newer one, is saved.
-    pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let target = |rest: &Self| format!("/v1/slot?timeout_ms={}", rest.node_timeout_ms());
-        let body = self.send_update(Method::PUT, target, JSON, value.into(), Vec::new()).await?;
-        serde_json::from_slice(&body).map_err(|error| Error::garbled(error).after_update())
-    }
-
     /// A view that shows every update acknowledged before the call began.
     pub async fn scan(&self) -> Result<View, Error> {
+        let check = self.seq_check();
         if self.takes_values_ahead() {
-            return self.scan_ahead().await;
+            return check(self.scan_ahead().await?);
         }
-        Ok(self.scan_since(None).await?.view)
+        check(self.scan_since(None).await?.view)
+    }
+
+    /// For a call that begins now: refuses a view that has a slot below a seq which was seen before.
+    pub(crate) fn seq_check(&self) -> impl FnOnce(View) -> Result<View, Error> {
+        let demand = self.floors.demand();
+        move |view| self.floors.accept_seqs(&demand, &view).map(|()| view)
     }
 
     /// A scan exactly as the node encoded it, to save or pass on. [`Answer::decode`] reads it.
@@ -192,8 +189,9 @@ impl Client {
 
     /// An update and a scan that shows it, in the time of the update alone.
     pub async fn update_then_scan(&self, value: impl Into<Bytes>) -> Result<(Ack, View), Error> {
+        let check = self.seq_check();
         let (ack, answer) = self.update_then_scan_since(value.into(), None).await?;
-        Ok((ack, answer.view))
+        Ok((ack, check(answer.view).map_err(Error::after_update)?))
     }
 
     /// For repeated scans: it fetches only the slots that changed.
@@ -290,57 +288,6 @@ impl Client {
         format!("{path}?timeout_ms={}{proof}{since}{}", self.node_timeout_ms(), self.slots)
     }
 
-    /// Takes a ticket, and sends `value` with it. `target` is given a client with the time that is left.
-    async fn send_update<S: Sink>(
-        &self,
-        method: Method,
-        target: impl FnOnce(&Self) -> String + Send + 'static,
-        accept: &'static str,
-        value: Bytes,
-        sink: S,
-    ) -> Result<S, Error> {
-        let (place, mut turn) = self.order.begin();
-        let (client, deadline) = (self.clone(), Instant::now() + self.timeout);
-        // Later updates wait for this one to leave, though its caller may not poll it meanwhile.
-        let mut task = JoinSet::new();
-        task.spawn(async move {
-            let issued = client.open(Method::POST, "/v1/ticket", JSON, Payload::NONE, deadline);
-            let issued = client.read(issued.await?.0, deadline).await?;
-            let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
-            let keys = client.order_keys(&place.ticket(&issued.ticket)?);
-            let room = timeout_at(deadline, turn.wait(value.len())).await;
-            let left = deadline.saturating_duration_since(Instant::now());
-            if left.is_zero() {
-                return Err(client.transport.timed_out());
-            }
-            let rest = client.with_timeout(left);
-            let target = target(&rest) + &keys;
-            let has_left = Arc::<Notify>::default();
-            let body = Payload::noting(value, has_left.clone());
-            // The call joins the connection's queue when it is first polled.
-            let call =
-                join(rest.call_into(method, &target, accept, body, sink), async { drop(turn) });
-            let (outcome, ()) = match select(pin!(call), pin!(has_left.notified())).await {
-                Either::Left((ended, _)) => ended,
-                Either::Right(((), call)) => {
-                    drop(room);
-                    call.await
-                }
-            };
-            outcome.map_err(Error::after_update)
-        });
-        let ended = task.join_next().await.expect("it has one task");
-        ended.map_err(|error| Error::OutcomeUnknown(error.to_string()))?
-    }
-
-    fn order_keys(&self, ticket: &str) -> String {
-        let fence = self.fence.map(|fence| format!("&fence={fence}"));
-        let stamp = self.stamp.map(|(writer, step, keeps)| {
-            format!("&stamp={writer}.{step}{}", if keeps { "&keep=true" } else { "" })
-        });
-        fence.into_iter().chain(stamp).chain([format!("&ticket={ticket}")]).collect()
-    }
-
     fn node_timeout_ms(&self) -> u128 {
         (self.timeout - EXPLANATION_MAX.min(self.timeout / 10)).as_millis().max(1)
     }
@@ -400,8 +347,16 @@ impl Client {
             named.map_or(Ok(()), |shown| self.floors.accept(&demand, shown))?;
             return Ok((body, named));
         }
-        let Problem { error, message } = serde_json::from_slice(&self.read(body, deadline).await?)
-            .map_err(|_| Error::garbled(head.status))?;
+        let Problem { error, message } =
+            match serde_json::from_slice(&self.read(body, deadline).await?) {
+                Ok(problem) => problem,
+                // A proxy that says so has not passed the whole value on. Its other words prove nothing.
+                Err(_) if head.status == 413 => Problem {
+                    error: "value_too_large".into(),
+                    message: "a proxy before the node does not take so large a value".into(),
+                },
+                Err(_) => return Err(Error::garbled(head.status)),
+            };
         let message = self.floors.explain(&error, message);
         Err(Error::Refused { status: head.status.as_u16(), code: error, message })
     }

@@ -3,6 +3,7 @@
 //! A node that was restored from a backup can serve an old state, and be unable to tell. Its client
 //! can tell, because a cluster's rounds never go back. So each answer names its cluster and round,
 //! and each request carries the highest round that the client has had: its floor.
+//! Once such a node has made up the rounds, a client can still tell by a slot whose seq has fallen.
 //!
 //! Nothing signs those names. A floor therefore binds only the address that it came from, and a node
 //! that reports a huge round shuts its clients out of no other node.
@@ -14,8 +15,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use http::{HeaderMap, HeaderValue};
 
-use crate::Error;
 use crate::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
+use crate::{Error, View};
 
 /// Each roster has its own 2^36 rounds.
 const ROUND_BITS: u32 = 36;
@@ -29,7 +30,7 @@ pub enum FloorKeeping {
     InMemory,
     /// Also in this folder, for later programs. It is written once for each new roster.
     EachRoster(PathBuf),
-    /// The same, but written for each new round, as suits a program that makes one call.
+    /// The same, but written for each new round. Only a new roster is synced to the disk.
     EachRound(PathBuf),
 }
 
@@ -48,10 +49,18 @@ pub(crate) struct Floors {
     folder: Option<PathBuf>,
     /// The cluster that rose last comes first.
     known: Mutex<Arc<[Floor]>>,
+    seqs: Mutex<Seqs>,
+}
+
+/// The highest seq that each slot has shown, in the cluster that answered last.
+#[derive(Clone, Default)]
+struct Seqs {
+    cluster: Option<u128>,
+    by_slot: Arc<Vec<u64>>,
 }
 
 /// The floors at the moment when a call began. Calls that overlap may end in any order.
-pub(crate) struct Demand(Arc<[Floor]>);
+pub(crate) struct Demand(Arc<[Floor]>, Seqs);
 
 impl Floors {
     /// `address` must be fit for a file's name.
@@ -61,15 +70,48 @@ impl Floors {
             FloorKeeping::Off | FloorKeeping::InMemory => None,
         };
         let saved = folder.as_deref().map(list).unwrap_or_default();
-        Self { keeping, folder, known: Mutex::new(highest(saved).into()) }
+        Self { keeping, folder, known: Mutex::new(highest(saved).into()), seqs: Mutex::default() }
     }
 
     fn known(&self) -> MutexGuard<'_, Arc<[Floor]>> {
         self.known.lock().expect("nothing panics under this lock")
     }
 
+    fn seqs(&self) -> MutexGuard<'_, Seqs> {
+        self.seqs.lock().expect("nothing panics under this lock")
+    }
+
     pub fn demand(&self) -> Demand {
-        Demand(self.known().clone())
+        // Seqs rise after their round, so none of these is from a round above the floor.
+        let seqs = self.seqs().clone();
+        Demand(self.known().clone(), seqs)
+    }
+
+    /// Notes the seqs of a view whose round was accepted, or refuses it for one that is below `demand`.
+    pub fn accept_seqs(&self, demand: &Demand, view: &View) -> Result<(), Error> {
+        // A restart after a disaster may lose the seqs of earlier rosters, and says so.
+        let kept_from = u64::from(view.restarted.unwrap_or(0)) << ROUND_BITS;
+        let is_same_cluster = demand.1.cluster == self.seqs().cluster;
+        for it in view.slots.iter().filter(|_| is_same_cluster) {
+            let floor = demand.1.by_slot.get(usize::from(it.slot)).copied().unwrap_or(0);
+            if it.seq < floor && floor >= kept_from {
+                let (slot, seq, advice) = (it.slot, it.seq, self.advice());
+                return Err(Error::Broken(format!(
+                    "the node showed slot {slot} at seq {seq}, and it has shown seq {floor}. {advice}"
+                )));
+            }
+        }
+        self.raise_seqs(view.slots.iter().map(|it| (it.slot, it.seq)));
+        Ok(())
+    }
+
+    pub fn raise_seqs(&self, shown: impl IntoIterator<Item = (u16, u64)>) {
+        let Seqs { cluster: Some(_), by_slot } = &mut *self.seqs() else { return };
+        let by_slot = Arc::make_mut(by_slot);
+        for (slot, seq) in shown.into_iter().map(|(slot, seq)| (usize::from(slot), seq)) {
+            by_slot.resize(by_slot.len().max(slot + 1), 0);
+            by_slot[slot] = by_slot[slot].max(seq);
+        }
     }
 
     /// Takes the round of an answer as the new floor, or refuses it for being below `demand`.
@@ -81,20 +123,29 @@ impl Floors {
                 "the node answered with round {round}, and it has shown round {floor}. {advice}"
             )));
         }
-        let mut known = self.known();
+        if matches!(self.keeping, FloorKeeping::Off) {
+            return Ok(());
+        }
+        let (mut known, mut seqs) = (self.known(), self.seqs());
+        if seqs.cluster.replace(shown.cluster) != Some(shown.cluster) {
+            seqs.by_slot = Arc::default();
+        }
         let before = Floor::round_in(&known, shown.cluster);
-        if round <= before || matches!(self.keeping, FloorKeeping::Off) {
+        if round <= before {
             return Ok(());
         }
         *known = highest([shown].into_iter().chain(known.iter().copied())).into();
-        drop(known);
+        drop((known, seqs));
 
         let is_new_roster = round >> ROUND_BITS > before >> ROUND_BITS;
         if let Some(folder) = &self.folder
             && (is_new_roster || matches!(self.keeping, FloorKeeping::EachRound(_)))
         {
-            // The answer is right, so a folder that cannot be written must not fail the call.
-            save(folder, shown, is_new_roster).ok();
+            let file = |round| folder.join(Floor { round, ..shown }.to_string());
+            if is_new_roster || fs::rename(file(before), file(round)).is_err() {
+                // The answer is right, so a folder that cannot be written must not fail the call.
+                save(folder, shown, is_new_roster).ok();
+            }
         }
         Ok(())
     }
@@ -114,6 +165,10 @@ impl Floors {
 }
 
 impl Demand {
+    pub fn is_below(&self, shown: Floor) -> bool {
+        Floor::round_in(&self.0, shown.cluster) < shown.round
+    }
+
     pub fn header(&self) -> Option<HeaderValue> {
         let list = Vec::from_iter(self.0.iter().map(Floor::to_string)).join(",");
         HeaderValue::try_from(list).ok().filter(|list| !list.is_empty())
@@ -183,6 +238,21 @@ mod tests {
         assert!(floors.accept(&floors.demand(), floor(1, 8)).is_err());
         floors.accept(&floors.demand(), floor(2, 1)).unwrap();
         assert!(floors.accept(&floors.demand(), floor(1, 8)).is_err());
+    }
+
+    #[test]
+    fn a_seq_may_fall_only_in_another_cluster_or_through_a_restart_that_says_so() {
+        let floors = Floors::new(FloorKeeping::InMemory, "node");
+        let takes = |cluster, seq, restarted| {
+            let (demand, slots) =
+                (floors.demand(), vec![crate::Slot { seq, ..Default::default() }]);
+            floors.accept(&demand, floor(cluster, 1)).unwrap();
+            floors.accept_seqs(&demand, &View { slots, restarted, ..View::default() }).is_ok()
+        };
+        assert!(takes(1, 9, None) && !takes(1, 8, None) && takes(2, 8, None));
+        assert!(
+            takes(2, 7, Some(1)) && takes(2, 1 << ROUND_BITS, Some(1)) && !takes(2, 7, Some(1))
+        );
     }
 
     #[test]

@@ -6,14 +6,17 @@
 //!
 //! Updates also leave in that order, so that their acknowledgments' seqs do not fall. Only a few large
 //! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
-//! part before it could take the first.
+//! part before it could take the first. A value that finds no room yields to the next, so that the newest
+//! does not run out of time behind ones that it supersedes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures_util::future::{Either, select};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::Error;
+use crate::{Ack, Error};
 
 /// This is far more than a node takes in a round trip.
 const LEAVING_BYTES_MAX: usize = 128 << 10;
@@ -41,17 +44,59 @@ struct Calls {
     highest: HashMap<String, u64>,
     /// Ends once the last update has left or failed.
     last: Option<oneshot::Receiver<()>>,
+    /// Offers the last update to wait for the next one's acknowledgment.
+    offer: Option<(Series, oneshot::Sender<oneshot::Receiver<Ack>>)>,
+}
+
+/// Updates of which the node would answer an earlier one with a later one's seq.
+#[derive(Clone, Copy)]
+pub(crate) enum Series {
+    Plain,
+    Stamped { writer: u64, step: u64 },
+}
+
+impl Series {
+    fn follows(self, earlier: Self) -> bool {
+        match (earlier, self) {
+            (Self::Plain, Self::Plain) => true,
+            (Self::Stamped { writer: first, step: last }, Self::Stamped { writer, step }) => {
+                writer == first && step > last
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Joins an update to its neighbours in a [`Series`].
+pub(crate) struct Line {
+    earlier: oneshot::Sender<Ack>,
+    next: oneshot::Receiver<oneshot::Receiver<Ack>>,
+}
+
+impl Line {
+    pub fn acknowledge(self, ack: Ack) {
+        self.earlier.send(ack).ok();
+    }
 }
 
 impl Order {
-    pub fn begin(self: &Arc<Self>) -> (Place, Turn) {
+    pub fn begin(self: &Arc<Self>, series: Option<Series>) -> (Place, Turn, Line) {
         let mut calls = self.calls();
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
-        let (_own, left) = oneshot::channel();
-        let turn = Turn { previous: calls.last.replace(left), leaving: self.leaving.clone(), _own };
-        (Place { order: self.clone(), step }, turn)
+        let (own, left) = oneshot::channel();
+        let turn = Turn {
+            previous: calls.last.replace(left),
+            leaving: self.leaving.clone(),
+            own: Some(own),
+        };
+        let ((earlier, ack), (offer, next)) = (oneshot::channel(), oneshot::channel());
+        let last = std::mem::replace(&mut calls.offer, series.map(|it| (it, offer)));
+        if let Some((_, offer)) = last.filter(|last| series.is_some_and(|it| it.follows(last.0))) {
+            offer.send(ack).ok();
+        }
+        (Place { order: self.clone(), step }, turn, Line { earlier, next })
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
@@ -63,17 +108,45 @@ impl Order {
 pub(crate) struct Turn {
     previous: Option<oneshot::Receiver<()>>,
     leaving: Arc<Semaphore>,
-    _own: oneshot::Sender<()>,
+    own: Option<oneshot::Sender<()>>,
+}
+
+/// A value may leave.
+pub(crate) struct Room {
+    /// Drop it once the value has left.
+    pub bytes: OwnedSemaphorePermit,
+    /// Dropping it lets the next update leave.
+    pub turn: Option<oneshot::Sender<()>>,
 }
 
 impl Turn {
-    /// Waits until a value of so many bytes may leave. Drop the permit once it has.
-    pub async fn wait(&mut self, bytes: usize) -> OwnedSemaphorePermit {
+    async fn come(&mut self) {
         if let Some(previous) = self.previous.take() {
             previous.await.ok();
         }
+    }
+
+    /// Waits until a value of so many bytes may leave.
+    pub async fn wait(&mut self, bytes: usize) -> Room {
+        self.come().await;
         let room = self.leaving.clone().acquire_many_owned(bytes.min(LEAVING_BYTES_MAX) as u32);
-        room.await.expect("nothing closes the semaphore")
+        Room { bytes: room.await.expect("nothing closes the semaphore"), turn: self.own.take() }
+    }
+
+    /// The same, or the acknowledgment of the next in `line`, if that begins while there is no room.
+    pub async fn wait_or_yield(&mut self, bytes: usize, line: &mut Line) -> Either<Room, Ack> {
+        self.come().await;
+        let next = match select(pin!(self.wait(bytes)), &mut line.next).await {
+            Either::Left((room, _)) => return Either::Left(room),
+            Either::Right((Err(_), room)) => return Either::Left(room.await),
+            Either::Right((Ok(next), _)) => next,
+        };
+        self.own = None;
+        match next.await {
+            Ok(ack) => Either::Right(ack),
+            // That one has failed. This one's ticket is lower, so it can undo nothing.
+            Err(_) => Either::Left(self.wait(bytes).await),
+        }
     }
 }
 
@@ -119,7 +192,7 @@ mod tests {
     #[test]
     fn tickets_rise_with_the_steps_however_the_answers_come() {
         let order = Arc::<Order>::default();
-        let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin().0);
+        let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin(None).0);
         assert_eq!(second.ticket("b.7").unwrap(), "b.7.2");
         assert_eq!(first.ticket("b.9").unwrap(), "b.7.1");
         assert_eq!(third.ticket("a.500").unwrap(), "a.500.3");

@@ -28,17 +28,20 @@ impl Scanner {
             let view = self.client.scan().await?;
             return self.complete(None, Answer { view, since: None, update: None });
         }
-        let base = self.last().clone();
+        let (base, check) = (self.last().clone(), self.client.seq_check());
         let answer = self.client.scan_since(base.as_ref().map(|base| &*base.id)).await?;
-        self.complete(base.as_deref(), answer)
+        check(self.complete(base.as_deref(), answer)?)
     }
 
     /// See [`Client::update_then_scan`].
     pub async fn update_then_scan(&self, value: impl Into<Bytes>) -> Result<(Ack, View), Error> {
-        let base = self.last().clone();
+        let (base, check) = (self.last().clone(), self.client.seq_check());
         let since = base.as_ref().map(|base| &*base.id);
         let (ack, answer) = self.client.update_then_scan_since(value.into(), since).await?;
-        Ok((ack, self.complete(base.as_deref(), answer).map_err(Error::after_update)?))
+        Ok((
+            ack,
+            self.complete(base.as_deref(), answer).and_then(check).map_err(Error::after_update)?,
+        ))
     }
 
     fn last(&self) -> MutexGuard<'_, Option<Arc<Held>>> {

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::select_all;
 use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri};
@@ -18,6 +19,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
@@ -68,7 +70,9 @@ impl Transport {
         let authority = uri.authority().ok_or_else(bad)?.clone();
         let port = authority.port().map(|port| format!(":{port}")).unwrap_or_default();
         let is_plain = authority == format!("{}{port}", authority.host());
-        if uri.path_and_query().is_some_and(|rest| rest != "/") || !is_plain {
+        // A proxy may serve the node under a path, but the node's own routes are no part of its URL.
+        let path = uri.path().trim_end_matches('/');
+        if uri.query().is_some() || path.split('/').any(|part| part == "v1") || !is_plain {
             return Err(bad());
         }
         let tls = match scheme.as_str() {
@@ -79,7 +83,7 @@ impl Transport {
             "https" => Some(connector(authorities)?),
             _ => return Err(bad()),
         };
-        let origin = format!("{scheme}://{authority}");
+        let origin = format!("{scheme}://{authority}{path}");
         Ok(Self { origin, authority, tls, connection: Mutex::new(None) })
     }
 
@@ -94,11 +98,14 @@ impl Transport {
         &self.origin
     }
 
-    /// The node's host and port, as the name of a file.
+    /// The node's host, port and path, as the name of a file.
     pub fn file_name(&self) -> String {
         let port = self.authority.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
         let is_odd = |it: char| !it.is_ascii_alphanumeric() && !".-".contains(it);
-        format!("{}_{port}", self.host().to_ascii_lowercase().replace(is_odd, "_"))
+        let path = self.origin.splitn(4, '/').nth(3).unwrap_or_default();
+        let path = String::from_iter(path.bytes().map(|byte| format!("{byte:02x}")));
+        let gap = if path.is_empty() { "" } else { "+" };
+        format!("{}_{port}{gap}{path}", self.host().to_ascii_lowercase().replace(is_odd, "_"))
     }
 
     fn host(&self) -> &str {
@@ -108,14 +115,14 @@ impl Transport {
     /// Fails with [`Error::Unreachable`] only if the request has had no effect. One that is turned
     /// away is sent again: a proxy ends each connection after so many requests.
     pub async fn send(
-        &self,
+        self: &Arc<Self>,
         request: Request<Payload>,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Error> {
-        let mut tries = 0;
+        let (mut tries, mut closed) = (0, None);
         loop {
             tries += 1;
-            let (answer, sent) = self.send_once(request.clone(), deadline).await?;
+            let (answer, sent) = self.send_once(request.clone(), closed, deadline).await?;
             let failure = match answer {
                 Ok(response) => return Ok(response),
                 Err(failure) => failure,
@@ -135,31 +142,40 @@ impl Transport {
                 continue;
             }
             // It may not know yet that it is closed. Calls that it has taken go on.
-            let Ok(mut connection) = timeout_at(deadline, self.connection.lock()).await else {
-                return Err(self.unreachable(cause));
-            };
-            connection.take_if(|(_, made)| *made <= sent);
+            closed = Some(sent);
         }
     }
 
-    /// What the connection said, and when it was given the request.
+    /// What the connection said, and when it was given the request. One that was made by the instant
+    /// `closed` is not used.
     async fn send_once(
-        &self,
+        self: &Arc<Self>,
         request: Request<Payload>,
+        closed: Option<Instant>,
         deadline: Instant,
     ) -> Result<(Result<Response<Incoming>, SendFailure>, Instant), Error> {
-        let begin = async {
+        let this = self.clone();
+        let mut begin = Box::pin(timeout_at(deadline, async move {
             // A task that has used up its turn would otherwise yield before it joins the queue.
-            let mut connection = tokio::task::unconstrained(self.connection.lock()).await;
-            let open = match connection.take().filter(|(sender, _)| !sender.is_closed()) {
+            let mut connection = tokio::task::unconstrained(this.connection.lock()).await;
+            let is_open =
+                |(sender, made): &(Sender, _)| !sender.is_closed() && Some(*made) > closed;
+            let open = match connection.take().filter(is_open) {
                 Some(open) => open,
-                None => (self.connect(deadline).await?, Instant::now()),
+                None => (this.connect(deadline).await?, Instant::now()),
             };
             let response = connection.insert(open).0.try_send_request(request);
             Ok::<_, Failure>((response, Instant::now()))
+        }));
+        let begun = match (&mut begin).now_or_never() {
+            Some(begun) => begun,
+            // Other calls wait behind this one, though its caller may not poll it meanwhile.
+            None => {
+                let ended = JoinSet::from_iter([begin]).join_next().await;
+                ended.expect("it has one task").map_err(Error::broken)?
+            }
         };
-        let (response, sent) = timeout_at(deadline, begin)
-            .await
+        let (response, sent) = begun
             .map_err(|_| self.unreachable("it did not accept a connection in time".into()))?
             .map_err(|failure| self.unreachable(causes(&*failure)))?;
         let Ok(answer) = timeout_at(deadline, response).await else {

@@ -60,8 +60,11 @@ impl Watch {
             let view = self.newest().await?;
             let Some(cluster) = self.cluster else { return Ok(view) };
             // A scan or an update may have overtaken this view. The node then has a later one.
-            if self.floors.accept(&demand, Floor { cluster, round: view.round }).is_ok() {
-                return Ok(view);
+            let shown = Floor { cluster, round: view.round };
+            let accepted = self.floors.accept(&demand, shown);
+            match accepted.and_then(|()| self.floors.accept_seqs(&demand, &view)) {
+                Err(_) if !demand.is_below(shown) => {}
+                accepted => return accepted.map(|()| view),
             }
         }
     }

@@ -40,8 +40,8 @@ class AsyncClient:
     `timeout` is the default deadline of a whole call, in seconds. With `ca_file`, only the PEM
     certificates in that file are trusted, instead of the system's.
 
-    A client accepts no round below one that it has seen. With `save_floors`, it notes each new
-    roster in the user's state folder, so that later programs accept no earlier one.
+    A client accepts no round, and no slot's seq, below one that it has seen. With `save_floors`, it
+    notes each new round in the user's state folder, so that later programs accept no earlier one.
 
     With `values_ahead`, a scan is handed a large view's values while the node waits for a quorum,
     and keeps them for the next. Without it scans end later, but no value travels in vain.
@@ -103,7 +103,9 @@ class AsyncClient:
 
         async def send(ticket: str) -> Ack:
             query = _query(ticket=ticket, fence=fence, stamp=stamp, keep=keep)
-            return await self._transport.call(Ack, "PUT", "v1/slot", deadline, query, data)
+            ack = await self._transport.call(Ack, "PUT", "v1/slot", deadline, query, data)
+            self._transport.floors.raise_seqs([ack])
+            return ack
 
         key = object() if keep else self._series(fence, stamp)
         return await self._write(key, deadline, send, _superseded)
@@ -147,11 +149,12 @@ class AsyncClient:
             query = _query(
                 ticket=ticket, fence=fence, stamp=stamp, proof=proof, since=since, chosen=chosen
             )
+            seqs = self._transport.floors.seqs
             answer = await self._transport.call(
                 UpdatedAnswer, "POST", "v1/update-then-scan", deadline, query, data
             )
             with self._transport.own_errors(deadline.seconds, data):
-                return answer.update, answer.whole(since)
+                return answer.update, self._transport.accept_seqs(answer.whole(since), seqs, data)
 
         key = self._series(fence, stamp), proof, chosen
         return await self._write(key, deadline, send, lambda it: (_superseded(it[0]), it[1]))
@@ -178,16 +181,18 @@ class AsyncClient:
         with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
             async with await self._transport.open("GET", "v1/watch", limits, query) as response:
                 cluster, _ = named_in(response.headers) or ("", 0)
-                floor = floors.known.get(cluster, 0)
+                floor, seqs = floors.known.get(cluster, 0), floors.seqs
                 with closing(NewestView(response.content.iter_any())) as views:
                     while view := await views.take():
                         # A scan or an update may have overtaken it. The node then has a later one.
                         if view.round < floor:
                             continue
+                        if view.round == floor and floors.fallen(view, seqs):
+                            continue
                         if cluster:
                             floors.raise_to(cluster, view.round)
-                        yield view
-                        floor = floors.known.get(cluster, 0)
+                        yield self._transport.accept_seqs(view, seqs)
+                        floor, seqs = floors.known.get(cluster, 0), floors.seqs
         raise Unavailable("stopped", "the node ended the watch, because it is stopping or behind")
 
     async def reserve(

@@ -2,7 +2,8 @@
 
 A node that was restored from a backup can serve an old state, and be unable to tell. Its client can
 tell, because a cluster's rounds never go back. Nothing signs the cluster and the round that an
-answer names, so a floor binds only the address that it came from.
+answer names, so a floor binds only the address that it came from. Once such a node has made up the
+rounds, a client can still tell by a slot whose seq has fallen.
 
 The files are those of the Rust client and the commands. Each floor is the name of an empty file, so
 programs that share the folder need no lock, and a power cut tears nothing.
@@ -18,6 +19,8 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
+from ._types import Ack, Slot, View
+
 HEADER = "stillframe-floor"
 BEHIND = "behind"
 
@@ -28,6 +31,8 @@ _FLOOR = re.compile(r"([0-9a-f]{32})\.([0-9]{1,20})")
 
 Floor = tuple[str, int]
 """A cluster, and a round that it has reached."""
+Seqs = tuple[str, Mapping[int, int]]
+"""The cluster that answered last, and the highest seq that each of its slots has shown."""
 
 
 class Floors:
@@ -37,16 +42,35 @@ class Floors:
         self._folder = _folder_of(url) if saves else None
         # It is replaced and never changed, so a call can keep the floors that it began with.
         self.known: Mapping[str, int] = _highest(_list(self._folder) if self._folder else [])
+        self.seqs: Seqs = ("", {})
 
     def raise_to(self, cluster: str, round_: int) -> None:
+        if cluster != self.seqs[0]:
+            self.seqs = cluster, {}
         before = self.known.get(cluster, 0)
         if round_ <= before:
             return
         self.known = _highest([(cluster, round_), *self.known.items()])
-        if self._folder and round_ >> _ROUND_BITS > before >> _ROUND_BITS:
+        if self._folder:
             # The answer is right, so a folder that cannot be written must not fail the call.
             with suppress(OSError):
-                _save(self._folder, (cluster, round_))
+                _save(self._folder, (cluster, round_), before)
+
+    def raise_seqs(self, shown: Iterable[Slot | Ack]) -> None:
+        cluster, seqs = self.seqs
+        if cluster:
+            risen = {it.slot: it.seq for it in shown if it.seq > seqs.get(it.slot, 0)}
+            self.seqs = cluster, {**seqs, **risen}
+
+    def fallen(self, view: View, before: Seqs) -> str | None:
+        """Names a slot that is below its seq in `before`."""
+        seqs = before[1] if before[0] == self.seqs[0] else {}
+        # A restart after a disaster may lose the seqs of earlier rosters, and says so.
+        kept_from = (view.restarted or 0) << _ROUND_BITS
+        for it in view.slots:
+            if it.seq < (floor := seqs.get(it.slot, 0)) and floor >= kept_from:
+                return f"slot {it.slot} at seq {it.seq}, and it has shown seq {floor}"
+        return None
 
     def headers(self) -> dict[str, str]:
         return {HEADER: ",".join(map(_text, self.known.items()))} if self.known else {}
@@ -79,6 +103,8 @@ def _text(floor: Floor) -> str:
 
 def _folder_of(url: URL) -> Path | None:
     name = re.sub(r"[^a-z0-9.-]", "_", f"{url.raw_host}_{url.port}".lower())
+    if path := url.raw_path.rstrip("/")[1:]:
+        name += f"+{path.encode().hex()}"
     state = Path(os.environ.get("XDG_STATE_HOME", ""))
     try:
         state = state if state.is_absolute() else Path.home() / ".local/state"
@@ -112,11 +138,16 @@ def _written(file: Path) -> float:
         return 0
 
 
-def _save(folder: Path, floor: Floor) -> None:
+def _save(folder: Path, floor: Floor, before: int) -> None:
     """Adds `floor` to a folder, and only then deletes what it outdates."""
+    is_new_roster = floor[1] >> _ROUND_BITS > before >> _ROUND_BITS
+    if not is_new_roster:
+        with suppress(FileNotFoundError):
+            (folder / _text((floor[0], before))).replace(folder / _text(floor))
+            return
     folder.mkdir(parents=True, exist_ok=True)
     (folder / _text(floor)).touch()
-    for path in folder / _text(floor), folder:
+    for path in (folder / _text(floor), folder) if is_new_roster else ():
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)

@@ -22,6 +22,10 @@ class Scans:
         self._stock = Stock()
 
     async def fetch(self, deadline: Deadline, query: Query, since: View | None) -> View:
+        seqs = self._transport.floors.seqs
+        return self._transport.accept_seqs(await self._fetch(deadline, query, since), seqs)
+
+    async def _fetch(self, deadline: Deadline, query: Query, since: View | None) -> View:
         # With values ahead, no value travels twice either, and the scan ends sooner.
         if self._values_ahead and (since is None or is_large(since)):
             stock = self._stock

@@ -16,8 +16,8 @@ from yarl import URL
 from ._cbor import Views
 from ._deadline import Deadline, node_timeout_ms
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
-from ._floors import BEHIND, Floor, Floors, named_in
-from ._types import Problem
+from ._floors import BEHIND, Floor, Floors, Seqs, named_in
+from ._types import Problem, View
 
 T = TypeVar("T")
 FilePath = str | os.PathLike[str]
@@ -119,6 +119,10 @@ class Transport:
             try:
                 problem = msgspec.json.decode(await response.read(), type=Problem)
             except msgspec.DecodeError:
+                # A proxy that says so has not passed the whole value on.
+                if response.status == 413:
+                    message = "a proxy before the node does not take so large a value"
+                    raise Refused("value_too_large", message) from None
                 # Not the node's word, so its status proves nothing about an update.
                 message = f"HTTP {response.status} from something that is not a Stillframe node"
                 raise _doubt(value)("bad_answer", message) from None
@@ -151,6 +155,13 @@ class Transport:
             cause = f"the node answered with round {round_}, and it has shown round"
             raise _doubt(value)(BEHIND, f"{cause} {floors[cluster]}. {self.floors.advice()}")
         self.floors.raise_to(cluster, round_)
+
+    def accept_seqs(self, view: View, before: Seqs, value: bytes | None = None) -> View:
+        """Notes the seqs of a view whose round was accepted, unless one is below `before`."""
+        if fallen := self.floors.fallen(view, before):
+            raise _doubt(value)(BEHIND, f"the node showed {fallen}. {self.floors.advice()}")
+        self.floors.raise_seqs(view.slots)
+        return view
 
     @contextmanager
     def own_errors(self, seconds: float, value: bytes | None = None) -> Iterator[None]:

@@ -7,7 +7,7 @@ use stillframe_core::roster::Edit;
 
 use crate::fences::{drive, nth};
 use crate::fixture::{Served, ask};
-use crate::snapshots::{in_second_roster, second_roster};
+use crate::snapshots::{after, in_second_roster, second_roster};
 
 const SHORT: Duration = Duration::from_secs(2);
 
@@ -118,4 +118,31 @@ async fn a_later_program_knows_the_roster_and_one_nodes_round_binds_no_other() {
     let (later, elsewhere) = (program(&node).with_timeout(SHORT), program(&other));
     assert_behind(drive(&mut node, &mut 3, later.scan()).await.0);
     assert_eq!(drive(&mut other, &mut 3, elsewhere.scan()).await.0.unwrap().round, 3);
+}
+
+#[tokio::test]
+async fn a_slot_that_has_gone_back_is_refused_in_a_later_round_too() {
+    let mut node = Served::start(4).await;
+    let client = node.client.clone().with_floors(FloorKeeping::InMemory);
+    drive(&mut node, &mut 3, client.update("lost")).await.0.unwrap();
+    let mut watch = client.watch(Duration::ZERO).await.unwrap();
+    let others = |view: std::sync::Arc<_>, _| after(&view, [(1, "other".into())]);
+    let restored = (0..9).fold(nth(&node, 1), others);
+
+    let plain = client.clone().with_values_ahead(false);
+    let mut refusals = vec![
+        node.showing(&restored, client.scan()).await,
+        node.showing(&restored, plain.scan()).await,
+        node.showing(&restored, plain.scanner().scan()).await,
+    ];
+    node.inbox.advanced(others(restored, 0));
+    refusals.push(loop {
+        match watch.next().await {
+            Ok(view) if view.round < 10 => {}
+            other => break other,
+        }
+    });
+    for refusal in refusals {
+        assert!(refusal.unwrap_err().to_string().contains("has shown seq 4"));
+    }
 }

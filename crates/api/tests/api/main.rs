@@ -10,6 +10,7 @@ mod floors;
 mod http2;
 mod marks;
 mod operations;
+mod queues;
 mod refusals;
 mod reservations;
 mod salvages;

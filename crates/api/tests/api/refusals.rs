@@ -86,7 +86,7 @@ fn a_client_refuses_a_url_that_it_would_misread() {
     {
         assert!(matches!(Client::new(url), Err(Error::Settings(_))), "{url}");
     }
-    for url in ["localhost:7400", "HTTP://[::1]:7400/", " http://node "] {
+    for url in ["localhost:7400", "HTTP://[::1]:7400/", " http://node ", "http://proxy/site/7"] {
         assert!(Client::new(url).is_ok(), "{url}");
     }
 }

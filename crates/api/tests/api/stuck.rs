@@ -52,6 +52,7 @@ async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread
     let mut cut = tokio::select! {
         watch = async {
             let client = Client::new(&url).unwrap().with_timeout(Duration::from_secs(60));
+            let client = client.with_floors(stillframe_client::FloorKeeping::InMemory);
             let mut watch = client.watch(Duration::ZERO).await.unwrap();
             watch.next().await.unwrap();
             watch
