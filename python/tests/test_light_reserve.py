@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster
 from test_oversales import NOW, Sites, assert_room, sell_and_be_robbed
 from test_reserve import assert_rivals_leave_nothing, run, verify
 
-from stillframe import Refused
+from stillframe import Refused, StillframeError
 
 
 @pytest.fixture
@@ -93,3 +94,16 @@ def test_a_light_sites_new_key_or_retirement_frees_nothing(market: Cluster, site
     assert_room(sites[4], NOW + 1, SITE_KW)
     market.change(0, "retire", "7")
     assert_room(sites[5], NOW + 1, LINE_KW - SITE_KW)
+
+
+def test_an_idle_light_site_learns_that_its_gap_was_cut(market: Cluster, sites: Sites) -> None:
+    market.change(0, "limit", "4", "--gap-ms=3600000")
+    sites[4].scan()
+    for _ in range(3):
+        sites[4].update("saved up for")
+    with suppress(StillframeError):
+        sites[4].update("perhaps the last", timeout=2)
+    with pytest.raises(Refused, match="write again in"):
+        sites[4].update("too soon")
+    market.change(0, "limit", "4", "--gap-ms=200")
+    sites[4].update("in time")

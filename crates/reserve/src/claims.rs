@@ -91,7 +91,7 @@ impl Page {
 pub(crate) struct Book {
     /// In the order in which they were first claimed.
     pub pages: Vec<Page>,
-    dropped: Dropped,
+    pub dropped: Dropped,
     /// So many pages at the front have only an earlier key's claims.
     #[serde(skip)]
     pub of_earlier_key: usize,

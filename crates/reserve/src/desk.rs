@@ -190,19 +190,21 @@ impl Desk {
         let saved = Vec::from_iter(saved.map(|(name, _)| *name));
         by_period(seen, &saved, |pool, names| self.decide(seen, pool, names));
 
-        let (mut new, mut waiting) = (BTreeSet::new(), VecDeque::new());
+        let (mut new, mut full, mut waiting) = (BTreeSet::new(), BTreeSet::new(), VecDeque::new());
         for arrival @ Arrival { call, name, haste, .. } in std::mem::take(&mut self.arrivals) {
             let is_new = self.claims.find(name).is_none();
             // The site has only just joined the pool, and its next acknowledgment will show that.
             let is_early = !self.is_lost
                 && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool);
-            if is_early || is_new && !waiting.is_empty() && haste < Haste::Out {
+            if is_early || is_new && full.contains(&(name.pool, name.period)) && haste < Haste::Out
+            {
                 waiting.push_back(arrival);
                 continue;
             }
             match self.admit(arrival, seen) {
                 // The calls before it may make room.
                 Err(Outcome::Full) if !self.cases.is_empty() && haste < Haste::Out => {
+                    full.insert((name.pool, name.period));
                     waiting.push_back(arrival);
                 }
                 Err(outcome) => self.answers.push_back((call, outcome)),

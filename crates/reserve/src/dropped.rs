@@ -26,22 +26,39 @@ impl Dropped {
             touches
         });
         if self.0.len() > SPANS_MAX {
-            self.close_a_gap(listed);
+            self.close_a_gap(listed, Period::MAX);
         }
+    }
+
+    /// Closes the lowest gap up to `end` that is as wide as another. Such gaps lie between the periods
+    /// of callers that count in steps, such as 900 for seconds.
+    pub fn close_a_step(&mut self, end: Period) -> bool {
+        let width = |at: usize| self.0[at].0.wrapping_sub(self.0[at - 1].1);
+        let is_step = |at: &usize| (at + 1..self.0.len()).any(|it| width(it) == width(*at));
+        let found = self.gaps_up_to(end).find(is_step);
+        found.map(|at| self.close(at)).is_some()
+    }
+
+    /// Each by the place of the span behind it.
+    fn gaps_up_to(&self, end: Period) -> impl Iterator<Item = usize> {
+        (1..self.0.len()).filter(move |at| self.0[*at].0 <= end)
+    }
+
+    fn close(&mut self, gap: usize) {
+        self.0[gap - 1].1 = self.0.remove(gap).1;
     }
 
     /// The gap between the site's past and a wild period holds all its future, and must stay open.
     /// So this takes the gap whose ends have the least ratio: wild periods are far apart, but not
     /// beside their own size. Among gaps of like ratio, it spares those in which the site is selling.
-    fn close_a_gap(&mut self, listed: &[Period]) {
+    pub fn close_a_gap(&mut self, listed: &[Period], end: Period) -> bool {
         let cost = |at: &usize| {
             let (low, high) = (self.0[at - 1].1, self.0[*at].0);
             let is_in_use = listed.iter().any(|period| (low..high).contains(period));
             let ratio = (u128::from(high) << 64) / (u128::from(low) + 1);
             (ratio.checked_ilog2(), is_in_use, ratio)
         };
-        if let Some(at) = (1..self.0.len()).min_by_key(cost) {
-            self.0[at - 1].1 = self.0.remove(at).1;
-        }
+        let found = self.gaps_up_to(end).min_by_key(cost);
+        found.map(|at| self.close(at)).is_some()
     }
 }

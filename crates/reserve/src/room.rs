@@ -78,7 +78,7 @@ impl Room<'_> {
         true
     }
 
-    /// Gives up one claim or period, from the largest book that can. An earlier key's go first.
+    /// Gives up one claim, period or gap between spans, from the largest book that can. An earlier key's go first.
     fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
         let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
             (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
@@ -89,7 +89,14 @@ impl Room<'_> {
         books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
             || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
             || books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages))
+            || books.iter_mut().any(|(_, it, open)| it.dropped.close_a_step(lowest(it, *open)))
             || books.iter_mut().any(|(pool, it, open)| self.drop_own(*pool, it, *open))
+            || {
+                books.sort_by_key(|(_, book, _)| Reverse(book.dropped.0.len()));
+                // A book's only gap may be the site's future, between its past and a wild period.
+                let mut gapped = books.iter_mut().filter(|(_, book, _)| book.dropped.0.len() > 2);
+                gapped.any(|(_, it, open)| it.dropped.close_a_gap(&[], lowest(it, *open)))
+            }
     }
 
     /// Adds the oldest claim that no call can repeat or waits for to the page's sum, if there is one.
@@ -127,9 +134,19 @@ impl Room<'_> {
         let (earlier, later) = periods.split_at(periods.partition_point(|it| *it <= now));
         // One period alone does not show how far apart periods are.
         let lone = later.first().filter(|it| later.len() == 1 && **it - now > REACH);
-        let chosen = first_wild(now, later).or(earlier.first()).or(lone);
+        // Tomorrow looks as wild if periods are written as dates. So a period goes before the lowest
+        // only if it is of another size altogether, or has been listed for longer.
+        let place = |period| book.pages.iter().position(|it| Some(&it.period) == period);
+        let wild = first_wild(now, later);
+        let sure = wild.filter(|it| **it / 2 > now || place(wild) < place(earlier.first()));
+        let chosen = sure.or(earlier.first()).or(wild).or(lone);
         chosen.map(|period| book.drop_period(*period)).is_some()
     }
+}
+
+/// The lowest period that the book lists, or that is `open`.
+fn lowest(book: &Book, open: Option<Period>) -> Period {
+    book.pages.iter().map(|it| it.period).chain(open).min().unwrap_or(Period::MAX)
 }
 
 /// An update has a roster's number besides.
@@ -155,4 +172,28 @@ fn first_wild(now: Period, later: &[Period]) -> Option<&Period> {
 
 fn common_divisor(a: u64, b: u64) -> u64 {
     if a == 0 { b } else { common_divisor(b % a, a) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::claims::Stage;
+
+    #[test]
+    fn spans_of_dropped_periods_never_fill_the_room() {
+        let room = Room { bytes: 2048, is_awaited: &|_| false };
+        let claim = Claim { tag: [0; 8], amount: 5, stage: Stage::Granted, is_repeatable: true };
+        // Steps of one size, and steps that all differ.
+        for (power, kept) in [(1, 2), (2, 0)] {
+            let mut claims = Claims::default();
+            for (at, pool) in (0..60_u64).flat_map(|at| (0..16).map(move |pool| (at, pool))) {
+                let name =
+                    Name { pool, period: 1_800_000_000 + 900 * at.pow(power), tag: claim.tag };
+                claims = room.with(&claims, name, claim).unwrap();
+                room.tidy(&mut claims, name, 200);
+                assert!(!claims.has_dropped(pool, name.period + 1));
+            }
+            assert!(claims.0.values().all(|book| book.pages.len() >= kept));
+        }
+    }
 }

@@ -108,13 +108,18 @@ impl Handle {
             _ => Ok(()),
         };
         self.by_roster(limit, fits).await?;
+        let pause = || self.0.newest.borrow().paused_until.saturating_sub(since_boot());
+        if pause() >= limit {
+            // A later roster may have cut the gap. The refusal is not final, so it needs no quorum.
+            timeout(limit.mul_f64(ROSTER_SHARE), self.scan_of(&chosen::none())).await.ok();
+        }
+        let wait = pause();
         let newest = self.0.newest.borrow();
         if newest.evidence.iter().any(|proof| proof.0.entry.slot == slot) {
             let message = "this light site's key has signed two values for one seq, so the voters \
                            take no more from it: give the site a new key";
             return Err(Failure::new(StatusCode::FORBIDDEN, "equivocated", message));
         }
-        let wait = newest.paused_until.saturating_sub(since_boot());
         if wait >= limit {
             let message = format!(
                 "the roster lets this light site write again in {} ms, which is past the timeout: \

@@ -169,7 +169,8 @@ impl Pool {
     /// is the number of the first roster that this pool has not seen.
     ///
     /// A word that reaches back to a doubt also ends each limit that was raised since. Those are raised
-    /// again behind it, so that every release reads the same limits from the change.
+    /// again behind it, so that every release reads the same limits from the change. Such a change must
+    /// cast no doubt of its own.
     pub fn settling(&self, period: Period, since: u32, next: u32) -> Vec<PoolEdit> {
         let word =
             |period, since| PoolEdit::FreeFrom { pool: self.terms.name.clone(), period, since };
@@ -182,8 +183,13 @@ impl Pool {
             let set = |limit| PoolEdit::Set(Terms { limit, ..self.terms.clone() });
             let mut ahead = self.timetable();
             ahead.retain(|(_, end)| end.is_none_or(|end| period < end));
+            let top = ahead.iter().map(|(limit, _)| limit + 1).fold(self.terms.limit, Amount::max);
+            if top > self.terms.limit {
+                // The present limit was lowered, and must not become a step that outlasts it.
+                edits.extend([set(top), word(0, next)]);
+            }
             for (limit, end) in ahead {
-                edits.extend([set(limit), set(self.terms.limit.max(limit + 1))]);
+                edits.extend([set(limit), set(top)]);
                 edits.extend(end.map(|end| word(end, next)));
             }
             edits.push(set(self.terms.limit));

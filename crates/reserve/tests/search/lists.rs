@@ -187,3 +187,26 @@ fn the_future_stays_open_although_a_site_lists_only_wild_periods() {
         assert_eq!(fleet.call(reserve(0, period, 0, 1)), Granted, "period {period}");
     }
 }
+
+#[test]
+fn periods_that_are_written_as_dates_leave_from_the_past() {
+    let mut fleet = market(Terms::PERIODS_DEFAULT);
+    let period = |at: Period| 202_701_080_000 + at / 96 * 10_000 + at % 96 / 4 * 100 + at % 4 * 15;
+    for at in (0..144).chain(192..240).chain(144..192) {
+        (0..3).for_each(|id| assert_eq!(fleet.call(reserve(0, period(at), id, 1)), Granted));
+    }
+    assert!((144..240).all(|at| fleet.free(period(at)) == 997));
+}
+
+#[test]
+fn a_claim_that_finds_no_room_holds_up_no_other_period() {
+    let (mut fleet, most) = (market(100), CLAIMS_A_PERIOD_MAX as u32);
+    (0..most).for_each(|id| assert_eq!(fleet.call(reserve(0, 1, id, 1)), Granted));
+    fleet.take(reserve(1, 2, 0, 600));
+    fleet.wave();
+    fleet.take(Step::Die(1));
+    let calls = [reserve(0, 2, 0, 600), reserve(0, 1, most, 1), reserve(0, 3, 0, 1)];
+    let [.., other] = calls.map(|it| fleet.take(it));
+    fleet.wave();
+    assert_eq!(fleet.world.calls[&other].1, Some(Granted));
+}

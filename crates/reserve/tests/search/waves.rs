@@ -33,7 +33,7 @@ impl Fleet {
     }
 
     /// One acknowledgment's time.
-    fn wave(&mut self) {
+    pub fn wave(&mut self) {
         self.take(Age(1));
         for stage in [Step::Sign, Step::Certify, Step::Look, Step::Hear] {
             for (id, step) in self.world.ids().map(|id| (id, stage(id))) {

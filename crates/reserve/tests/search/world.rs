@@ -115,7 +115,12 @@ impl View {
             if is_in_doubt && new.free() > old.free() {
                 return Err(format!("a doubt frees power in period {period}"));
             }
-            if !matches!(change, Change::Limit(_)) && new.limit != old.limit {
+            // What is left of earlier limits shows only once the present one is raised.
+            let [was, is] = seen.each_ref().map(|it| {
+                let steps = it.roster.pools().all()[0].timetable();
+                steps.into_iter().find(|it| it.1.is_none_or(|end| period < end)).map(|it| it.0)
+            });
+            if !matches!(change, Change::Limit(_)) && (new.limit, is) != (old.limit, was) {
                 return Err(format!("the limit of period {period} has moved"));
             }
         }
