@@ -188,6 +188,7 @@ impl Receipt {
             };
             seen.read(slot, seq, body, None);
         }
+        seen.takes_operators_word = true;
         openings.next().is_none().then_some(seen)
     }
 }

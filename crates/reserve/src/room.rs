@@ -27,7 +27,7 @@ impl Room<'_> {
 
     /// Whether a twentieth is left for undecided claims, so that they need push nothing out.
     pub fn has_spare(&self, claims: &Claims) -> bool {
-        size(claims) <= self.bytes - self.bytes / 20
+        size(claims) <= self.lasting_bytes()
     }
 
     /// `claims` and one more, if that fits with no period dropped, and its grant could make the spare
@@ -43,8 +43,16 @@ impl Room<'_> {
 
     /// `claims` with their spare room, if that can be made for the sake of the claim `name`.
     pub fn spared(&self, claims: &Claims, name: Name) -> Option<Claims> {
+        self.shrunk(claims, name, self.lasting_bytes())
+    }
+
+    fn lasting_bytes(&self) -> usize {
+        self.bytes - self.bytes / 20
+    }
+
+    fn shrunk(&self, claims: &Claims, name: Name, bytes: usize) -> Option<Claims> {
         let mut fewer = claims.clone();
-        while !self.has_spare(&fewer) {
+        while size(&fewer) > bytes {
             self.shrink(&mut fewer, Some(name)).then_some(())?;
         }
         Some(fewer)
@@ -61,8 +69,9 @@ impl Room<'_> {
                 book.drop_period(period);
             }
         }
+        let bytes = self.bytes.min(self.lasting_bytes() + undecided_bytes(&fewer));
+        let fewer = self.shrunk(&fewer, name, bytes).unwrap_or(fewer);
         // A span can take more bytes than the period that it stands for.
-        let fewer = self.spared(&fewer, name).unwrap_or(fewer);
         if self.holds(&fewer) {
             *claims = fewer;
         }
@@ -78,19 +87,25 @@ impl Room<'_> {
         true
     }
 
-    /// Gives up one claim, period or gap between spans, from the largest book that can. An earlier key's go first.
+    /// Gives up one claim, period or gap between spans, from an idle book or else the largest.
+    /// An earlier key's go first.
     fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
+        // Pools whose periods are within a tenth of each other most likely number them alike.
+        let first = wanted.and_then(|it| Some(lowest(claims.0.get(&it.pool)?, Some(it.period))));
+        let before = first.map_or(0..0, |first| first - first / 10..first);
+        let is_idle = |book: &Book| book.pages.iter().all(|it| before.contains(&it.period));
         let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
             (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
         }));
         let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
-        books.sort_by_cached_key(|(_, book, _)| Reverse(weight(book)));
+        books.sort_by_cached_key(|(_, book, _)| Reverse((is_idle(book), weight(book))));
         let sum_in = |pool, pages: &mut [Page]| pages.iter_mut().any(|it| self.sum_one(pool, it));
         books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
             || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
             || books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages))
             || books.iter_mut().any(|(_, it, open)| it.dropped.close_a_step(lowest(it, *open)))
             || books.iter_mut().any(|(pool, it, open)| self.drop_own(*pool, it, *open))
+            || books.iter_mut().any(|(pool, it, open)| self.forget_one(*pool, it, *open))
             || {
                 books.sort_by_key(|(_, book, _)| Reverse(book.dropped.0.len()));
                 // A book's only gap may be the site's future, between its past and a wild period.
@@ -113,16 +128,29 @@ impl Room<'_> {
         !claims.iter().any(|it| (self.is_awaited)(Name { pool, period: *period, tag: it.tag }))
     }
 
-    /// C5: a doubt covers what that key was granted. So a period of its choice that may lie ahead
-    /// leaves no span, which could come to cover the site's future.
+    /// C5: that key's past goes first. Its periods far ahead leave no span, which could come to cover
+    /// the site's future. Those near at hand do, since they may be sales that no doubt covers.
     fn drop_of_earlier_key(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
-        let pages = book.pages[..book.of_earlier_key].iter().filter(|it| self.may_go(pool, it));
-        match pages.map(|it| it.period).filter(|it| Some(*it) != open).min() {
-            Some(period) if Some(period) < open => book.drop_period(period),
-            Some(period) => _ = book.remove(period),
-            None => return false,
+        let (earlier, own) = book.pages.split_at(book.of_earlier_key);
+        let periods =
+            sorted(earlier.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it)));
+        let Some((&low, &high)) = periods.first().zip(periods.last()) else { return false };
+        let first = book.dropped.0.first().map_or(low, |span| span.0.min(low));
+        let now = open.or(own.last().map(|it| it.period));
+        let period = if now.is_none_or(|now| low < now) { low } else { high };
+        match is_near(now.unwrap_or(first), period) {
+            true => book.drop_period(period),
+            false => _ = book.remove(period),
         }
         true
+    }
+
+    /// Forgets the highest period in which all has been given back. Its ids are then new again.
+    fn forget_one(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
+        let is_spent = |it: &&Page| it.summed == 0 && it.claims.iter().all(|it| it.amount == 0);
+        let pages = book.pages.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it));
+        let highest = pages.filter(is_spent).map(|it| it.period).max();
+        highest.and_then(|period| book.remove(period)).is_some()
     }
 
     /// Drops a wild period, or else the lowest, but none that comes soon after the `open` one. A book
@@ -142,6 +170,23 @@ impl Room<'_> {
         let chosen = sure.or(earlier.first()).or(wild).or(lone);
         chosen.map(|period| book.drop_period(*period)).is_some()
     }
+}
+
+/// Whether a market may be open that far ahead. If periods count from 1970, in any unit, that is about
+/// ten days.
+fn is_near(now: Period, period: Period) -> bool {
+    period.saturating_sub(now) <= REACH + now / 2000
+}
+
+fn undecided_bytes(claims: &Claims) -> usize {
+    let mut decided = claims.clone();
+    for (&pool, book) in &claims.0 {
+        for Page { period, claims, .. } in &book.pages {
+            let open = claims.iter().filter(|it| it.since().is_some());
+            open.for_each(|it| decided.withdraw(Name { pool, period: *period, tag: it.tag }));
+        }
+    }
+    size(claims).saturating_sub(size(&decided))
 }
 
 /// The lowest period that the book lists, or that is `open`.
@@ -179,21 +224,33 @@ mod tests {
     use super::*;
     use crate::claims::Stage;
 
-    #[test]
-    fn spans_of_dropped_periods_never_fill_the_room() {
+    /// A light site is granted a claim.
+    fn grant(claims: &mut Claims, pool: u16, period: Period) {
         let room = Room { bytes: 2048, is_awaited: &|_| false };
         let claim = Claim { tag: [0; 8], amount: 5, stage: Stage::Granted, is_repeatable: true };
+        let name = Name { pool, period, tag: claim.tag };
+        *claims = room.with(claims, name, claim).unwrap();
+        room.tidy(claims, name, 200);
+        assert!(!claims.has_dropped(pool, period + 1));
+    }
+
+    #[test]
+    fn spans_of_dropped_periods_never_fill_the_room() {
         // Steps of one size, and steps that all differ.
         for (power, kept) in [(1, 2), (2, 0)] {
             let mut claims = Claims::default();
             for (at, pool) in (0..60_u64).flat_map(|at| (0..16).map(move |pool| (at, pool))) {
-                let name =
-                    Name { pool, period: 1_800_000_000 + 900 * at.pow(power), tag: claim.tag };
-                claims = room.with(&claims, name, claim).unwrap();
-                room.tidy(&mut claims, name, 200);
-                assert!(!claims.has_dropped(pool, name.period + 1));
+                grant(&mut claims, pool, 1_800_000_000 + 900 * at.pow(power));
             }
             assert!(claims.0.values().all(|book| book.pages.len() >= kept));
         }
+    }
+
+    #[test]
+    fn an_idle_pools_past_leaves_before_another_pools_open_periods() {
+        let mut claims = Claims::default();
+        (1_990_000..1_990_096).for_each(|period| grant(&mut claims, 1, period));
+        (2_000_000..2_000_096).for_each(|period| grant(&mut claims, 0, period));
+        assert_eq!(claims.0[&0].pages.len(), 96);
     }
 }

@@ -25,6 +25,8 @@ pub struct Seen {
     /// A slot that is not here was not read.
     slots: BTreeMap<NodeId, Arc<Listing>>,
     liars: BTreeSet<NodeId>,
+    /// C7: a site that counts at its full rating counts for no more, whatever it lists.
+    pub(crate) takes_operators_word: bool,
 }
 
 impl Seen {
@@ -35,6 +37,7 @@ impl Seen {
             round,
             slots: BTreeMap::new(),
             liars: BTreeSet::new(),
+            takes_operators_word: false,
         })
     }
 

@@ -107,6 +107,7 @@ impl<'a> Tally<'a> {
             let listed = Count { slot, basis, rating, ceiling, base, claims };
             match basis {
                 Basis::Listed => listed,
+                _ if seen.takes_operators_word => Count { base: full, claims: &[], ..listed },
                 _ => Count { base: full.max(listed.amount()), claims: &[], ..listed },
             }
         };

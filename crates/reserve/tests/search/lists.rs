@@ -210,3 +210,35 @@ fn a_claim_that_finds_no_room_holds_up_no_other_period() {
     fleet.wave();
     assert_eq!(fleet.world.calls[&other].1, Some(Granted));
 }
+
+#[test]
+fn a_new_key_that_makes_room_frees_nothing_that_the_last_one_sold() {
+    let (mut fleet, listed) = full_market();
+    fleet.take(Change(Rekey(0), Some(0)));
+    for (period, id) in (NOW - 50..NOW).flat_map(|period| (0..9).map(move |id| (period, id))) {
+        assert_eq!(fleet.call(reserve(0, period, id, 1)), Granted);
+    }
+    (9..200).for_each(|id| assert_eq!(fleet.call(reserve(0, NOW - 1, id, 1)), Granted));
+    assert!(listed.into_iter().all(|it| fleet.free(it) <= 996));
+}
+
+#[test]
+fn later_periods_that_were_given_back_make_way_for_an_earlier_one() {
+    let (mut fleet, listed) = full_market();
+    for (period, id) in listed.flat_map(|period| (0..4).map(move |id| (period, id))) {
+        assert_eq!(fleet.call(give_back(0, period, id, 0)), Kept(0));
+    }
+    (0..20).for_each(|id| assert_eq!(fleet.call(reserve(0, NOW - 1, id, 1)), Granted));
+}
+
+#[test]
+fn a_grant_makes_no_room_for_claims_that_are_being_refused() {
+    let dropped = |refused: u64| {
+        let (mut fleet, listed) = full_market();
+        fleet.take(reserve(0, listed.end - 1, 9, 1));
+        (0..refused).for_each(|it| _ = fleet.take(reserve(0, listed.end + it, 9, 601)));
+        fleet.finish();
+        listed.filter(|it| fleet.free(*it) == 400).count()
+    };
+    assert_eq!(dropped(96), dropped(0));
+}

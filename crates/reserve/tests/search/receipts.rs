@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
 use stillframe_kernel::lattice::{Ballot, Body, Certificate, Entry, Version, View};
-use stillframe_kernel::roster::pools::Terms;
-use stillframe_kernel::roster::{Listing, Member};
+use stillframe_kernel::roster::pools::{PoolEdit, Terms};
+use stillframe_kernel::roster::{Edit, Listing, Member};
 use stillframe_kernel::{Roster, Snapshot};
 use stillframe_reserve::{Flaw, Grant, Receipt, Tally};
 
@@ -47,7 +47,11 @@ fn certified(values: Vec<Bytes>) -> Snapshot {
 }
 
 fn certify(view: View, values: Vec<Bytes>) -> Snapshot {
-    let (roster, ballot) = (roster(), Ballot::new(1, view.hash(), view.weight(), None));
+    certify_under(roster(), view, values)
+}
+
+fn certify_under(roster: Roster, view: View, values: Vec<Bytes>) -> Snapshot {
+    let ballot = Ballot::new(roster.first_round() + 1, view.hash(), view.weight(), None);
     let votes =
         [0, 1, 2].map(|it| keys(it).share(it.into(), Statement::Vote(&ballot).topic(&roster)));
     Snapshot {
@@ -136,4 +140,21 @@ fn a_proven_liar_counts_for_no_less_than_in_a_receipt() {
     let mut seen = fleet.world.view.seen();
     seen.disbelieve(0);
     assert_eq!(Tally::of(&seen, &seen.roster.pools().all()[0], 1).taken(), 6);
+}
+
+/// 0.4.0 granted by that word alone, and so signed such receipts.
+#[test]
+fn a_receipt_takes_the_operators_word_that_a_retired_site_was_granted_nothing() {
+    let word = PoolEdit::FreeFrom { pool: "line".into(), period: 0, since: 1 };
+    let out = Terms { ratings: [(3, 0)].into(), ..terms() };
+    let member = Member { keys: keys(3).public(), address: String::new(), region: String::new() };
+    let changes = [vec![Edit::Add(member)], vec![out.into(), Edit::Pool(word), Edit::Retire(3)]];
+    let follow = |it: Roster, edits| it.follow(&[it.propose(edits).sign(&keys(9))]).unwrap();
+    let later = || changes.clone().into_iter().fold(roster(), follow);
+
+    let values = vec![asking(0, 6), "idle".into(), "idle".into(), asking(1, 6)];
+    let snapshot = certify_under(later(), view_of(&values), values);
+    let grant = receipt(&certified(snapshot.values[..3].to_vec()), 6).grant;
+    let receipt = Receipt::sign(grant, &later(), &snapshot, &keys(0)).unwrap();
+    assert_eq!(receipt.check(&later()).err(), None);
 }
