@@ -12,4 +12,5 @@
 
 **Test.** `a_claim_is_signed_with_a_value_only_while_a_call_waits_for_that`.
 
-**Left.** By the code, an overtaken ticket or a refused fence still queues the server's last value again at such a process.
+The server went on checking that value's length for each reservation, which a model tester found: after `roster limit --value-bytes`, a light site's give-back got 413. That check is gone.
+[The server remembered values too](late-update-undoes-standbys.md).

@@ -6,8 +6,9 @@
 //! All of this is in memory, and a request can outlive the process. So the gate refuses whatever an
 //! earlier process may have overruled: a ticket of another run, a fence that it can have shown, a
 //! writer that this process did not give out, and an opening whose scan may lack an earlier run's value.
+//! It forgets all and does the same if a standby has written the slot, which begins a new [`Run`].
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,10 +24,10 @@ use crate::Handle;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::fence::{Fence, Fences};
-use crate::handle::{Pending, Saved, Stopped};
+use crate::handle::{Pending, Run, Saved, Stopped};
 use crate::line::Turn;
 use crate::stamp::{Inherited, Stamp, Stamps, Verdict};
-use crate::ticket::{Position, Ticket, Tickets};
+use crate::ticket::{Position, Ticket, Tickets, stale};
 
 /// Time for a refused opening's client to scan, take a ticket and come again.
 const OPENING_GAP: Duration = Duration::from_secs(2);
@@ -51,12 +52,14 @@ pub(crate) struct Gate {
     /// Held until an update is queued, so that the queue's order is the ranks' order.
     queued: Mutex<Queued>,
     inherited: Inherited,
-    has_queued: AtomicBool,
     gap_ended: Notify,
 }
 
 #[derive(Default)]
 struct Queued {
+    run: Run,
+    /// How many values have been queued that an opening must keep.
+    values: Arc<AtomicUsize>,
     /// Of the updates whose own value was queued.
     highest: Position,
     highest_unstamped: Position,
@@ -67,6 +70,21 @@ struct Queued {
     value: Bytes,
     /// The value's digest, once it has been queued again.
     repeated: Arc<OnceLock<Digest>>,
+}
+
+/// Dropping it notes that an update has failed. If the node has not caught up by then, a standby may
+/// save a newer value unnoticed, so no opening may bring this one back.
+struct Unsaved<'a> {
+    handle: &'a Handle,
+    values: Option<Arc<AtomicUsize>>,
+}
+
+impl Drop for Unsaved<'_> {
+    fn drop(&mut self) {
+        if let Some(values) = self.values.as_ref().filter(|_| !self.handle.has_rejoined()) {
+            values.fetch_sub(1, Ordering::SeqCst);
+        }
+    }
 }
 
 /// An update that has had no effect yet.
@@ -82,7 +100,9 @@ pub(crate) struct Admitted<'a> {
 /// An update that may take effect.
 pub(crate) struct Passed<'a> {
     gate: &'a Gate,
+    run: Run,
     pending: Pending<'a, Saved>,
+    unsaved: Unsaved<'a>,
     /// Present if its own value was queued.
     repeated: Option<Arc<OnceLock<Digest>>>,
     fence: Option<Fence<'a>>,
@@ -91,9 +111,23 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (tickets, fences, stamps, queued, inherited, has_queued, gap_ended) =
-            Default::default();
-        Self { handle, tickets, fences, stamps, queued, inherited, has_queued, gap_ended }
+        let (fences, stamps, queued, inherited, gap_ended) = Default::default();
+        let tickets = Tickets::new(handle.clone());
+        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended }
+    }
+
+    async fn stamps(&self) -> MutexGuard<'_, Stamps> {
+        let mut stamps = self.stamps.lock().await;
+        stamps.enter(self.handle.run());
+        stamps
+    }
+
+    async fn queued(&self) -> MutexGuard<'_, Queued> {
+        let (mut queued, run) = (self.queued.lock().await, self.handle.run());
+        if queued.run != run {
+            *queued = Queued { run, ..Queued::default() };
+        }
+        queued
     }
 
     /// A fresh scan, whose seq is good for a stamp from then on.
@@ -150,7 +184,7 @@ impl Gate {
         }
         if rank.stamp.is_some_and(|stamp| !stamp.opens()) {
             let ended = self.gap_ended.notified();
-            let gap_until = self.queued.lock().await.gap_until;
+            let gap_until = self.queued().await.gap_until;
             if let Some(end) = gap_until.filter(|end| Instant::now() < *end) {
                 // Through a proxy, the opening may be behind it. Its position and its stamp keep it
                 // from undoing whatever passes it.
@@ -159,7 +193,7 @@ impl Gate {
             }
         }
         let mut stamp = match rank.stamp {
-            Some(stamp) => Some((stamp, self.stamps.lock().await)),
+            Some(stamp) => Some((stamp, self.stamps().await)),
             None => None,
         };
         let is_plain = stamp.as_ref().is_none_or(|(stamp, stamps)| {
@@ -178,7 +212,7 @@ impl Gate {
         let is_used = rank.fence.is_some_and(|fence| self.fences.check(fence).is_err());
         if is_used && self.fences.is_stuck_in(newest.round()) {
             // This update will be refused, and the next scan must show a fence that is free.
-            self.save_again().await?;
+            self.save_again(position.run).await?;
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted {
@@ -217,7 +251,7 @@ impl Gate {
         reached: Seq,
         mut seq: Seq,
     ) -> Result<MutexGuard<'_, Stamps>, Failure> {
-        let (writer, mut stamps) = (stamp.writer, self.stamps.lock().await);
+        let (writer, mut stamps) = (stamp.writer, self.stamps().await);
         if seq < reached.min(stamps.reached()) {
             // The seq has gone back, but a program may have opened since that scan.
             seq = self.seq_in(&*self.certified_scan().await?);
@@ -235,9 +269,11 @@ impl Gate {
         }
     }
 
-    async fn save_again(&self) -> Result<Saved, Stopped> {
-        let pending = self.queued.lock().await.repeat(&self.handle).await?;
-        self.handle.while_member(pending.answer()).await
+    async fn save_again(&self, run: Run) -> Result<Saved, Stopped> {
+        let (handle, queued) = (&self.handle, self.queued().await);
+        let pending = handle.during(run, queued.repeat(handle)).await?;
+        drop(queued);
+        handle.during(run, pending.answer()).await
     }
 }
 
@@ -253,7 +289,10 @@ impl<'a> Admitted<'a> {
     /// so that its answer too waits until that value is saved.
     pub async fn pass(self, value: Bytes) -> Result<Passed<'a>, Failure> {
         let Self { gate, position, has_ticket, fence, mut stamp, keeps } = self;
-        let mut queued = gate.queued.lock().await;
+        let (handle, run, mut queued) = (&gate.handle, position.run, gate.queued().await);
+        if run != queued.run {
+            return Err(stale());
+        }
         if position == queued.highest && value != queued.value {
             return Err(fenced("another update has used this ticket: take one for each".into()));
         }
@@ -286,19 +325,19 @@ impl<'a> Admitted<'a> {
         // Among stamped updates, the stamps decide.
         let is_overtaken = match &stamp {
             // Its scan showed all that earlier runs acknowledged, but may lack any value of this one.
-            Some(_) if keeps => gate.has_queued.load(Ordering::SeqCst),
+            Some(_) if keeps => queued.values.load(Ordering::SeqCst) > 0,
             Some((stamp, stamps)) => {
                 stamps.judge(*stamp) == Verdict::Overtaken || position < queued.highest_unstamped
             }
             None => position < queued.highest,
         };
         let (pending, repeated) = if is_overtaken {
-            (queued.repeat(&gate.handle).await?, None)
+            (handle.during(run, queued.repeat(handle)).await?, None)
         } else {
-            let pending = gate.handle.update(value.clone()).await?;
+            let pending = handle.during(run, handle.update(value.clone())).await?;
             (queued.value, queued.repeated) = (value, Arc::default());
             queued.highest = queued.highest.max(position);
-            gate.has_queued.store(true, Ordering::SeqCst);
+            queued.values.fetch_add(1, Ordering::SeqCst);
             (pending, Some(queued.repeated.clone()))
         };
         let fence = fence.map(|fence| gate.fences.take(fence));
@@ -313,14 +352,16 @@ impl<'a> Admitted<'a> {
             None => queued.highest_unstamped = queued.highest_unstamped.max(position),
         }
         let opening = stamp.filter(|(stamp, _)| stamp.opens());
-        Ok(Passed { gate, pending, repeated, fence, opening })
+        let unsaved = Unsaved { handle, values: (!is_overtaken).then(|| queued.values.clone()) };
+        Ok(Passed { gate, run, pending, unsaved, repeated, fence, opening })
     }
 }
 
 impl Passed<'_> {
     pub async fn answer(self) -> Result<Saved, Stopped> {
-        let Self { gate, pending, repeated, fence, opening } = self;
-        let mut saved = gate.handle.while_member(pending.answer()).await?;
+        let Self { gate, run, pending, mut unsaved, repeated, fence, opening } = self;
+        let mut saved = gate.handle.during(run, pending.answer()).await?;
+        unsaved.values.take();
         gate.note_fresh(&saved.snapshot);
         if let Some(fence) = fence {
             fence.saved();
@@ -332,7 +373,7 @@ impl Passed<'_> {
         });
         if let Some((stamp, mut stamps)) = opening {
             stamps.open(stamp, saved.seq);
-            stamps.reach(gate.save_again().await?.seq);
+            stamps.reach(gate.save_again(run).await?.seq);
             stamps.give_out(stamp, saved.seq);
         }
         Ok(saved)

@@ -3,11 +3,12 @@
 mod ages;
 mod bell;
 mod guests;
+mod runs;
 mod scans;
 mod surveys;
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -23,6 +24,7 @@ use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
 pub(crate) use self::guests::Interest;
 pub use self::guests::Purpose;
+pub(crate) use self::runs::Run;
 pub(crate) use self::surveys::Word;
 use crate::chosen;
 use crate::clock::since_boot;
@@ -142,7 +144,7 @@ pub fn channel(
     let is_guest = roster.guest(slot).is_some();
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
     let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
-    let surveys = surveys::Surveys::default();
+    let (surveys, run) = (surveys::Surveys::default(), watch::Sender::new(0));
     let handle = Handle(Arc::new(Shared {
         slot,
         keys,
@@ -156,13 +158,13 @@ pub fn channel(
         room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
         next_request: AtomicU64::new(0),
         own_scan: Arc::new(Semaphore::new(1)),
-        value_bytes: AtomicUsize::new(0),
         scanned: Mutex::default(),
         newest: newest.subscribe(),
         expected: expected.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
         caller: caller.subscribe(),
+        run: run.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
         surveys: surveys.clone(),
@@ -179,6 +181,7 @@ pub fn channel(
             roster,
             in_force,
             caller,
+            run,
             halted,
             findings,
             surveys,
@@ -199,6 +202,7 @@ pub struct Inbox {
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<Option<Certificate>>,
     caller: watch::Sender<Option<(SigningKey, Time)>>,
+    run: watch::Sender<Run>,
     findings: Findings,
     surveys: surveys::Surveys,
     fresh: Fresh,
@@ -375,8 +379,6 @@ struct Shared {
     room: Arc<Semaphore>,
     next_request: AtomicU64,
     own_scan: Arc<Semaphore>,
-    /// The length of the last value that the node was given.
-    value_bytes: AtomicUsize,
     /// The highest view that a scan has returned, which may have overtaken `newest`.
     scanned: Mutex<Height>,
     newest: watch::Receiver<Newest>,
@@ -385,6 +387,7 @@ struct Shared {
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
     caller: watch::Receiver<Option<(SigningKey, Time)>>,
+    run: watch::Receiver<Run>,
     surveys: surveys::Surveys,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
@@ -465,7 +468,6 @@ impl Handle {
 
     /// The update has no effect unless this returns `Ok`.
     pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
-        self.0.value_bytes.store(value.len(), Ordering::Relaxed);
         self.write(Body::setting_value(value)).await
     }
 
@@ -474,11 +476,6 @@ impl Handle {
         self.check_membership()?;
         self.while_member(self.ask(|request| Command::Update { request, value }, Reply::Update))
             .await
-    }
-
-    /// The length of the value that claims are signed with: the last that this process was given.
-    pub(crate) fn value_bytes(&self) -> usize {
-        self.0.value_bytes.load(Ordering::Relaxed)
     }
 
     /// Begins a scan for the sake of the values' ages, unless such a scan is under way.

@@ -288,8 +288,7 @@ impl<'a> Visit<'a> {
         let (asked, mut interest) = (Instant::now(), None);
         let fresh = self.scan_rivals(&mut interest).await?;
         let contest = patience::contest(&roster, pool_in(&roster, pool)?, asked.elapsed());
-        // A light site's limit may have fallen below the value that the claim is signed with.
-        handle.check_limits(handle.value_bytes(), limit).await?;
+        handle.check_limits(0, limit).await?;
         let scanned = fresh.snapshot.clone();
         let clerk = app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh));
         let answer = async {

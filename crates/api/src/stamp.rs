@@ -13,6 +13,8 @@ use serde::Deserialize;
 use stillframe_core::lattice::{Round, Seq};
 use stillframe_core::roster::first_round_at;
 
+use crate::handle::Run;
+
 /// Written `WRITER.STEP`. A writer is named by a seq of the slot, and counts its updates.
 #[derive(Clone, Copy, Default, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 #[serde(try_from = "String")]
@@ -65,9 +67,17 @@ pub(crate) struct Stamps {
     given: Option<(Seq, Seq)>,
     /// The slot has had this seq.
     reached: Seq,
+    run: Run,
 }
 
 impl Stamps {
+    /// Forgets those of earlier runs.
+    pub fn enter(&mut self, run: Run) {
+        if self.run != run {
+            *self = Self { run, ..Self::default() };
+        }
+    }
+
     pub fn judge(&self, stamp: Stamp) -> Verdict {
         match self.given {
             _ if stamp.opens() => {}
@@ -124,7 +134,12 @@ impl Stamps {
     /// writers that no scan will show again.
     pub fn observe(&mut self, seq: Seq) {
         if seq < self.reached {
-            *self = Self { highest: Stamp::opening(seq), reached: seq, ..Self::default() };
+            *self = Self {
+                highest: Stamp::opening(seq),
+                reached: seq,
+                run: self.run,
+                ..Self::default()
+            };
         }
     }
 }

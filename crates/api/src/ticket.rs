@@ -4,27 +4,38 @@
 //! one. Taking a ticket changes nothing, so a late request for one does no harm. A ticket names the
 //! run of the process that issued it, so a request from before a restart is known without a disk.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use axum::http::StatusCode;
 use serde::Deserialize;
 use stillframe_client::wire::Issued;
 
+use crate::Handle;
+use crate::clock::since_boot;
 use crate::failure::Failure;
+use crate::handle::Run;
 
-type Run = [u8; 16];
+/// A node that has yet to catch up cannot tell a standby's updates from those before its own start. So
+/// once it has, it takes those tickets only up to this age, or a second more. A standby waits longer.
+const EARLY_SECONDS: u64 = 2;
+
+/// No two runs have one name, even in different processes.
+type Name = [u8; 16];
 
 /// Written `RUN.NUMBER`, or `RUN.NUMBER.STEP` by a client whose overlapping updates share one.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "String")]
 pub(crate) struct Ticket {
-    run: Run,
+    run: Name,
     position: Position,
 }
 
-/// Where an update stands among those of this run.
+/// Where an update stands among those of this process.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position {
+    pub run: Run,
     number: u64,
     step: u64,
 }
@@ -35,7 +46,8 @@ impl TryFrom<String> for Ticket {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let parse = |(run, rest): (&str, &str)| {
             let (number, step) = rest.split_once('.').unwrap_or((rest, "0"));
-            let position = Position { number: number.parse().ok()?, step: step.parse().ok()? };
+            let position =
+                Position { run: 0, number: number.parse().ok()?, step: step.parse().ok()? };
             Some(Self { run: hex::FromHex::from_hex(run).ok()?, position })
         };
         let advice = "it must be a `ticket` from POST /v1/ticket, with or without .STEP after it";
@@ -44,35 +56,67 @@ impl TryFrom<String> for Ticket {
 }
 
 pub(crate) struct Tickets {
-    run: Run,
+    handle: Handle,
+    /// The name of the process's first run.
+    first_name: u128,
     issued: AtomicU64,
+    early: Mutex<Early>,
 }
 
-impl Default for Tickets {
-    fn default() -> Self {
-        let mut run = Run::default();
-        getrandom::fill(&mut run).expect("the operating system has a random source");
-        Self { run, issued: AtomicU64::new(0) }
-    }
+/// The tickets that were issued before the node had caught up.
+#[derive(Default)]
+struct Early {
+    /// The last number that was issued in each second since the boot.
+    by_second: BTreeMap<u64, u64>,
+    /// Those up to this number have lapsed.
+    lapsed: u64,
 }
 
 impl Tickets {
+    pub fn new(handle: Handle) -> Self {
+        let mut name = Name::default();
+        getrandom::fill(&mut name).expect("the operating system has a random source");
+        let (issued, early) = Default::default();
+        Self { handle, first_name: u128::from_be_bytes(name), issued, early }
+    }
+
+    fn name(&self, run: Run) -> Name {
+        self.first_name.wrapping_add(run.into()).to_be_bytes()
+    }
+
+    fn early(&self) -> MutexGuard<'_, Early> {
+        let mut early = self.early.lock().expect("nothing panics under this lock");
+        let oldest = || since_boot().as_secs().saturating_sub(EARLY_SECONDS);
+        while let Some(second) = early.by_second.first_entry().filter(|it| *it.key() < oldest()) {
+            early.lapsed = second.remove();
+        }
+        early
+    }
+
     /// A position above all earlier ones.
     pub fn next(&self) -> Position {
-        Position { number: self.issued.fetch_add(1, Ordering::SeqCst) + 1, step: 0 }
+        let number = self.issued.fetch_add(1, Ordering::SeqCst) + 1;
+        Position { run: self.handle.run(), number, step: 0 }
     }
 
     pub fn issue(&self) -> Issued {
-        Issued { ticket: format!("{}.{}", hex::encode(self.run), self.next().number) }
+        let Position { run, number, .. } = self.next();
+        if !self.handle.has_rejoined() {
+            self.early().by_second.insert(since_boot().as_secs(), number);
+        }
+        Issued { ticket: format!("{}.{number}", hex::encode(self.name(run))) }
     }
 
     pub fn check(&self, ticket: Ticket) -> Result<Position, Failure> {
-        let issued = 1..=self.issued.load(Ordering::SeqCst);
-        if ticket.run == self.run && issued.contains(&ticket.position.number) {
-            return Ok(ticket.position);
-        }
-        let message = "the node has restarted since this update took its ticket, or never issued \
-                       that ticket, so a newer update may be saved: try again with a new one";
-        Err(Failure::new(StatusCode::CONFLICT, "stale_ticket", message))
+        let lapsed = self.early().lapsed * u64::from(self.handle.has_rejoined());
+        let (run, valid) = (self.handle.run(), lapsed + 1..=self.issued.load(Ordering::SeqCst));
+        let is_valid = ticket.run == self.name(run) && valid.contains(&ticket.position.number);
+        is_valid.then_some(Position { run, ..ticket.position }).ok_or_else(stale)
     }
+}
+
+pub(crate) fn stale() -> Failure {
+    let message = "this update's ticket is from before the node last caught up, as after a restart, \
+                   or was never issued, so a newer update may be saved: try again with a new one";
+    Failure::new(StatusCode::CONFLICT, "stale_ticket", message)
 }

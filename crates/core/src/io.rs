@@ -99,6 +99,9 @@ pub enum Output {
     Expected(Arc<stillframe_kernel::Filled>),
     /// R11 has ended. The node holds a view of this round, which is above all that it showed before it started.
     Rejoined(Round),
+    /// The view of this round shows that another process has written the slot meanwhile (R2). Updates that
+    /// waited get no answer, and the driver must forget what it knows of its clients, as in a restart.
+    Displaced(Round),
     /// The outputs that follow belong to this roster. If it does not list the node's key, the node
     /// is retired: it serves no client, but still helps the last roster's members across.
     Roster(Arc<Roster>),

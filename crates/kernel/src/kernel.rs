@@ -40,6 +40,12 @@ pub enum Effect {
         snapshot: Arc<Snapshot>,
         may_show: bool,
     },
+    /// The view of `round` shows that another process has written the slot, at `seq`, since this one
+    /// served an earlier roster (R2). The values that waited are dropped, and get no answer.
+    Displaced {
+        seq: Seq,
+        round: crate::lattice::Round,
+    },
     Halt(Halt),
 }
 
@@ -199,7 +205,7 @@ impl Kernel {
         (next.doubt, next.claims.folder) = (self.doubt.take(), self.claims.folder.take());
         next.witness.keys.take_guests_from(&self.witness.keys);
         next.log.written = self.log.written;
-        next.owner = self.owner.take_updates();
+        next.owner = self.owner.take_updates(self.floor());
         // A process that has seen a roster answer began before any later one did, unless that whole
         // quorum was restored. So it votes at once, but takes its floor only from a poll (H12).
         let is_in_service = self.floor().is_some() || self.awaits_first_poll();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::crypto::{Digest, SecretKeys, Statement};
 use crate::dating::is_timely;
-use crate::lattice::{Draft, Entry, Round, Seq, SignedEntry, has_seq, seq_of};
+use crate::lattice::{Draft, Entry, Round, Seq, SignedEntry, Version, annex_of, has_seq, seq_of};
 use crate::waiting::Waiting;
 use crate::{Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time};
 
@@ -15,11 +15,24 @@ use crate::{Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapsh
 #[derive(Clone, Copy, Debug)]
 struct Signed {
     entry: Entry,
-    /// The number of its update.
+    /// The number of the last update that it acknowledges.
     update: u64,
     /// That of the update whose value it has. One that only sets claims supersedes none.
     value: u64,
     at: Time,
+    /// What the process's hold on the slot is once a view shows it.
+    hold: Hold,
+}
+
+/// G7: how far a process has come in taking its slot over from any other with the same key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Hold {
+    #[default]
+    None,
+    /// A view has shown its entry. Another process may have signed a higher one before that view.
+    Shown,
+    /// A view has shown an entry that it signed after that. Whoever can sign a higher one has seen it.
+    Firm,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,6 +49,11 @@ pub(crate) struct Owner {
     signed_update: u64,
     certified_seq: Seq,
     is_held: bool,
+    hold: Hold,
+    /// Its floor under the first earlier roster that gave it one, and what it signed under earlier
+    /// rosters that a view may yet show.
+    first_floor: Option<Round>,
+    earlier: Vec<Entry>,
 }
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
@@ -49,18 +67,44 @@ impl Tenure<'_> {
     /// This member's key signed an entry at `seq` that this process did not. Below the floor, an
     /// earlier process may have (R2, R11).
     pub fn halt_if_twin(&mut self, seq: Seq) {
-        if self.floor.is_some_and(|floor| seq >= seq_of(floor)) {
+        if is_from(self.floor, seq) {
             self.effects.push_back(Effect::Halt(Halt::Twin { slot: self.slot, seq }));
         }
     }
 }
 
+fn is_from(floor: Option<Round>, seq: Seq) -> bool {
+    floor.is_some_and(|floor| seq >= seq_of(floor))
+}
+
 impl Owner {
-    /// An owner for a later roster, with the updates that wait here.
-    pub fn take_updates(&mut self) -> Self {
-        let Self { waiting, waiting_values, newest, last_value, is_held, .. } =
-            std::mem::take(self);
-        Self { waiting, waiting_values, newest, last_value, is_held, ..Self::default() }
+    /// An owner for a later roster, with the updates that wait here. `floor` is this roster's.
+    pub fn take_updates(&mut self, floor: Option<Round>) -> Self {
+        let mut next = std::mem::take(self);
+        next.earlier.extend(next.uncovered.drain(..).map(|it| it.entry));
+        next.earlier.retain(|it| it.seq > next.certified_seq);
+        let first_floor = next.first_floor.or(floor);
+        Self { signed_seq: 0, signed_update: 0, hold: Hold::None, first_floor, ..next }
+    }
+
+    /// G7: whether any other process that can replace this one's entries has seen one of them.
+    pub fn has_taken_over(&self) -> bool {
+        self.hold == Hold::Firm
+    }
+
+    /// G7: whether the last entry acknowledges nothing, so that a second must follow.
+    pub fn needs_second_entry(&self) -> bool {
+        self.uncovered.last().is_some_and(|it| it.update == 0)
+    }
+
+    /// The number of the last update that it has taken.
+    pub fn last_update(&self) -> u64 {
+        self.waiting.last()
+    }
+
+    /// Whether a client waits for the update with that number, or for an earlier one.
+    pub fn is_awaited(&self, update: u64) -> bool {
+        self.waiting.first().is_some_and(|first| first <= update)
     }
 
     fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
@@ -141,15 +185,20 @@ impl Owner {
         let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
         let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
         let signature = keys.sign(Statement::Entry(&entry).topic(roster));
-        self.uncovered.push(Signed { entry, update, value: self.last_value, at: now });
         (self.signed_seq, self.signed_update) = (entry.seq, update);
+        let hold = if self.hold == Hold::None { Hold::Shown } else { Hold::Firm };
+        // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
+        let sets_claims = || self.waiting.requests().any(|it| !self.waiting_values.contains(&it));
+        let is_unsafe = hold < Hold::Firm && roster.limits(slot).is_some() && sets_claims();
+        let update = if is_unsafe { 0 } else { update };
+        self.uncovered.push(Signed { entry, update, value: self.last_value, at: now, hold });
         Some(Held::own(roster, SignedEntry { entry, signature }, value))
     }
 
     /// R17: the overdue entry that `snapshot` shows, if a client waits for it.
     pub fn unconfirmed(&self, snapshot: &Snapshot) -> Option<Seq> {
         let Signed { entry, update, .. } = self.shown_in(snapshot)?;
-        self.waiting.first().is_some_and(|it| it <= update).then_some(entry.seq)
+        self.is_awaited(update).then_some(entry.seq)
     }
 
     /// R17: acknowledges the overdue entry at `seq`, if `dated` shows it.
@@ -163,16 +212,34 @@ impl Owner {
     /// R2, for a view that the member had by `now`. An entry that it shows late is overdue, and waits
     /// for a scan (R17).
     pub fn take_snapshot(&mut self, mut tenure: Tenure, now: Time, snapshot: &Arc<Snapshot>) {
-        let seq = snapshot.view.seq(tenure.slot);
-        let is_new = seq > self.certified_seq;
-        self.certified_seq = self.certified_seq.max(seq);
-        match self.shown_in(snapshot) {
-            Some(shown) if is_timely(shown.at, now) || self.unconfirmed(snapshot).is_none() => {
-                self.acknowledge(tenure, shown, snapshot)
+        let foreign = self.foreign_seq(tenure.slot, snapshot);
+        self.certified_seq = self.certified_seq.max(snapshot.view.seq(tenure.slot));
+        match foreign {
+            Some(seq) if is_from(tenure.floor, seq) => return tenure.halt_if_twin(seq),
+            Some(seq) if is_from(self.first_floor, seq) => {
+                std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
+                tenure.effects.push_back(Effect::Displaced { seq, round: snapshot.round() });
             }
-            None if is_new => tenure.halt_if_twin(seq),
             _ => {}
         }
+        let Some(shown) = self.shown_in(snapshot) else { return };
+        self.hold = self.hold.max(shown.hold);
+        if is_timely(shown.at, now) || self.unconfirmed(snapshot).is_none() {
+            self.acknowledge(tenure, shown, snapshot)
+        }
+    }
+
+    /// The seq of a new entry in the slot or its annex that this process did not sign. An own entry in
+    /// one of the two must not hide another's in the other.
+    fn foreign_seq(&self, slot: NodeId, snapshot: &Snapshot) -> Option<Seq> {
+        let foreign = |cell| {
+            let Version { seq, digest } = snapshot.view.version(cell);
+            let entry = Entry { slot, seq, digest };
+            let is_own = self.has_signed(&entry) || self.earlier.contains(&entry);
+            (seq > self.certified_seq && !is_own).then_some(seq)
+        };
+        let is_new = snapshot.view.seq(slot) > self.certified_seq;
+        is_new.then(|| foreign(slot).max(foreign(annex_of(slot))))?
     }
 
     /// Acknowledges the updates up to that of this entry, if `snapshot` shows an own entry that is no older.
@@ -184,6 +251,7 @@ impl Owner {
             tenure.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
             self.note_ended(request);
         }
+        self.certified_seq = self.certified_seq.max(last.entry.seq);
         self.uncovered.retain(|it| it.entry.seq > last.entry.seq);
     }
 }

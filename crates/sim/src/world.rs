@@ -377,6 +377,7 @@ impl World {
                 process.downlink.discard_bulk(self.now);
             }
             Output::Expected(_) | Output::Away { .. } => {}
+            Output::Displaced(_) => {}
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());

@@ -2,9 +2,10 @@
 
 use futures_util::FutureExt;
 use serde_json::Value;
+use stillframe_api::Command;
 
-use crate::fences::with_writer_eight;
-use crate::fixture::{Served, ask};
+use crate::fences::{drive, with_writer_eight};
+use crate::fixture::{Served, ask, healthy};
 use crate::snapshots::after;
 
 pub async fn ticket(node: &Served) -> String {
@@ -88,4 +89,48 @@ async fn updates_leave_in_the_order_in_which_they_were_first_polled() {
     for number in 0..500 {
         assert_eq!(node.next_update().await.1, number.to_string());
     }
+}
+
+#[tokio::test]
+async fn nothing_from_before_a_standbys_update_is_queued_after_it() {
+    let mut node = with_writer_eight().await;
+    let overtaken = ticket(&node).await;
+    save(&mut node, "stamp=8.1", "old", "old").await;
+    let (late, address) = (ticket(&node).await, node.address);
+    let wakes = async {
+        node.next_update().await;
+        node.inbox.displaced(20);
+    };
+    let ((status, problem), ()) =
+        tokio::join!(ask(address, "PUT /v1/slot?fence=9", b"waits"), wakes);
+    assert_eq!((status, problem["error"].as_str()), (504, Some("stopped")));
+    assert!(matches!(node.inbox.recv().await, Some(Command::Cancel { .. })));
+
+    for (query, code) in [
+        (format!("ticket={overtaken}"), "stale_ticket"),
+        (format!("ticket={late}"), "stale_ticket"),
+        ("fence=9".into(), "fenced"),
+        ("stamp=8.2".into(), "writer_forgotten"),
+    ] {
+        let head = format!("PUT /v1/slot?{query}");
+        let ((_, problem), queued) = drive(&mut node, &mut 20, ask(address, &head, b"late")).await;
+        assert_eq!((problem["error"].as_str(), queued.len()), (Some(code), 0), "{query}");
+    }
+    let opening = ask(address, "PUT /v1/slot?stamp=20.0&keep=true", b"new");
+    assert_eq!(drive(&mut node, &mut 20, opening).await.1, ["new", "new"]);
+}
+
+#[tokio::test]
+async fn what_was_given_up_before_the_node_caught_up_is_not_queued_after_that() {
+    let mut node = Served::start(4).await;
+    let (early, address) = (ticket(&node).await, node.address);
+    let abandoned = ask(address, "PUT /v1/slot?timeout_ms=3000", b"old");
+    assert_eq!(node.stalled(&healthy(), abandoned).await.0, 504);
+    while node.inbox.try_recv().is_some() {}
+    node.inbox.rejoined(20);
+
+    let head = format!("PUT /v1/slot?ticket={early}");
+    assert_eq!(drive(&mut node, &mut 20, ask(address, &head, b"late")).await.0.0, 409);
+    let opening = ask(address, "PUT /v1/slot?stamp=20.0&keep=true", b"new");
+    assert_eq!(drive(&mut node, &mut 20, opening).await.1, ["new", "new"]);
 }

@@ -309,6 +309,10 @@ impl Guest {
                     GuestOutput::Updated { request, seq, superseded, snapshot }
                 }
                 Effect::Advanced { snapshot, .. } => GuestOutput::Advanced(snapshot),
+                // No peer compares a light site's copies, so both would go on.
+                Effect::Displaced { seq, .. } => {
+                    GuestOutput::Halt(Halt::Twin { slot: self.me, seq })
+                }
                 Effect::Halt(halt) => GuestOutput::Halt(halt),
                 _ => unreachable!("a guest neither votes nor stores"),
             });
@@ -363,6 +367,7 @@ impl Guest {
             false => self.served_at.map(|at| at + IDLE_POLL_EVERY),
         };
         let is_own = self.is_due(now, own_at.unwrap_or_default());
+        self.wants_poll |= self.kernel.awaits_poll() && self.is_entry_due(now);
         let kernel = &mut self.kernel;
         let is_needed =
             kernel.has_scans() || kernel.floor().is_none() || kernel.overdue().is_some();
@@ -383,7 +388,15 @@ impl Guest {
         }
     }
 
-    /// One entry is out at a time. Updates that come meanwhile share the next.
+    /// One entry is out at a time, at the roster's rate. Updates that come meanwhile share the next.
+    fn is_entry_due(&mut self, now: Time) -> bool {
+        let Some(gap) = self.roster().light_gap(self.me) else { return false };
+        self.jobs[UPDATES].is_none()
+            && self.kernel.overdue().is_none()
+            && has_seq(self.kernel.height().round + 1)
+            && self.is_due(now, self.entries.ready_at(gap * ENTRIES_SAVED))
+    }
+
     fn plan_update(&mut self, now: Time) {
         let (Some(gap), Some(floor)) = (self.roster().light_gap(self.me), self.kernel.floor())
         else {
@@ -395,12 +408,12 @@ impl Guest {
         }
         if self.has_rejoined && (!self.kernel.has_updates() || self.is_convicted()) {
             self.finish(now, UPDATES, None);
-        } else if self.jobs[UPDATES].is_none()
-            && self.kernel.overdue().is_none()
-            && has_seq(round + 1)
-            && self.is_due(now, self.entries.ready_at(gap * ENTRIES_SAVED))
-        {
-            let entry = self.kernel.sign_update(now).inspect(|_| self.entries.spend(now, gap));
+        } else if !(self.has_rejoined && self.kernel.awaits_poll()) && self.is_entry_due(now) {
+            let entry = self.kernel.sign_update(now);
+            // The pair that takes the slot over counts as one, or a slow site's call would time out.
+            if entry.is_some() && !self.kernel.needs_second_entry() {
+                self.entries.spend(now, gap);
+            }
             let (errand, chosen) = match entry {
                 Some(entry) => {
                     let tags = self.kernel.tags_on(entry.entry()).expect("it has just signed it");

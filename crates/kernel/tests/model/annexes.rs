@@ -70,6 +70,7 @@ fn an_own_annex_hides_no_twin() {
     let (owner, own) = claiming();
     let effects = effects_of(owner, &[own, entry(OWNER, seq_of(6), 9)]);
     assert!(effects.iter().any(|it| matches!(it, Effect::Halt(_))));
+    assert!(!effects.iter().any(|it| matches!(it, Effect::Updated { .. })));
 }
 
 #[test]

@@ -20,11 +20,16 @@ fn poll(hosts: &Hosts, guest: &mut GuestKernel) {
     (0..3).for_each(|voter| hosts.answer(voter, guest));
 }
 
+/// Serves a poll, as each of the first two entries needs.
+pub fn scan(hosts: &Hosts, guest: &mut GuestKernel) {
+    poll(hosts, guest);
+    show(guest, NOW, hosts.top(), None).unwrap();
+}
+
 /// A light site that has its floor, and the round that lets it sign.
 pub fn serving() -> (Hosts, GuestKernel) {
     let (hosts, mut guest) = (Hosts::new(), start_guest(0));
-    poll(&hosts, &mut guest);
-    show(&mut guest, NOW, hosts.top(), None).unwrap();
+    scan(&hosts, &mut guest);
     let hosts = hosts.after_round(None, LIAR).unwrap();
     show(&mut guest, NOW, hosts.top(), None).unwrap();
     while guest.poll_effect().is_some() {}
@@ -55,8 +60,9 @@ fn a_view_with_a_slot_altered_or_left_out_is_refused() {
 #[test]
 fn no_request_is_answered_with_fewer_slots_than_it_chose() {
     let (hosts, mut guest) = serving();
-    guest.handle_scan(1, Some(Members::from_iter([2])));
     guest.handle_update(2, "value".into(), None);
+    scan(&hosts, &mut guest);
+    guest.handle_scan(1, Some(Members::from_iter([2])));
     guest.handle_watch(3, None);
     let hosts = hosts.after_round(guest.sign_update(NOW).as_ref(), LIAR).unwrap();
     poll(&hosts, &mut guest);
@@ -76,6 +82,20 @@ fn a_light_site_stops_when_a_twin_writes_its_slot() {
 }
 
 #[test]
+fn each_entry_of_a_takeover_needs_a_poll_that_began_after_an_update_that_waits() {
+    let (hosts, mut guest) = serving();
+    poll(&hosts, &mut guest);
+    guest.handle_update(1, "value".into(), None);
+    show(&mut guest, NOW, hosts.top(), None).unwrap();
+    assert!(guest.sign_update(NOW).is_none());
+    scan(&hosts, &mut guest);
+    assert!(guest.sign_update(NOW).is_some());
+    let hosts = hosts.after_round(None, LIAR).unwrap();
+    show(&mut guest, NOW, hosts.top(), None).unwrap();
+    assert!(guest.sign_update(NOW).is_none());
+}
+
+#[test]
 fn no_view_has_a_light_entry_that_is_too_long_or_unsigned() {
     let hosts = Hosts::new();
     let fit = entry(&hosts, &[0; 256]);
@@ -87,8 +107,9 @@ fn no_view_has_a_light_entry_that_is_too_long_or_unsigned() {
 
 #[test]
 fn a_value_that_the_roster_does_not_allow_is_not_signed_and_holds_up_no_other() {
-    let (_, mut guest) = serving();
+    let (hosts, mut guest) = serving();
     guest.handle_update(1, vec![0; 257].into(), None);
+    scan(&hosts, &mut guest);
     assert!(!guest.has_updates() && guest.sign_update(NOW).is_none());
     guest.handle_update(2, vec![0; 256].into(), None);
     assert!(guest.sign_update(NOW).is_some());

@@ -36,6 +36,7 @@ enum Step {
     /// A gateway shows the view at this place in the chain.
     Show(usize),
     Update,
+    Sign,
     Restart,
     Sleep,
 }
@@ -48,6 +49,7 @@ struct Record {
     rounds: Vec<Option<usize>>,
     /// Every entry of every life, and when it was signed. An update's value is its request's number.
     signed: Vec<(Arc<Held>, Time)>,
+    has_unsigned: bool,
     /// The highest certificate when each waiting scan began.
     scans: BTreeMap<u64, Height>,
     /// When the last poll began, and who has answered each poll, with what.
@@ -73,7 +75,7 @@ impl State {
     fn steps(&self) -> Vec<Step> {
         let entries = (0..self.record.signed.len()).map(Some).chain([None]);
         let rounds = entries.map(Step::Round);
-        let others = [Step::Scan, Step::Update, Step::Restart, Step::Sleep];
+        let others = [Step::Scan, Step::Update, Step::Sign, Step::Restart, Step::Sleep];
         let shows = (0..self.hosts.chain.len()).map(Step::Show);
         rounds.chain([0, 1].map(Step::Answer)).chain(shows).chain(others).collect()
     }
@@ -111,9 +113,13 @@ impl State {
                 return Some(taken.map_or(Err("a true view was refused"), |it| self.check(&it)));
             }
             Step::Update => {
-                spend(&mut record.left.updates)?;
+                spend(&mut record.left.updates).filter(|()| !record.has_unsigned)?;
+                record.has_unsigned = true;
                 let request = record.signed.len() as u8 + 1;
                 guest.handle_update(request.into(), vec![request].into(), Some(hosts::own_slot()));
+            }
+            Step::Sign => {
+                std::mem::take(&mut record.has_unsigned).then_some(())?;
                 let held = guest.sign_update(record.now)?;
                 let rises = record.signed.iter().all(|(it, _)| it.entry().seq < held.entry().seq);
                 record.signed.push((held, record.now));
@@ -125,7 +131,8 @@ impl State {
             Step::Restart => {
                 spend(&mut record.left.restarts)?;
                 *guest = hosts::start_guest(record.left.restarts + 1);
-                (record.scans, record.answers, record.seen) = Default::default();
+                (record.scans, record.answers, record.seen, record.has_unsigned) =
+                    Default::default();
             }
             Step::Sleep => {
                 spend(&mut record.left.sleeps)?;

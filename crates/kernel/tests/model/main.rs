@@ -28,4 +28,5 @@ mod steps;
 mod successors;
 mod table;
 mod tags;
+mod twins;
 mod world;

@@ -101,7 +101,9 @@ impl Member {
                         && snapshot.values == world::contents(&snapshot.view).values();
                     ensure(is_whole, "P3: a snapshot has values that were not certified")?;
                 }
-                Effect::Halt(_) => return Err("P5: a correct member took itself for a twin"),
+                Effect::Halt(_) | Effect::Displaced { .. } => {
+                    return Err("P5: a correct member took itself for a twin");
+                }
             }
         }
         let named = self.kernel.witness().stated().filter(|it| it.view.is_some());

@@ -12,12 +12,13 @@ use stillframe_kernel::{
     Effect, Filled, GuestKernel, Held, Kernel, NodeId, Nonce, Quorate, Roster, Storage, Subject,
 };
 
-use crate::gateways::serving;
+use crate::gateways::{scan, serving};
 use crate::hosts::{Hosts, KEYS, LIGHT, ROSTER, show};
 use crate::world::{self, LIAR, NOW};
 
-fn sign(guest: &mut GuestKernel, value: &'static str) -> (Published, Vec<u64>) {
+fn sign(hosts: &Hosts, guest: &mut GuestKernel, value: &'static str) -> (Published, Vec<u64>) {
     guest.handle_update(value.len() as u64, value.into(), None);
+    scan(hosts, guest);
     let held = guest.sign_update(NOW).unwrap();
     (held.published(), guest.tags_on(held.entry()).unwrap())
 }
@@ -39,10 +40,10 @@ fn vouches(hosts: &Hosts, voter: NodeId, entry: Published, tag: u64) -> bool {
 #[test]
 fn a_voter_vouches_for_a_light_entry_only_on_its_own_tag_or_the_signature() {
     let (hosts, mut guest) = serving();
-    let (first, first_tags) = sign(&mut guest, "first");
+    let (first, first_tags) = sign(&hosts, &mut guest, "first");
     let hosts = hosts.after_round(None, LIAR).unwrap();
     show(&mut guest, NOW, hosts.top(), None).unwrap();
-    let (second, second_tags) = sign(&mut guest, "second");
+    let (second, second_tags) = sign(&hosts, &mut guest, "second");
     let made = [(&first, &first_tags), (&second, &second_tags)];
 
     let signatures: [Signature; 3] = [first.signature, second.signature, [1; 64]];
@@ -70,7 +71,7 @@ fn a_voter_vouches_for_a_light_entry_only_on_its_own_tag_or_the_signature() {
 #[test]
 fn a_tag_that_one_voter_has_checked_convinces_no_other() {
     let (hosts, mut guest) = serving();
-    let (entry, tags) = sign(&mut guest, "value");
+    let (entry, tags) = sign(&hosts, &mut guest, "value");
     let unsigned = Published { signature: [1; 64], ..entry };
     let (cut, filled) = batch_of(&hosts.kernels[0], unsigned, tags[0]);
     let vouches = |voter: usize| hosts.kernels[voter].fork().vouch(&cut, &filled).is_ok();
@@ -79,8 +80,8 @@ fn a_tag_that_one_voter_has_checked_convinces_no_other() {
 
 #[test]
 fn a_site_tags_only_what_it_has_signed() {
-    let (_, mut guest) = serving();
-    let (entry, _) = sign(&mut guest, "value");
+    let (hosts, mut guest) = serving();
+    let (entry, _) = sign(&hosts, &mut guest, "value");
     let other = Held::new(Published { value: "other".into(), ..entry }).unwrap();
     assert_eq!(guest.tags_on(other.entry()), None);
 }
@@ -88,7 +89,7 @@ fn a_site_tags_only_what_it_has_signed() {
 #[test]
 fn a_sealed_light_entry_needs_no_signature_and_none_is_stored() {
     let (hosts, mut guest) = serving();
-    let (entry, _) = sign(&mut guest, "value");
+    let (entry, _) = sign(&hosts, &mut guest, "value");
     let (mut kernel, signature) = (hosts.kernels[0].fork(), [0xa5; 64]);
     let (cut, filled) = batch_of(&kernel, Published { signature, ..entry }, 0);
     assert!(kernel.vouch(&cut, &filled).is_err());

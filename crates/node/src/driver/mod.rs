@@ -179,6 +179,7 @@ impl<P: Machine> Driver<P> {
                 Output::Advanced { .. } => {}
                 Output::Expected(batch) => self.requests.inbox.expect(batch),
                 Output::Rejoined(round) => self.requests.inbox.rejoined(round),
+                Output::Displaced(round) => self.requests.inbox.displaced(round),
                 Output::Roster(roster) => self.change_roster(roster),
                 Output::Tidings(tidings) => self.set_tidings(tidings),
                 Output::Equivocation(proof) => self.evidence.learn(*proof),

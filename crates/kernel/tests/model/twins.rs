@@ -1,0 +1,194 @@
+//! Two processes with one light site's key, which run in turn: in every order of their calls, of
+//! rounds, and of a change of the roster (R2, G7, C1).
+//!
+//! The voters certify whatever is signed at once, except that the other process may scan while a claim
+//! is on its way. Every value, and every set of claims, is one byte.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use stillframe_kernel::lattice::{Ballot, Body, Certificate, Published, Round, View};
+use stillframe_kernel::roster::pools::Terms;
+use stillframe_kernel::roster::{Edit, GuestEdit};
+use stillframe_kernel::{Effect, GuestKernel, Held, Kernel, Nonce, Roster, Storage};
+
+use crate::hosts::{self, KEYS, LIGHT, ROSTER};
+use crate::member::{Violation, ensure};
+use crate::world::{self, LIAR, NOW};
+
+const QUORUM: [u16; 3] = [0, 1, LIAR];
+
+/// Two rosters in which the site is in a pool, each with the kernels that make a quorum's tags.
+static ROSTERS: LazyLock<[(Arc<Roster>, [Kernel; 3]); 2]> = LazyLock::new(|| {
+    let first = world::changed(&ROSTER, vec![Terms::new("line", 1000, 600).into()]);
+    let second = world::changed(&first, vec![Edit::Guests(GuestEdit::Cap(5))]);
+    [first, second].map(|roster| {
+        let voters = QUORUM.map(|id| {
+            let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 1 << 40 };
+            Kernel::new(roster.clone(), id, world::keys(id, 0).clone(), storage, Nonce::default())
+        });
+        (roster, voters)
+    })
+});
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Round,
+    Change,
+    Scan(usize),
+    Update(usize),
+    /// An update whose client gives up before it is signed.
+    Abandon(usize),
+    /// An update that waits while the process is cut off, from before a change of the roster.
+    Strand(usize),
+    Claim(usize),
+    /// A first claim whose entry is certified only after further rounds, which the other process sees.
+    LateClaim(usize),
+}
+
+struct Process(GuestKernel);
+
+impl Clone for Process {
+    fn clone(&self) -> Self {
+        Self(self.0.fork())
+    }
+}
+
+#[derive(Clone)]
+struct State {
+    /// `None` once it has halted.
+    processes: [Option<Process>; 2],
+    roster: usize,
+    round: Round,
+    view: View,
+    items: BTreeMap<u16, Arc<Held>>,
+    steps: Vec<Step>,
+    /// The last value and the last claims that were acknowledged, or 0.
+    saved: [u8; 2],
+}
+
+impl State {
+    fn certificate(&self) -> Certificate {
+        let roster = &ROSTERS[self.roster].0;
+        let ballot = Ballot::new(self.round, self.view.hash(), self.view.weight(), None);
+        hosts::certificate(roster, ballot.under(roster), &QUORUM)
+    }
+
+    /// Shows the process the newest view. Says whether that acknowledged an update.
+    fn show(&mut self, who: usize, polls: bool) -> bool {
+        let ((roster, voters), certificate) = (&ROSTERS[self.roster], self.certificate());
+        let Some(Process(guest)) = &mut self.processes[who] else { return false };
+        guest.enter(roster.clone(), &certificate, Nonce([who as u8; 12]));
+        if polls {
+            let (nonce, voted) = (guest.begin_poll(NOW, &mut world::rng()), certificate.height());
+            for (id, voter) in QUORUM.into_iter().zip(voters) {
+                guest.take_tags(voted, &[id], &[voter.witness().forge_tag(LIGHT, nonce, voted)]);
+            }
+        }
+        let certified = guest.check_certificate(NOW, &certificate).unwrap();
+        guest.take_view(&certified, &self.items, None).unwrap();
+        let effects = Vec::from_iter(std::iter::from_fn(|| guest.poll_effect()));
+        self.processes[who].take_if(|_| effects.iter().any(|it| matches!(it, Effect::Halt(_))));
+        effects.iter().any(|it| matches!(it, Effect::Updated { .. }))
+    }
+
+    /// The process signs as early as its kernel allows. Says whether the update was acknowledged.
+    fn save(&mut self, who: usize, number: u8, update: bytes::Bytes) -> Result<bool, Violation> {
+        let Some(Process(guest)) = &mut self.processes[who] else { return Ok(false) };
+        guest.handle_update(number.into(), update, None);
+        let mut is_late = matches!(self.steps.last(), Some(Step::LateClaim(_)));
+        for tries in 0..8 {
+            let Some(Process(guest)) = &mut self.processes[who] else { return Ok(false) };
+            if !guest.has_updates() {
+                return Ok(false);
+            }
+            let is_current = Arc::ptr_eq(guest.roster(), &ROSTERS[self.roster].0);
+            // No gateway passes on an entry that is no higher than the slot's.
+            let is_new = |it: &Arc<Held>| is_current && it.entry().seq > self.view.seq(LIGHT);
+            let signed = guest.sign_update(NOW).filter(is_new);
+            if let Some(held) = &signed {
+                if std::mem::take(&mut is_late) {
+                    self.round += 2;
+                    self.show(1 - who, true);
+                }
+                let slot = held.entry().cell();
+                self.view.join(held.entry());
+                self.items.insert(slot, Held::new(Published { slot, ..held.published() }).unwrap());
+            }
+            self.round += Round::from(signed.is_some() || tries > 0);
+            if self.show(who, signed.is_none()) {
+                return Ok(true);
+            }
+        }
+        Err("P5: a process neither saved an update nor halted")
+    }
+
+    fn take(&mut self, step: Step) -> Result<(), Violation> {
+        self.steps.push(step);
+        let number = self.steps.len() as u8;
+        match step {
+            Step::Round => self.round += 1,
+            Step::Change => (self.roster, self.round) = (1, ROSTERS[1].0.first_round() + 1),
+            Step::Scan(who) => _ = self.show(who, true),
+            Step::Abandon(who) => self.processes[who].iter_mut().for_each(|Process(guest)| {
+                guest.handle_update(number.into(), vec![number].into(), None);
+                guest.cancel(number.into());
+            }),
+            Step::Strand(who) => {
+                self.show(who, true);
+                let Some(Process(guest)) = &mut self.processes[who] else { return Ok(()) };
+                guest.handle_update(number.into(), vec![0xff].into(), None);
+                (self.roster, self.round) = (1, ROSTERS[1].0.first_round() + 1);
+                if self.save(1 - who, number, vec![number].into())? {
+                    self.saved[0] = number;
+                } else {
+                    self.processes[who].iter_mut().for_each(|it| it.0.cancel(number.into()));
+                }
+            }
+            Step::Update(who) | Step::Claim(who) | Step::LateClaim(who) => {
+                let claims = Body::setting_claims(ROSTERS[self.roster].0.number(), &[number]);
+                let is_claim = !matches!(step, Step::Update(_));
+                if self.save(who, number, if is_claim { claims } else { vec![number].into() })? {
+                    self.saved[usize::from(is_claim)] = number;
+                }
+            }
+        }
+        let parts = |cell| world::parts(self.view.version(cell).digest);
+        ensure(parts(LIGHT)[0] == self.saved[0], "P1: an acknowledged value was replaced")?;
+        ensure(parts(self.view.newest_cell(LIGHT))[1] == self.saved[1], "C1: claims were erased")
+    }
+
+    /// Returns in how many runs a process halted.
+    fn search(&self, depth: usize) -> usize {
+        if depth == 0 {
+            return self.processes.iter().any(Option::is_none).into();
+        }
+        let calls = [Step::Scan, Step::Update, Step::Abandon, Step::Claim, Step::LateClaim];
+        let calls = calls.into_iter().flat_map(|call| [0, 1].map(call));
+        let changes = [Step::Change, Step::Strand(0), Step::Strand(1)];
+        let steps =
+            calls.chain([Step::Round]).chain(changes.into_iter().filter(|_| self.roster == 0));
+        let after = |step| {
+            let mut next = self.clone();
+            next.take(step).unwrap_or_else(|broken| panic!("{broken}, after {:?}", next.steps));
+            next.search(depth - 1)
+        };
+        steps.map(after).sum()
+    }
+}
+
+#[test]
+fn two_processes_that_run_in_turn_undo_nothing_of_each_others() {
+    let roster = &ROSTERS[0].0;
+    let start = |life| GuestKernel::new(roster.clone(), LIGHT, KEYS.clone(), Nonce([life; 12]));
+    let first = State {
+        processes: [0, 1].map(|life| Some(Process(start(life)))),
+        roster: 0,
+        round: roster.first_round() + 1,
+        view: View::empty(roster.slots()),
+        items: BTreeMap::new(),
+        steps: Vec::new(),
+        saved: [0; 2],
+    };
+    assert!(first.search(5) > 0);
+}
