@@ -5,7 +5,7 @@ mod gauge;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::{Held, Standing};
+use stillframe_kernel::Held;
 
 use self::gauge::{Gauge, Signs};
 use crate::agree::Stock;
@@ -28,8 +28,6 @@ const PASSED_TO_CUTTERS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Publisher {
-    /// The last entry signed, and when.
-    last: Option<(Arc<Held>, Time)>,
     /// Since when, and since which round, the slot has had an uncovered entry without rising.
     uncovered_since: Option<(Time, Round)>,
     certified: u64,
@@ -69,10 +67,14 @@ impl Publisher {
             self.uncovered_since =
                 (base.kernel.uncovered() > 0).then_some((base.cx.now, round + lag));
         }
+        // It may have been signed while the node was away.
+        if base.entry_in_flight().is_some() {
+            self.uncovered_since.get_or_insert((base.cx.now, round + lag));
+        }
         // Once the seqs have run out, no round helps an update. It waits for the next roster.
         let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
         if let Some(bytes) = bytes
-            && self.may_sign(base)
+            && base.may_sign()
             && self.has_reason(base)
             && is_own_turn(base, &stock.wave, bytes)
             && self.is_time(base, stock)
@@ -115,15 +117,9 @@ impl Publisher {
         }
     }
 
-    fn may_sign(&self, base: &Base) -> bool {
-        // An acknowledgment tells its client that the node no longer counts among the f.
-        let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        votes && base.kernel.may_sign()
-    }
-
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
-        let held = base.kernel.sign_update(base.cx.now)?;
-        (self.last, self.ready) = (Some((held.clone(), base.cx.now)), None);
+        let held = base.sign_update()?;
+        self.ready = None;
         stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)
     }
@@ -148,7 +144,7 @@ impl Publisher {
 
     fn has_reason(&self, base: &mut Base) -> bool {
         let uncovered = base.kernel.uncovered();
-        let Some((held, at)) = self.last.as_ref().filter(|_| uncovered > 0) else { return true };
+        let Some((held, at)) = base.last_entry().filter(|_| uncovered > 0) else { return true };
         if !may_cut(held.entry().seq, base.round()) {
             return true;
         }
@@ -160,7 +156,7 @@ impl Publisher {
         let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX });
         base.kernel.has_unsigned_update()
             && waits.is_none_or(|waits| {
-                base.cx.is_due(*at + doubled(self.patience(base), waits as u32, WAIT_MAX))
+                base.cx.is_due(at + doubled(self.patience(base), waits as u32, WAIT_MAX))
             })
     }
 
@@ -174,7 +170,7 @@ impl Publisher {
         // Updates that come faster than rounds end are no lone ones, and a wave can take several of them.
         let is_stream = wave.is_quiet() && (ready_in < round || ready_at <= base.pace.round_at);
         let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
-        let spaced_at = self.last.as_ref().map_or(Time::ZERO, |(_, at)| *at + space);
+        let spaced_at = base.last_entry().map_or(Time::ZERO, |(_, at)| at + space);
         let spaced_at = spaced_at.max(base.pace.queued_until);
         // Alone it would cost a message to every node, and be too late for the cut.
         let is_late =
@@ -200,7 +196,7 @@ impl Publisher {
         bytes: usize,
     ) -> bool {
         let (Some((mut held, _)), Some((since, since_round))) =
-            (self.last.clone(), self.uncovered_since)
+            (base.last_entry(), self.uncovered_since)
         else {
             return false;
         };
@@ -222,7 +218,7 @@ impl Publisher {
             // Or the updates that have come since would wait for a plea of their own.
             if is_prompt
                 && base.kernel.has_unsigned_update()
-                && self.may_sign(base)
+                && base.may_sign()
                 && is_own_turn(base, &stock.wave, bytes)
             {
                 held = self.sign(base, stock).unwrap_or(held);

@@ -63,6 +63,35 @@ fn it_votes_again_once_its_link_allows() {
     assert!(world.status(0).unwrap().unheard.is_empty());
 }
 
+#[test]
+fn an_entry_that_was_lost_while_it_was_away_is_sent_again_once_it_is_back() {
+    let mut world = fleet(0);
+    world.clients.loads[THIN].updates_per_second = 0.0;
+    // In a younger fleet its earlier entries would soon lapse, which also makes it sign again.
+    world.set_link_rate(THIN, None);
+    world.run_for(ms(15_000)).unwrap();
+    world.update(THIN);
+    world.run_for(ms(1000)).unwrap();
+    world.set_link_rate(THIN, Some(THIN_BITS));
+    world.run_for(ms(10_000)).unwrap();
+
+    let was_lost = Rc::new(Cell::new(false));
+    let seen = was_lost.clone();
+    world.filter(move |parcel, _| {
+        let is_sponsored = matches!(parcel.message, Message::Light(_));
+        let is_lost = matches!(&parcel.message, Message::Lifeline(it)
+            if matches!(**it, Lifeline::Entry(_) | Lifeline::Ask { entry: Some(_), .. }));
+        seen.set(seen.get() || is_lost);
+        if is_lost || is_sponsored { Verdict::Drop } else { Verdict::Pass }
+    });
+    let update = world.update(THIN);
+    world.run_until(ms(10_000), |_| was_lost.get()).unwrap();
+    assert!(was_lost.get());
+    world.set_link_rate(THIN, None);
+    world.run_until(ms(20_000), |world| world.clients.answer(update).is_some()).unwrap();
+    assert!(world.clients.answer(update).is_some());
+}
+
 /// Then f others die, and the load is light.
 fn needed() -> World {
     let mut world = fleet(0);

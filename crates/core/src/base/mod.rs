@@ -15,13 +15,13 @@ pub(crate) use pace::{Pace, RETRY_GAP_MAX, stagger};
 pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
 use rations::Rations;
-use stillframe_kernel::Kernel;
+use stillframe_kernel::{Held, Kernel, Standing};
 
-use crate::NodeId;
 use crate::context::Context;
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::stages::Stopwatch;
+use crate::{NodeId, Time};
 
 /// What an entry takes on the wire besides its value.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 86;
@@ -40,18 +40,42 @@ pub(crate) struct Base {
     /// The member that cuts first, whatever the round's draw says.
     incumbent: Option<NodeId>,
     pub rations: Rations,
+    /// The last entry that the node signed, and when. It is sent on from here whether or not the node is away.
+    last_entry: Option<(Arc<Held>, Time)>,
     orders: BTreeMap<Round, Arc<Order>>,
 }
 
 impl Base {
     pub fn new(cx: Context, kernel: Kernel) -> Self {
         let (pace, peers, stopwatch) = (Pace::new(&cx), Peers::new(&cx), Stopwatch::new(cx.now));
-        let (hidden, incumbent, rations, orders) = Default::default();
-        Self { cx, kernel, pace, peers, stopwatch, hidden, incumbent, rations, orders }
+        let (hidden, incumbent, rations, last_entry, orders) = Default::default();
+        Self { cx, kernel, pace, peers, stopwatch, hidden, incumbent, rations, last_entry, orders }
     }
 
     pub fn round(&self) -> Round {
         self.kernel.round()
+    }
+
+    pub fn may_sign(&self) -> bool {
+        // An acknowledgment tells its client that the node no longer counts among the f.
+        let votes = matches!(self.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
+        votes && self.kernel.may_sign()
+    }
+
+    pub fn sign_update(&mut self) -> Option<Arc<Held>> {
+        let held = self.kernel.sign_update(self.cx.now)?;
+        self.last_entry = Some((held.clone(), self.cx.now));
+        Some(held)
+    }
+
+    pub fn last_entry(&self) -> Option<(Arc<Held>, Time)> {
+        self.last_entry.clone()
+    }
+
+    /// The last entry, until the snapshot covers it.
+    pub fn entry_in_flight(&self) -> Option<&Arc<Held>> {
+        let shown = self.kernel.snapshot().view.seq(self.cx.me);
+        self.last_entry.as_ref().map(|(held, _)| held).filter(|it| it.entry().seq > shown)
     }
 
     pub fn order(&mut self, round: Round) -> Arc<Order> {

@@ -31,8 +31,7 @@ use crate::context::{doubled, shuffle};
 use crate::crypto::encode;
 use crate::gateway::SLOTS_BYTES;
 use crate::guest::{TAGS_PER_VOTER_MAX, distance};
-use crate::io::Standing;
-use crate::lattice::{Published, may_cut};
+use crate::lattice::may_cut;
 use crate::members::Members;
 use crate::message::guest::{MARKS_MAX, TO_GUEST_BYTES_MAX, ToGuest};
 use crate::message::{self, Proof};
@@ -114,8 +113,7 @@ struct Away {
     suspects: Members,
     race: Race,
     last: Option<Fetched>,
-    /// Its last entry, until a view shows it, and how many views on end have lacked the one that was asked for.
-    entry: Option<Published>,
+    /// How many views on end have lacked the entry that was asked for.
     misses: u32,
 }
 
@@ -338,7 +336,7 @@ impl Lifeline {
         let mut transfers = late.into_iter().chain(own).chain(away.race.late.take());
         let Some(transfer) = transfers.next() else { return };
         transfers.for_each(|loser| discard(base, board, &loser, &transfer.sources().collect()));
-        away.sign(base, Some(transfer.sponsor));
+        sign(base, Some(transfer.sponsor));
         let (now, (senders, liars)) = (base.cx.now, transfer.senders());
         // Nothing proves whether they or the sponsor lied, so it does without both.
         away.suspects.extend(liars.iter());
@@ -356,7 +354,6 @@ impl Lifeline {
         (away.tardy, away.failures, away.silences) = Default::default();
         away.callers = Members::default();
         let shown = base.kernel.snapshot().view.seq(base.cx.me);
-        away.entry.take_if(|entry| entry.seq <= shown);
         // A sponsor may serve views, and drop entries.
         away.misses = if awaited > shown { away.misses + 1 } else { 0 };
         self.order.rotate_left(usize::from(away.misses > 0 && away.misses.is_multiple_of(2)));
@@ -395,10 +392,12 @@ impl Lifeline {
         let Some(nonce) = nonce else { return };
         if away.errand.is_none() {
             // The updates that waited while it fell behind have no time for a second view.
-            away.last.is_none().then(|| away.sign(base, None));
+            away.last.is_none().then(|| sign(base, None));
             self.last_number += 1;
-            let (poll, entry) =
-                ((self.last_number, nonce, 1 + away.failures as u8), away.entry.clone());
+            let (poll, entry) = (
+                (self.last_number, nonce, 1 + away.failures as u8),
+                base.entry_in_flight().map(|it| it.published()),
+            );
             away.piece_bytes = away.piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES);
             away.errand =
                 Some(Errand::new(base.cx.now, &base.kernel, poll, away.piece_bytes, entry));
@@ -444,7 +443,7 @@ impl Lifeline {
             errand.transfer.as_ref()
         {
             if transfer.ends_with_entry(away.last.as_ref()) {
-                away.sign(base, Some(sponsor));
+                sign(base, Some(sponsor));
             }
             // Pieces queue behind what is stale. But they may also be lost, and a liar can send that for ever.
             let drained_at =
@@ -494,22 +493,19 @@ impl Away {
         base.cx.send_all(unaware.iter().collect(), Message::Away(true));
         self.reminded_at = base.cx.now;
     }
+}
 
-    /// R1 allows one entry for each snapshot. It is signed while the next view arrives, so that the rounds
-    /// have certified it by the time that the link is free for the view after that. With no `sponsor`, it
-    /// goes with the next ask.
-    fn sign(&mut self, base: &mut Base, sponsor: Option<NodeId>) {
-        // An acknowledgment tells its client that the node no longer counts among the f.
-        let votes = matches!(base.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        let is_out = self.entry.as_ref().is_some_and(|it| may_cut(it.seq, base.round()));
-        if votes
-            && base.kernel.waiting_bytes().is_some()
-            && (base.kernel.has_unsigned_update() || !is_out)
-            && let Some(held) = base.kernel.sign_update(base.cx.now)
-        {
-            self.entry = Some(held.published());
-            base.cx.send_all(Vec::from_iter(sponsor), message::Lifeline::Entry(held.published()));
-        }
+/// R1 allows one entry for each snapshot. It is signed while the next view arrives, so that the rounds
+/// have certified it by the time that the link is free for the view after that. With no `sponsor`, it
+/// goes with the next ask.
+fn sign(base: &mut Base, sponsor: Option<NodeId>) {
+    let is_out = base.entry_in_flight().is_some_and(|it| may_cut(it.entry().seq, base.round()));
+    if base.may_sign()
+        && base.kernel.waiting_bytes().is_some()
+        && (base.kernel.has_unsigned_update() || !is_out)
+        && let Some(held) = base.sign_update()
+    {
+        base.cx.send_all(Vec::from_iter(sponsor), message::Lifeline::Entry(held.published()));
     }
 }
 
