@@ -204,6 +204,30 @@ async fn a_site_that_was_demoted_serves_with_a_new_key() {
 }
 
 #[tokio::test]
+async fn a_second_process_on_a_light_sites_folder_is_refused() {
+    let cluster = running().await;
+    let listen = format!("--set=api.listen=127.0.0.1:{}", cluster.ports.api(7));
+    let mut second = Process::spawn(cluster.command(LIGHT).arg(listen));
+    assert!(!second.exit().await.success());
+    assert_says(second.log(), "another process is using");
+    cluster.update(LIGHT, "unharmed").await;
+}
+
+#[tokio::test]
+async fn an_opening_needs_only_one_entry_of_a_light_sites_rate() {
+    let cluster = running().await;
+    cluster.operate("roster limit 4 --gap-ms=3600000").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let (light, mut seq) = (cluster.client(LIGHT), 0);
+    // It has saved up for four.
+    for _ in 0..3 {
+        seq = light.update("first").await.unwrap().seq;
+    }
+    light.stamped(seq, 0).update("second").await.unwrap();
+    assert_eq!(refusal(light.update("too soon").await), (429, "rate_limited".into()));
+}
+
+#[tokio::test]
 async fn of_two_copies_of_a_light_site_that_write_one_stops() {
     let mut cluster = running().await;
     succeed(Command::new("cp").arg("-r").args([cluster.folder(LIGHT), cluster.folder(7)]));

@@ -24,7 +24,7 @@ use crate::Handle;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::fence::{Fence, Fences};
-use crate::handle::{Pending, Run, Saved, Stopped};
+use crate::handle::{Pending, Purpose, Run, Saved, Stopped};
 use crate::line::Turn;
 use crate::stamp::{Inherited, Stamp, Stamps, Verdict};
 use crate::ticket::{Position, Ticket, Tickets, stale};
@@ -373,6 +373,8 @@ impl Passed<'_> {
         });
         if let Some((stamp, mut stamps)) = opening {
             stamps.open(stamp, saved.seq);
+            // A light site admitted the opening on the wait for one entry.
+            let _credit = gate.handle.choose(Purpose::Credit, &chosen::none()).await?;
             stamps.reach(gate.save_again(run).await?.seq);
             stamps.give_out(stamp, saved.seq);
         }

@@ -41,6 +41,7 @@ mod samples;
 pub mod shared;
 mod spread;
 pub mod stages;
+mod stall;
 mod turnout;
 pub mod window;
 

@@ -22,6 +22,8 @@ pub enum Purpose {
     Updates,
     /// Until it is cancelled, give every newer view of the slots to [`Inbox::advanced`].
     Watch,
+    /// Until it is cancelled, a light site may be one entry ahead of its rate.
+    Credit,
 }
 
 /// A refusal waits for word of a later roster for this much of its request's time.

@@ -29,6 +29,7 @@ use crate::io::Halt;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq};
 use crate::message::Tags;
 use crate::message::guest::{Errand, MARKS_MAX, Tagged, ToGateway, ToGuest};
+use crate::stall::Wait;
 use crate::{NodeId, RequestId, Roster, Snapshot, Time};
 
 /// [`Errand::lane`] of each kind of request.
@@ -95,6 +96,11 @@ pub struct Guest {
     singly_until: Time,
     hard_until: Time,
     entries: Budget,
+    /// The request that allows one entry beyond that budget.
+    credit: Option<RequestId>,
+    /// How long updates have waited, by which time, and how many of their errands gateways have met.
+    stall: (Wait, Time),
+    errands_met: u64,
     /// The slots and the height of the last view that came for watches.
     watched: Option<(Chosen, Height)>,
     has_rejoined: bool,
@@ -121,6 +127,9 @@ impl Guest {
             singly_until: Time::ZERO,
             hard_until: Time::ZERO,
             entries: Budget::default(),
+            credit: None,
+            stall: Default::default(),
+            errands_met: 0,
             watched: None,
             has_rejoined: false,
             is_retired: false,
@@ -152,9 +161,15 @@ impl Guest {
         self.kernel.handle_watch(request, chosen);
     }
 
+    /// Until it is cancelled, the site may be one entry ahead of its rate. Later entries wait the longer.
+    pub fn handle_credit(&mut self, request: RequestId) {
+        self.credit = Some(request);
+    }
+
     pub fn handle_cancel(&mut self, request: RequestId) {
         use GuestOutput::{Scanned, Updated};
         self.outputs.retain(|it| !matches!(it, Scanned { request: of, .. } | Updated { request: of, .. } if *of == request));
+        self.credit.take_if(|it| *it == request);
         self.kernel.cancel(request);
     }
 
@@ -264,6 +279,7 @@ impl Guest {
                 job.errand.is_met_by(&snapshot) || lane == UPDATES && self.is_convicted()
             })?;
             let job = self.finish(now, lane, Some(link))?;
+            self.errands_met += u64::from(lane == UPDATES);
             (lane == WATCHES).then(|| self.watched = Some((job.chosen, snapshot.height())));
         }
         if self.kernel.poll().is_none() {
@@ -325,6 +341,7 @@ impl Guest {
         if self.is_retired {
             return;
         }
+        self.stall = (self.wait_by(now), now);
         self.plan_poll(now);
         self.plan_update(now);
         self.plan_watch(now);
@@ -391,10 +408,11 @@ impl Guest {
     /// One entry is out at a time, at the roster's rate. Updates that come meanwhile share the next.
     fn is_entry_due(&mut self, now: Time) -> bool {
         let Some(gap) = self.roster().light_gap(self.me) else { return false };
+        let saved = ENTRIES_SAVED + u32::from(self.credit.is_some());
         self.jobs[UPDATES].is_none()
             && self.kernel.overdue().is_none()
             && has_seq(self.kernel.height().round + 1)
-            && self.is_due(now, self.entries.ready_at(gap * ENTRIES_SAVED))
+            && self.is_due(now, self.entries.ready_at(gap * saved))
     }
 
     fn plan_update(&mut self, now: Time) {

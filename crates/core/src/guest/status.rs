@@ -7,11 +7,11 @@ use stillframe_kernel::DATE_HOLDS_FOR;
 
 use super::{ENTRIES_SAVED, Guest, SCANS, UPDATES};
 use crate::io::Standing;
+use crate::stall::Wait;
 use crate::{Salvage, Snapshot, Status, Time};
 
 /// A status rests on a poll that began at most this long ago, or waits about as long for a new one.
 const RECENT: Duration = Duration::from_secs(1);
-const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 impl Guest {
     /// Has a poll begin unless one was served just now. Returns until when [`Guest::status`] is worth
@@ -36,14 +36,24 @@ impl Guest {
         self.links.unlisted_in
     }
 
+    /// Between an idle guest's polls, the last one stands.
+    fn has_quorum(&self, now: Time) -> bool {
+        let is_late = self.jobs[SCANS].as_ref().is_some_and(|job| now >= job.began_at + RECENT);
+        self.served_at.is_some_and(|at| now < at + DATE_HOLDS_FOR || !is_late)
+    }
+
+    /// The waits of all its updates add up, since each client may give up before the site counts as stalled.
+    pub(super) fn wait_by(&self, now: Time) -> Wait {
+        let ((mut wait, since), is_waiting) = (self.stall.clone(), self.jobs[UPDATES].is_some());
+        let work = (is_waiting, self.errands_met);
+        wait.note(now, now.saturating_sub(since), self.has_quorum(now), work);
+        wait
+    }
+
     /// A guest does not know how the voters are. Its `lead` is its gateway.
     pub fn status(&self, now: Time) -> Status {
         let quorum_heard_ago = self.served_at.map(|at| now.saturating_sub(at));
-        // Between an idle guest's polls, the last one stands.
-        let is_late = self.jobs[SCANS].as_ref().is_some_and(|job| now >= job.began_at + RECENT);
-        let has_quorum = quorum_heard_ago.is_some_and(|ago| ago < DATE_HOLDS_FOR || !is_late);
-        let update = self.jobs[UPDATES].as_ref();
-        let stalled = has_quorum && update.is_some_and(|job| now > job.began_at + STALLED_AFTER);
+        let (has_quorum, stalled) = (self.has_quorum(now), self.wait_by(now).is_stalled());
         let has_caught_up =
             self.served_at.is_some() && (self.has_rejoined || self.kernel.own_slot().is_empty());
         let empty = || Arc::new(Snapshot::genesis(self.roster()));

@@ -4,15 +4,12 @@ use std::time::Duration;
 
 use super::LOOK_EVERY;
 use crate::Time;
+use crate::stall::{Wait, Work};
 
 /// A node that looks this much later than it meant to was paused.
 const PAUSED_AFTER: Duration = Duration::from_secs(1);
 /// What waited in its sockets meanwhile has been read this long after.
 const BACKLOG_TAKES: Duration = Duration::from_millis(500);
-/// The default timeout of an operation.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
-/// A node that clients have stopped asking cannot show that it is well again.
-const STALLED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub(crate) struct Vitals {
@@ -23,17 +20,6 @@ pub(crate) struct Vitals {
     /// From then on, a new certificate was made lately. Until then it may be one that this node missed.
     in_step_at: Option<Time>,
     waits: [Wait; 3],
-}
-
-/// Whether one kind of work waits, and a number that changes whenever some of it is done.
-type Work = (bool, u64);
-
-#[derive(Clone, Default)]
-struct Wait {
-    done: u64,
-    /// For how long, in all, work has waited since any was done.
-    span: Duration,
-    seen_at: Time,
 }
 
 impl Vitals {
@@ -53,12 +39,8 @@ impl Vitals {
 
     /// Waiting counts only while the node `is_able`, since otherwise its cause is known.
     pub fn note_work(&mut self, now: Time, is_able: bool, work: [Work; 3]) {
-        for (wait, (is_waiting, done)) in self.waits.iter_mut().zip(work) {
-            if !is_able || done != wait.done || now > wait.seen_at + STALLED_FOR {
-                *wait = Wait { done, span: Duration::ZERO, seen_at: now };
-            } else if is_waiting {
-                (wait.span, wait.seen_at) = (wait.span + LOOK_EVERY, now);
-            }
+        for (wait, work) in self.waits.iter_mut().zip(work) {
+            wait.note(now, LOOK_EVERY, is_able, work);
         }
     }
 
@@ -77,6 +59,6 @@ impl Vitals {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.waits.iter().any(|wait| wait.span >= STALLED_AFTER)
+        self.waits.iter().any(Wait::is_stalled)
     }
 }

@@ -1,6 +1,7 @@
 //! Runs a light site or an observer. It has two threads, no peer port and no log.
 
 use std::collections::HashMap;
+use std::fs::{File, TryLockError};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let _span = tracing::error_span!("node", slot = me).entered();
     let signals = clients::Signals::catch()?;
     clients::check_api(&api)?;
+    let _lock = roster.limits(me).map(|_| lock_folder(&config)).transpose()?;
     let listener = listen(api.listen, "clients")?;
     let files = Shares::of_process(roster.voters().len().min(DIALLED_MAX));
 
@@ -101,6 +103,19 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     outcome.and(server.join().expect("a panic ends the process"))?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Two processes on one folder would sign with one key, which can cost a light site that key.
+fn lock_folder(config: &GuestConfig) -> Result<Option<File>> {
+    let folder = config.folder.settings().with_file_name(".");
+    let opened = File::open(&folder).map_err(TryLockError::Error);
+    match opened.and_then(|file| file.try_lock().map(|()| file)) {
+        Err(TryLockError::WouldBlock) => {
+            anyhow::bail!("another process is using {}: stop it first", folder.display())
+        }
+        // Unlike a voter, a guest may run from any file system.
+        locked => Ok(locked.inspect_err(|it| tracing::warn!("cannot lock the folder: {it}")).ok()),
+    }
 }
 
 struct Driver {
@@ -163,6 +178,7 @@ impl Driver {
             Command::Choose { request, purpose, slots } => match purpose {
                 Purpose::Scan => self.core.handle_scan(request, slots),
                 Purpose::Updates => _ = self.for_updates.insert(request, slots),
+                Purpose::Credit => self.core.handle_credit(request),
                 Purpose::Watch => self.core.handle_watch(request, slots),
             },
             Command::Cancel { request } => {

@@ -1,0 +1,11 @@
+# No program could open a slow light site's slot
+
+**Found by** a model tester. With a gap of 6 s, every opening got 429 or 504, and the running program was shut out too.
+
+**Cause.** An opening is saved twice, but was admitted on the wait for one entry. Each try spent what the next needed.
+
+**Fix.** The second entry goes at once, on credit, and the entry after it waits the longer. Voters allow that much already.
+
+**Not chosen.** To refuse an opening until two entries are due. A program that writes as often as it may would never let that happen.
+
+**Test.** `an_opening_needs_only_one_entry_of_a_light_sites_rate`.
