@@ -44,6 +44,11 @@ pub trait Machine {
     /// While this is set, updates wait and nothing is signed. A liar need not heed it.
     fn hold_updates(&mut self, _are_held: bool) {}
 
+    /// The seq of the last entry that it has signed under this roster, or 0.
+    fn signed_seq(&self) -> Seq {
+        0
+    }
+
     /// Whether a further update would only replace one that is not to be signed yet. If so, it need
     /// not be handled until just before the next [`Machine::advance`].
     fn can_updates_wait(&self) -> bool {

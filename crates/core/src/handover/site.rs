@@ -265,6 +265,10 @@ impl Machine for Site {
         self.node.base.kernel.handle_update(request, value);
     }
 
+    fn signed_seq(&self) -> crate::lattice::Seq {
+        self.node.base.kernel.signed_seq()
+    }
+
     fn hold_updates(&mut self, are_held: bool) {
         self.node.base.kernel.hold_updates(are_held);
     }

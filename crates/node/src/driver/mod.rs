@@ -105,6 +105,7 @@ impl<P: Machine> Driver<P> {
         self.greeter.check_for_twin()?;
         self.core.hold_updates(self.greeter.is_on_probation());
         self.core.advance(self.clock.now());
+        self.greeter.note_signed(self.core.signed_seq());
         self.carry_out()?;
         self.requests.let_updates_wait(self.core.can_updates_wait());
         if self.reporter.deadline() <= now {

@@ -10,6 +10,7 @@ use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
 use stillframe_core::handover::Progress;
+use stillframe_core::lattice::Seq;
 use stillframe_core::message::Lane;
 
 use super::hello::{self, Hello};
@@ -57,6 +58,11 @@ impl Greeter {
     /// Whether this process must not sign yet, since it may be a copy of one that runs.
     pub fn is_on_probation(&self) -> bool {
         self.0.lock().twins.is_on_probation(Instant::now())
+    }
+
+    /// Takes the seq of this process's last entry, or 0.
+    pub fn note_signed(&self, seq: Seq) {
+        self.0.lock().twins.note_signed(seq);
     }
 
     /// Fails if this process must give way to another.

@@ -3,8 +3,10 @@
 //! Each process has a random **life**, and shows peers a **card** that names it. A peer hands each
 //! card back at that member's next connection, so twins get each other's. Each then adds to its card
 //! the other's life, and how old it was itself when it first saw that. A process that gets back its own
-//! life on another's card knows that the other ran after it began. Both compare the same ages and times
-//! of starting, so just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
+//! life on another's card knows that the other ran after it began. Both compare the same [`Title`]s,
+//! so just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
+
+mod title;
 
 use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +18,9 @@ use stillframe_config::Config;
 use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{SecretKeys, encode};
+use stillframe_core::lattice::Seq;
+
+use self::title::Title;
 
 /// After a process first meets a peer, a twin that runs has this long to be found out.
 const PROBATION: Duration = Duration::from_secs(3);
@@ -24,12 +29,17 @@ const POLLS_WITHIN: Duration = Duration::from_secs(2);
 const ROUND_TRIPS: u32 = 4;
 const PROBATION_MAX: Duration = Duration::from_secs(10);
 
-/// Twins that run together first see each other within this time.
-const SIGHTINGS_APART_MAX: Duration = Duration::from_secs(60);
+/// A peer sets this bit of [`Card::round_trip_ms`] if it has lately met the key in two places. The card
+/// may be of the recipient's own last life, and says nothing of the other place.
+const CONTESTED: u16 = 1 << 15;
 
 type Life = [u8; 12];
 /// Names the folder and the port that a process holds. Two that share either cannot both run.
 type Place = [[u8; 4]; 2];
+
+fn are_apart(one: Place, other: Place) -> bool {
+    one[0] != other[0] && one[1] != other[1]
+}
 
 pub fn place(config: &Config) -> io::Result<Place> {
     let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
@@ -60,27 +70,21 @@ struct Face {
     born: u64,
     /// Another life with this key, or zeros.
     other: Life,
-    /// This life's age when it first saw that one, in microseconds.
-    age: u64,
+    /// What this life has to set against that one.
+    title: Title,
 }
 
 impl Face {
-    /// Each names the other. Their ages are taken at two moments, so they cannot order two starts that are
-    /// closer than those. Wall clocks can, and count unless the ages show them to be wrong.
-    fn began_before(&self, twin: &Self) -> bool {
+    /// Each names the other.
+    fn prevails_over(&self, twin: &Self) -> bool {
         let by_clocks = i128::from(twin.born) - i128::from(self.born);
-        let by_ages = i128::from(self.age) - i128::from(twin.age);
-        // Neither saw the other before that began.
-        let is_possible = (-i128::from(twin.age)..=self.age.into()).contains(&by_clocks);
-        let is_close = by_clocks.abs_diff(by_ages) <= SIGHTINGS_APART_MAX.as_micros();
-        let lead = if is_possible && is_close { by_clocks } else { by_ages };
-        (lead, self.life) > (0, twin.life)
+        (self.title.lead_over(twin.title, by_clocks), self.life) > (0, twin.life)
     }
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "another process is signing for slot {0} with this node's key, and began before this one: \
+    "another process is signing for slot {0} with this node's key, and this one gives way: \
      stop the copy, or replace the key if it was stolen"
 )]
 pub struct Twin(NodeId);
@@ -93,8 +97,9 @@ pub struct Twins {
     began: Instant,
     born: u64,
     first_met_at: Option<Instant>,
-    /// This process's age when it first saw each other life with its key.
-    ages: HashMap<Life, u64>,
+    /// This process's title by age against each other life with its key, and its title once it has signed.
+    ages: HashMap<Life, Title>,
+    signed: Option<Title>,
     /// Which of those each peer handed back last.
     returned: HashMap<NodeId, Life>,
     /// Whether one of them began in another place, and so may still run.
@@ -102,9 +107,11 @@ pub struct Twins {
     /// Each peer's round trip to such a one, or zero.
     round_trips_ms: HashMap<NodeId, u16>,
     probation: Duration,
-    has_elder: bool,
+    must_give_way: bool,
     /// The card that each peer showed last.
     held: HashMap<NodeId, Card>,
+    /// When each last showed one from another place than the one before.
+    moved_at: HashMap<NodeId, Instant>,
     /// The life that each peer showed last by UDP.
     in_session: HashMap<NodeId, Life>,
     /// The peers that have shown another since, by TCP.
@@ -127,7 +134,9 @@ impl Twins {
             has_rival: false,
             round_trips_ms: HashMap::new(),
             probation: PROBATION,
-            has_elder: false,
+            must_give_way: false,
+            signed: None,
+            moved_at: HashMap::new(),
             held: HashMap::new(),
             in_session: HashMap::new(),
             replaced: BTreeSet::new(),
@@ -138,8 +147,10 @@ impl Twins {
         blake3::keyed_hash(&self.key, &encode(face))
     }
 
-    fn face(&self, other: Life, age: u64) -> Face {
-        Face { life: self.life, place: self.place, born: self.born, other, age }
+    fn face(&self, other: Life, age: Title) -> Face {
+        // With no other life to name, the card stays the same, which spares handshakes a second try.
+        let title = self.signed.filter(|_| other != Life::default()).unwrap_or(age);
+        Face { life: self.life, place: self.place, born: self.born, other, title }
     }
 
     /// This process's card, and the one that goes back to `peer`.
@@ -148,7 +159,16 @@ impl Twins {
             self.returned.get(&peer).map(|life| (*life, self.ages[life])).unwrap_or_default();
         let face = self.face(other, age);
         let own = Card { face, tag: self.tag(&face).into(), round_trip_ms: 0 };
-        [own, self.held.get(&peer).copied().unwrap_or_default()]
+        let mut theirs = self.held.get(&peer).copied().unwrap_or_default();
+        if self.moved_at.get(&peer).is_some_and(|at| at.elapsed() < PROBATION_MAX) {
+            theirs.round_trip_ms |= CONTESTED;
+        }
+        [own, theirs]
+    }
+
+    /// Takes the seq of this process's last entry, or 0.
+    pub fn note_signed(&mut self, seq: Seq) {
+        self.signed = self.signed.or((seq > 0).then(|| Title::signed(seq)));
     }
 
     /// Takes what `peer` made with [`Twins::cards_for`]. Returns whether it is another process than
@@ -159,19 +179,19 @@ impl Twins {
         [theirs, returned]: [Card; 2],
         round_trip: Duration,
     ) -> bool {
-        self.first_met_at.get_or_insert_with(Instant::now);
+        let in_touch = self.first_met_at.get_or_insert_with(Instant::now).elapsed();
         self.round_trips_ms.entry(peer).or_default();
         let Card { face, tag, round_trip_ms } = returned;
         if self.tag(&face) == tag && face.life != self.life {
-            let age = self.began.elapsed().as_micros() as u64;
+            let age = Title::aged(self.began.elapsed(), in_touch);
             let age = *self.ages.entry(face.life).or_insert(age);
             self.returned.insert(peer, face.life);
-            if face.place[0] != self.place[0] && face.place[1] != self.place[1] {
+            if are_apart(face.place, self.place) || round_trip_ms & CONTESTED != 0 {
                 self.has_rival = true;
-                self.round_trips_ms.insert(peer, round_trip_ms);
+                self.round_trips_ms.insert(peer, round_trip_ms & !CONTESTED);
             }
-            self.has_elder |=
-                face.other == self.life && face.began_before(&self.face(face.life, age));
+            self.must_give_way |=
+                face.other == self.life && face.prevails_over(&self.face(face.life, age));
         }
         if self.has_rival {
             self.probation = probation(self.round_trips_ms.values().copied().collect());
@@ -183,8 +203,11 @@ impl Twins {
         };
         // A greeting that changes costs a handshake by UDP another try, so the first measure stays.
         let measured = self.held.get(&peer).filter(|last| last.face.life == life);
-        let round_trip_ms = measured
-            .map_or(round_trip.as_millis().try_into().unwrap_or(u16::MAX), |it| it.round_trip_ms);
+        let latest = round_trip.as_millis().min(u128::from(!CONTESTED)) as u16;
+        let round_trip_ms = measured.map_or(latest, |it| it.round_trip_ms);
+        if self.held.get(&peer).is_some_and(|last| are_apart(last.face.place, theirs.face.place)) {
+            self.moved_at.insert(peer, Instant::now());
+        }
         self.held
             .insert(peer, Card { round_trip_ms, ..theirs })
             .is_some_and(|last| last.face.life != life)
@@ -207,7 +230,7 @@ impl Twins {
     }
 
     pub fn check(&self) -> Result<(), Twin> {
-        if self.has_elder { Err(Twin(self.me)) } else { Ok(()) }
+        if self.must_give_way { Err(Twin(self.me)) } else { Ok(()) }
     }
 }
 
@@ -252,7 +275,8 @@ mod tests {
         let mut twins = seconds.map(|(_, born)| Twins { born: born * 1_000_000, ..process(1, 0) });
         let lives = [twins[1].life, twins[0].life];
         for ((twin, other), (age, _)) in twins.iter_mut().zip(lives).zip(seconds) {
-            twin.ages.insert(other, age * 1_000_000);
+            let age = Duration::from_secs(age);
+            twin.ages.insert(other, Title::aged(age, age));
         }
         let mut peer = process(0, 0);
         (0..6).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
@@ -271,6 +295,37 @@ mod tests {
         assert_eq!(stops([(5, 4000), (1, 400)]), [false, true]);
         assert_eq!(stops([(5, 4000), (1, 3998)]), [false, true]);
         assert_eq!(stops([(900, 21), (2, 20)]), [false, true]);
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_count_if_both_have_only_just_met_their_peers() {
+        let (mut peer, mut twins) = (process(0, 0), [process(1, 50), process(1, 30)]);
+        twins[1].born -= 45_000_000;
+        (0..6).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
+        assert_eq!(twins.map(|twin| twin.check().is_err()), [false, true]);
+    }
+
+    #[test]
+    fn a_standby_that_has_signed_goes_on_since_its_original_must_stop() {
+        for seq_of_original in [0, 10] {
+            let (mut peer, mut twins) = (process(0, 60), [process(1, 60), process(1, 0)]);
+            twins[0].note_signed(seq_of_original);
+            twins.iter_mut().for_each(|twin| meet(&mut peer, twin));
+            twins[1].note_signed(20);
+            (0..4).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
+            assert_eq!(twins.map(|twin| twin.check().is_err()), [true, false]);
+        }
+    }
+
+    #[test]
+    fn a_copy_waits_at_each_start_even_if_it_gets_its_own_last_card_back() {
+        let (mut peer, mut copy, began) = (process(0, 60), process(1, 0), Instant::now());
+        meet(&mut peer, &mut process(1, 60));
+        for _ in 0..3 {
+            copy = Twins { place: copy.place, ..process(1, 0) };
+            meet(&mut peer, &mut copy);
+            assert!(copy.is_on_probation(began));
+        }
     }
 
     #[test]
@@ -348,7 +403,7 @@ mod tests {
     #[test]
     fn another_member_cannot_make_a_card() {
         let (mut liar, mut node) = (process(0, 1), process(1, 0));
-        liar.ages.insert(node.life, u64::MAX);
+        liar.ages.insert(node.life, Title::signed(Seq::MAX));
         liar.returned.insert(1, node.life);
         node.handle_cards(0, [liar.cards_for(1)[0]; 2], Duration::ZERO);
         assert!(node.check().is_ok() && !node.is_on_probation(node.began));
