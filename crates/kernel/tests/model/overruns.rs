@@ -1,7 +1,7 @@
 //! H12: a member has served roster 0 in a quorum of restored disks, which no search has, and enters roster 1.
 
 use stillframe_kernel::lattice::{Ballot, Entry, Height, Round, View, seq_of};
-use stillframe_kernel::{Entrance, Freshness, Standing};
+use stillframe_kernel::{Effect, Entrance, Freshness, Standing};
 
 use crate::member::Member;
 use crate::refusals::{ballot_for, entrance, view_of};
@@ -59,6 +59,18 @@ fn an_old_certificate_draws_no_second_value_for_a_seq() {
         assert_eq!(member.kernel.served_past_end(), Some(0));
         assert_ne!(member.kernel.standing(), Standing::Voting);
     }
+}
+
+#[test]
+fn a_value_that_has_waited_since_before_a_standbys_is_dropped() {
+    let mut member = Member::voting(OWNER, 4);
+    member.kernel.handle_update(1, vec![1].into());
+    member.enter(&entrance());
+    let view = view_with(&[entry(OWNER, seq_of(round(2)), 9)]);
+    member.adopt(ballot(2, &view), &view);
+    assert_eq!(member.kernel.waiting_bytes(), None);
+    let mut effects = std::iter::from_fn(|| member.kernel.poll_effect());
+    assert!(effects.any(|it| matches!(it, Effect::Displaced { .. })));
 }
 
 #[test]

@@ -88,7 +88,9 @@ impl State {
         let certified = guest.check_certificate(NOW, &certificate).unwrap();
         guest.take_view(&certified, &self.items, None).unwrap();
         let effects = Vec::from_iter(std::iter::from_fn(|| guest.poll_effect()));
-        self.processes[who].take_if(|_| effects.iter().any(|it| matches!(it, Effect::Halt(_))));
+        self.processes[who].take_if(|_| {
+            effects.iter().any(|it| matches!(it, Effect::Halt(_) | Effect::Displaced { .. }))
+        });
         effects.iter().any(|it| matches!(it, Effect::Updated { .. }))
     }
 
@@ -99,9 +101,6 @@ impl State {
         let mut is_late = matches!(self.steps.last(), Some(Step::LateClaim(_)));
         for tries in 0..8 {
             let Some(Process(guest)) = &mut self.processes[who] else { return Ok(false) };
-            if !guest.has_updates() {
-                return Ok(false);
-            }
             let is_current = Arc::ptr_eq(guest.roster(), &ROSTERS[self.roster].0);
             // No gateway passes on an entry that is no higher than the slot's.
             let is_new = |it: &Arc<Held>| is_current && it.entry().seq > self.view.seq(LIGHT);
