@@ -30,7 +30,7 @@ All were seen on 185dbc90.
 | `firewalls` | Where paths lose packets of over 1,280 bytes in silence, three guests finished 10 calls while the voters finished 6,488 | Fixed |
 | `names` | A guest looked its voter's name up at every dial. With DNS down, it was lost once that voter restarted | Fixed |
 | `away` | An observer's status page gave a value of 16.5 s an age of at most 81 ms, which was the next value's | Fixed |
-| `thin-guest` | A light site on 200 kbit/s never finished a scan of 256 KiB. It asked one voter after another, and their answers shared its link | Eased, and [still open](../docs/limits.md#stalls) |
+| `thin-guest` | A light site on 200 kbit/s never finished a scan of 256 KiB. It asked one voter after another, and their answers shared its link | Eased, and [still open](../docs/limits.md#known-issues) |
 
 These are single runs of that last case. The draft had the change that landed.
 

@@ -1,64 +1,71 @@
-"""Runs each open bug's script, and expects it to fail. docs/dev/testing.md says how they are written."""
+"""Runs each script in bugs/, and expects what cases.toml says. See docs/dev/testing.md."""
 
 import os
-import subprocess
-import sys
+import re
+import tomllib
 from pathlib import Path
 
 import pytest
+from harness.sandbox import BUG_SHOWED, HELD, MISSED_RACE, run_apart
+from harness.steps import CONTROL, REPO
 
 HERE = Path(__file__).resolve().parent
-REPO = HERE.parents[1]
-SCRIPTS = sorted(path for path in HERE.glob("*/*.py") if os.access(path, os.X_OK))
-LIMIT_SECONDS = 200
-APART = [
-    "unshare",
-    "--net",
-    "--mount",
-    "--pid",
-    "--fork",
-    "--kill-child",
-    "--mount-proc",
-]
-
-each_script = pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
+STATES: dict[str, str] = tomllib.loads((HERE / "cases.toml").read_text())
 
 
 class BrokenPromise(Exception):
-    pass
+    """The only failure that is expected."""
 
 
-@each_script
-def test_the_known_issues_list_it(script: Path) -> None:
-    assert f"`{script.stem}`" in (REPO / "docs/limits.md").read_text()
+MARKS = {
+    "open": [pytest.mark.xfail(raises=BrokenPromise, strict=True)],
+    "racy": [pytest.mark.xfail(raises=BrokenPromise, strict=False)],
+    "fixed": [],
+}
 
 
-# It is not strict, since many of the bugs are races.
-@pytest.mark.xfail(raises=BrokenPromise, strict=False)
-@each_script
-def test_the_promise_holds(script: Path) -> None:
-    programs = Path(os.environ["STILLFRAME"]).resolve().parent
-    start = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "-", sys.executable]
-    done = subprocess.run(
-        [
-            "timeout",
-            "--signal=KILL",
-            str(LIMIT_SECONDS),
-            *APART,
-            *start,
-            script,
-            programs,
-        ],
-        env=os.environ | {"REPO": str(REPO), "PYTHON": sys.executable},
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        errors="replace",
-        check=False,
-    )
-    print(done.stdout)
-    if done.returncode == 1:
-        raise BrokenPromise(done.stdout)
-    if done.returncode != 0:
-        pytest.skip(f"{script.stem} did not reach its case: {done.stdout[-200:]}")
+def check(script: Path, is_racy: bool) -> None:
+    status = run_apart(script, Path(os.environ["STILLFRAME"]))
+    if status == BUG_SHOWED:
+        raise BrokenPromise
+    if status == MISSED_RACE and is_racy:
+        pytest.skip(f"{script.stem} missed its race")
+    assert status == HELD, "the set-up is broken"
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(it, marks=MARKS["fixed" if CONTROL else state])
+        for it, state in STATES.items()
+    ],
+)
+def test_the_promise_holds(name: str) -> None:
+    check(HERE / f"bugs/{name}.py", STATES[name] == "racy")
+
+
+@pytest.mark.parametrize(
+    "source", ["import missing", "def case(): 1 / 0", "raise SystemExit(1)"]
+)
+def test_a_broken_script_passes_for_no_bug(source: str, tmp_path: Path) -> None:
+    script = tmp_path / "broken.py"
+    script.write_text(source)
+    with pytest.raises(AssertionError, match="the set-up is broken"):
+        check(script, is_racy=True)
+
+
+def test_each_script_has_a_state() -> None:
+    assert {it.stem for it in HERE.glob("bugs/*.py")} == set(STATES)
+
+
+def test_the_known_issues_name_just_the_expected_failures() -> None:
+    expected = {name for name, state in STATES.items() if state != "fixed"}
+    for file in REPO.glob("crates/*/tests/**/*.rs"):
+        for name in re.findall(
+            r"#\[should_panic.*\s+(?:async )?fn (\w+)", file.read_text()
+        ):
+            if file.stem == "known_issues" or name.startswith("known_issue_"):
+                expected.add(name)
+    issues = (REPO / "docs/limits.md").read_text().split("## Known issues")[1]
+    # Names of tests have at least four words, unlike those of errors and settings.
+    assert set(re.findall(r"`((?:[a-z0-9]+_){3,}[a-z0-9]+)`", issues)) == expected

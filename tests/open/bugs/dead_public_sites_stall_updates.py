@@ -1,0 +1,32 @@
+"""A fleet behind NAT with f+1 public sites tolerates the death of f of them.
+
+Steps: of 40 sites in three regions, on round trips of 40 ms, 14 are public. 13 of those are killed.
+Got: updates under way time out, and on a busy machine later ones too.
+See journal/bugs/public-sites-die-together.md.
+Control: 13 hidden sites are killed.
+"""
+
+import time
+
+from harness.fleet import kill, need_running, on_lines, start
+from harness.load import Load
+from harness.network import Line, delay
+from harness.steps import CONTROL, MissedRace, Verdict
+
+SITES, FAULTS = 40, 13
+
+
+def case() -> Verdict:
+    lines = [Line(it, is_hidden=it > FAULTS) for it in range(SITES)]
+    delay(lines, 20)
+    sites = start(on_lines(lines, regions=3))
+    time.sleep(6)  # They find out which are hidden.
+    load = Load(sites)
+    if load.failures(sites, after=0, seconds=6):
+        raise MissedRace("calls failed with no fault")
+    dead = sites[-FAULTS:] if CONTROL else sites[:FAULTS]
+    left = [it for it in sites if it not in dead]
+    kill(dead)
+    failed = load.failures(left, after=5, seconds=16)
+    need_running(left)
+    return bool(failed), f"{len(failed)} calls failed from 5 s after the deaths"

@@ -1,0 +1,1 @@
+"""What the scripts of the open bugs share. See docs/dev/testing.md."""

@@ -1,0 +1,80 @@
+"""A Mosquitto broker, and the bridge from it to a site's slot."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from harness.fleet import PROGRAM, Site, value
+from harness.network import MIDDLE
+from harness.steps import must, reach, run, spawn
+
+# An address that only the bridge uses, so that its link can be cut alone.
+BRIDGE_DIALS = "127.0.0.2"
+
+
+def start_broker(*settings: str) -> subprocess.Popen[bytes]:
+    lines = "user root", "listener 1883", "allow_anonymous true", *settings
+    Path("mosquitto.conf").write_text("\n".join(lines) + "\n")
+    broker = spawn("broker", "/usr/sbin/mosquitto", "-c", "mosquitto.conf")
+    reach(
+        lambda: (
+            run("mosquitto_pub", "-h", "127.0.0.1", "-t", "probe", "-n").returncode == 0
+        ),
+        "the broker listens",
+    )
+    return broker
+
+
+def publish(topic: str, payload: str, retain: bool = False) -> None:
+    must(
+        "mosquitto_pub",
+        "-h",
+        "127.0.0.1",
+        "-q",
+        1,
+        "-t",
+        topic,
+        "-m",
+        payload,
+        *["-r"] * retain,
+    )
+
+
+class Bridge:
+    """Runs `stillframe mqtt` for the topics under `site/`."""
+
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        options = f"--broker=mqtt://{BRIDGE_DIALS}", "--topic=site/#"
+        self.process = spawn("bridge", PROGRAM, "mqtt", "--node", site.url, *options)
+        self.await_connected(True)
+
+    def slot(self) -> Any:
+        return json.loads(value(self.site.view(), self.site.number) or "{}")
+
+    def shown(self, topic: str) -> Any:
+        return self.slot().get("topics", {}).get(topic, {}).get("text")
+
+    def await_connected(self, is_connected: bool) -> None:
+        reach(
+            lambda: self.slot().get("connected") == is_connected,
+            f"connected is {is_connected}",
+        )
+
+    def pass_on(self, topic: str, payload: str, retain: bool = False) -> None:
+        """Publishes a message, and waits until scans show it."""
+        publish(topic, payload, retain)
+        reach(lambda: self.shown(topic) == payload, f"scans show {payload}")
+
+    def cut_off(self) -> None:
+        MIDDLE.filter(
+            "table ip cut { chain sent { type filter hook output priority 0; "
+            f"ip daddr {BRIDGE_DIALS} tcp dport 1883 reject with tcp reset; }}; }}"
+        )
+        publish("site/probe", "The bridge's answer to this meets the cut.")
+        self.await_connected(False)
+
+    def reconnect(self) -> None:
+        MIDDLE.filter("delete table ip cut")
+        self.await_connected(True)
