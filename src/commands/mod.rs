@@ -28,7 +28,21 @@ fn port() -> clap::builder::RangedI64ValueParser<u16> {
 }
 
 fn read_hosts(path: &Path) -> Result<Vec<Host>> {
+    read_hosts_for(path, None)
+}
+
+/// One bad cell must not cost every site its name, or a label that it has in `roster`.
+fn read_hosts_for(path: &Path, roster: Option<&Roster>) -> Result<Vec<Host>> {
     let list = hosts::read(path)?;
+    for (key, line) in &list.unfit {
+        let has_it = |it: &Roster| it.voters().iter().any(|id| it.labels(id).contains_key(key));
+        anyhow::ensure!(
+            key != NAME && !roster.is_some_and(has_it),
+            "{}, line {line}: its {key:?} must be plain text of up to 64 characters. Shorten it, or \
+             save the list as UTF-8",
+            path.display()
+        );
+    }
     for heading in &list.ignored {
         note!(
             "note: the column {heading:?} is ignored: it looks private, or does not fit in a label"

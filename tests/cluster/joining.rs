@@ -242,3 +242,27 @@ async fn a_site_joins_a_roster_that_has_no_certificate_without_it() {
     cluster.ready(new).await;
     assert_eq!(cluster.scan(new).await, ["", "kept"]);
 }
+
+#[tokio::test]
+async fn apply_refuses_a_bad_cell_a_stale_key_file_and_an_old_roster() {
+    let cluster = named_cluster().await;
+    let hosts = cluster.dir.path().join("hosts.csv");
+    let list = fs::read_to_string(&hosts).unwrap();
+    let latin = Vec::from_iter(list[3..].replace("Site <b>1", "Mühle").chars().map(|it| it as u8));
+    fs::write(&hosts, latin).unwrap();
+    assert_says(cluster.apply("").unwrap_err(), "line 3: its \"name\"");
+    fs::write(&hosts, list.replacen(";7;", &format!(";{};", "7".repeat(65)), 1)).unwrap();
+    assert_says(cluster.apply("").unwrap_err(), "line 2: its \"feeder\"");
+
+    // Site 3 is closed, and site 2 takes its address.
+    let [old, new] = [2, 3].map(|node| cluster.ports.peer(node).to_string());
+    cluster.copy("node-3/public.key", &format!("keys/127.0.0.1-{new}.key"));
+    cluster.list(0..3, 7);
+    fs::write(&hosts, fs::read_to_string(&hosts).unwrap().replace(&old, &new)).unwrap();
+    assert_says(cluster.apply(" --retire").unwrap_err(), "is the key of slot 3");
+
+    cluster.list(0..4, 8);
+    cluster.apply("").unwrap();
+    cluster.list(0..4, 7);
+    assert_says(cluster.apply(" --roster=first.toml").unwrap_err(), "first.toml is old");
+}

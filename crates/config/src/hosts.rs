@@ -45,6 +45,8 @@ pub struct HostList {
     pub hosts: Vec<Host>,
     /// Headings of the columns that were not read.
     pub ignored: Vec<String>,
+    /// The label that such a column would have given, and the line of a cell that does not fit in one.
+    pub unfit: Vec<(String, usize)>,
     /// The line and name of each host that stands out, as a total or a placeholder would. It may be real.
     pub odd: Vec<(usize, String)>,
     /// The line and name of what could be a host, in a comment, a title or a note.
@@ -231,7 +233,8 @@ pub fn parse(text: &str) -> Result<HostList> {
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
     let body =
         Vec::from_iter(body.filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1)));
-    let (labels, ignored) = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
+    let (labels, ignored, unfit) =
+        labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
     let hosts = (body.iter().zip(labels))
         .map(|((line, cells), labels)| {
             host(&columns, cells, labels).with_context(|| format!("line {line}"))
@@ -258,7 +261,8 @@ pub fn parse(text: &str) -> Result<HostList> {
         );
     }
     let odd = odd_ones(&hosts).filter(is_short).map(|at| (body[at].0, hosts[at].name.clone()));
-    Ok(HostList { odd: odd.collect(), hosts, ignored, skipped })
+    let unfit = unfit.into_iter().map(|(key, row)| (key, body[row].0)).collect();
+    Ok(HostList { odd: odd.collect(), hosts, ignored, unfit, skipped })
 }
 
 fn is_full(name: &str) -> bool {

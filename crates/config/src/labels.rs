@@ -7,9 +7,15 @@ const NAMES: [&str; 3] = [NAME, "site name", "site"];
 /// The roster is no secret, so a column with such a word in its heading is never copied there.
 const SECRETS: [&str; 8] = ["pass", "pwd", "secret", "token", "key", "credential", "pin", "puk"];
 
-/// Each row's labels, and the headings of the columns that give none. `columns` are the places and
-/// headings of those that may.
-pub(crate) fn read(columns: &[(usize, &str)], rows: &[&[String]]) -> (Vec<Labels>, Vec<String>) {
+/// The key of a label whose column gives none, and the first row whose cell does not fit.
+type Unfit = (String, usize);
+
+/// Each row's labels, the headings of the columns that give none, and those of them that a cell has
+/// spoilt. `columns` are the places and headings of those that may give labels.
+pub(crate) fn read(
+    columns: &[(usize, &str)],
+    rows: &[&[String]],
+) -> (Vec<Labels>, Vec<String>, Vec<Unfit>) {
     let mut columns =
         Vec::from_iter(columns.iter().map(|&(at, it)| (tidy(it).to_lowercase(), at, it)));
     let is = |wanted: &str| columns.iter().position(|it| it.0.replace('_', " ") == wanted);
@@ -17,8 +23,8 @@ pub(crate) fn read(columns: &[(usize, &str)], rows: &[&[String]]) -> (Vec<Labels
         columns[at].0 = NAME.into();
         columns[..=at].rotate_right(1);
     }
-    let (mut all, mut taken, mut ignored) =
-        (vec![Labels::new(); rows.len()], Vec::new(), Vec::new());
+    let (mut all, mut taken, mut ignored, mut unfit) =
+        (vec![Labels::new(); rows.len()], Vec::new(), Vec::new(), Vec::new());
     for (key, at, heading) in columns {
         let cells = Vec::from_iter(
             rows.iter().map(|row| row.get(at).map(|it| tidy(it)).unwrap_or_default()),
@@ -29,6 +35,8 @@ pub(crate) fn read(columns: &[(usize, &str)], rows: &[&[String]]) -> (Vec<Labels
         let is_fit = cells.iter().chain([&key]).all(is_text) && !is_private(&key);
         if !is_fit || taken.contains(&key) || taken.len() == LABELS_MAX {
             ignored.push(heading.to_owned());
+            let row = cells.iter().position(|it| !is_text(it)).filter(|_| !taken.contains(&key));
+            unfit.extend(row.map(|row| (key, row)));
             continue;
         }
         for (labels, cell) in all.iter_mut().zip(cells).filter(|(_, cell)| !cell.is_empty()) {
@@ -36,7 +44,7 @@ pub(crate) fn read(columns: &[(usize, &str)], rows: &[&[String]]) -> (Vec<Labels
         }
         taken.push(key);
     }
-    (all, ignored)
+    (all, ignored, unfit)
 }
 
 fn is_private(key: &str) -> bool {

@@ -46,8 +46,7 @@ pub struct Apply {
 
 impl Apply {
     /// It asks the voters afresh, since a status takes seconds to miss one.
-    pub async fn survey(&self, client: &Client) -> Result<()> {
-        let slot = client.status().await?.slot;
+    pub async fn survey(&self, client: &Client, slot: NodeId) {
         if self.retire {
             // A node that cannot ask will say why when it is given the first step.
             let sites =
@@ -55,7 +54,6 @@ impl Apply {
             let live = sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot));
             self.fleet.get_or_init(|| (slot, live.collect()));
         }
-        Ok(())
     }
 
     /// Dead sites leave first, since they only raise the quorum. The node that takes the steps leaves last.

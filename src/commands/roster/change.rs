@@ -196,11 +196,23 @@ pub async fn run(command: &Command) -> Result<()> {
         return sign(command);
     };
     // What is signed can only be withdrawn, so a wrong address or token must show first.
-    let client =
-        operator.client(&apply.connection, &read_roster_and_fate(&operator.file.roster)?.0).await?;
-    apply.survey(&client).await.context("nothing was changed")?;
+    let roster = read_roster_and_fate(&operator.file.roster)?.0;
+    let client = operator.client(&apply.connection, &roster).await?;
+    let status = client.status().await.context("nothing was changed")?;
+    check_not_old(operator, &roster, status.roster)?;
+    apply.survey(&client, status.slot).await;
     sign(command)?;
     apply.carry_out(operator).await
+}
+
+/// `roster` is the file's last, and `theirs` the number of the node's.
+fn check_not_old(operator: &Operator, roster: &Roster, theirs: u32) -> Result<()> {
+    ensure!(
+        theirs <= roster.number(),
+        "{} is old, for the node is at roster {theirs}: take the copy in any node's folder",
+        operator.file.roster.display()
+    );
+    Ok(())
 }
 
 /// It submits at once, while the voters' word is fresh. A second run asks again, and signs nothing more.
@@ -210,11 +222,7 @@ async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -
     let (client, is_signed) =
         (operator.client(connection, &roster).await?, roster.wire_version() == version);
     let in_force = client.status().await.context("nothing was changed")?;
-    let (path, theirs) = (operator.file.roster.display(), in_force.roster);
-    ensure!(
-        theirs <= roster.number(),
-        "{path} is old, for the node is at roster {theirs}: take the copy in any node's folder"
-    );
+    check_not_old(operator, &roster, in_force.roster)?;
     if is_signed && fate.in_force() == roster.number() {
         return deliver(&format!("Wire version {version} is in force already.\n"));
     }
@@ -387,9 +395,8 @@ fn edits(
     let edits: Result<Vec<Edit>> = match command {
         Command::Apply { apply, word, .. } => {
             pending::check_word(roster, fate, word)?;
-            let known = Some(roster).filter(|_| apply.peer_port.is_none());
-            let port = apply.peer_port.unwrap_or(crate::commands::PEER_PORT_DEFAULT);
-            let sites = sites::read(&apply.hosts, apply.keys.as_deref(), port, known)?;
+            let sites =
+                sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port, Some(roster))?;
             let mut edits = plan::edits(roster, &sites, apply.retire, remarks)?;
             apply.order(&mut edits);
             let words = word.edits(roster, roster.number() + 1)?;

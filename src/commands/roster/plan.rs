@@ -1,6 +1,6 @@
 //! The changes that make a roster's voters those of a host list, in steps that each leave a margin.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use stillframe_config::{Address, check_addresses};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::members::Members;
@@ -32,6 +32,20 @@ pub fn edits(
             continue;
         };
         let old = &roster.listing().members[usize::from(slot)];
+        // Key files are named by address, so one may be left from the site that had the address before.
+        let name = place.labels.get(NAME).filter(|it| roster.name(slot) != Some(it));
+        let is_left_out = |id: &NodeId| !slots.contains(&Some(*id));
+        let mut namesakes =
+            roster.voters().iter().filter(|id| name.is_some_and(|it| roster.name(*id) == Some(it)));
+        if let Some(other) = namesakes.find(is_left_out) {
+            bail!(
+                "nothing was changed: the row of {} has the name of slot {}, but {key_file} is the \
+                 key of slot {}. Remove that file, or correct the name",
+                place.address,
+                roster.title(other),
+                roster.title(slot)
+            );
+        }
         // The folder may still have a key that `roster rekey` has replaced.
         let keys = keys.clone().filter(|keys| !roster.has_ever_listed(&keys.signing));
         let mut new = place.member(keys.unwrap_or(old.keys.clone()));

@@ -10,7 +10,7 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::{Member, OperatorKey};
 
-use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts};
+use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts_for};
 
 #[derive(clap::Args)]
 pub struct Sites {
@@ -41,7 +41,8 @@ impl Sites {
     pub fn read(&self) -> Result<Vec<(Place, Member)>> {
         let (hosts, folder) = (self.hosts.as_ref().zip(self.keys.as_ref()))
             .context("name the sites with --hosts and --keys: --help says how")?;
-        let (sites, shown) = (read(hosts, Some(folder), self.peer_port, None)?, folder.display());
+        let (sites, shown) =
+            (read(hosts, Some(folder), Some(self.peer_port), None)?, folder.display());
         let missing = Vec::from_iter(
             sites.iter().filter(|it| it.keys.is_none()).map(|it| it.key_file.as_str()),
         );
@@ -66,14 +67,16 @@ fn keep_ports(places: &mut [Place], portless: &[bool], roster: &Roster) {
     }
 }
 
-/// The voters of `known` keep their ports, where a row has none.
+/// Unless there is a `peer_port`, the voters of `known` keep their ports where a row has none.
 pub fn read(
     hosts: &Path,
     folder: Option<&Path>,
-    peer_port: u16,
+    peer_port: Option<u16>,
     known: Option<&Roster>,
 ) -> Result<Vec<Site>> {
-    let hosts = read_hosts(hosts)?;
+    let hosts = read_hosts_for(hosts, known)?;
+    let (known, peer_port) =
+        (known.filter(|_| peer_port.is_none()), peer_port.unwrap_or(PEER_PORT_DEFAULT));
     let (mut places, mut files) = (places(&hosts, peer_port)?, HashMap::new());
     let portless = hosts.iter().flat_map(|it| vec![it.port.is_none() && known.is_some(); it.nodes]);
     let portless = Vec::from_iter(portless);
