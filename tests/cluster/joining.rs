@@ -266,3 +266,16 @@ async fn apply_refuses_a_bad_cell_a_stale_key_file_and_an_old_roster() {
     cluster.list(0..4, 7);
     assert_says(cluster.apply(" --roster=first.toml").unwrap_err(), "first.toml is old");
 }
+
+#[test]
+fn light_sites_get_slots_in_the_order_of_their_names() {
+    let mut cluster = Cluster::init(1);
+    fs::create_dir(cluster.dir.path().join("keys")).unwrap();
+    let names = ["elm-9", "elm-10", "elm-bakery", "oak-1"];
+    for name in names {
+        let node = cluster.new_site().0;
+        cluster.copy(&format!("node-{node}/public.key"), &format!("keys/{name}.key"));
+    }
+    let said = cluster.operate("roster admit --light keys").unwrap();
+    assert!(names.map(|name| said.find(name).unwrap()).is_sorted(), "{said}");
+}

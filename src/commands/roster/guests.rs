@@ -72,7 +72,18 @@ impl Limiting {
     }
 }
 
-/// The file itself, or the folder's `*.key`. Shorter names come first, so that site-9 precedes site-10.
+/// The name with each run of digits padded, so that site-9 sorts before site-10.
+fn sort_key(file: &Path) -> Vec<u8> {
+    const DIGITS: usize = 255;
+    let name = file.file_stem().unwrap_or_default().as_encoded_bytes();
+    let padded = name.chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).map(|run| {
+        let zeros = if run[0].is_ascii_digit() { DIGITS.saturating_sub(run.len()) } else { 0 };
+        [&vec![b'0'; zeros], run].concat()
+    });
+    padded.flatten().collect()
+}
+
+/// The file itself, or the folder's `*.key` in the order of their names.
 fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.into()]);
@@ -81,7 +92,7 @@ fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
     let mut files: Vec<_> = entries.with_context(|| format!("cannot read {}", path.display()))?;
     files.retain(|file| file.extension().is_some_and(|it| it.eq_ignore_ascii_case("key")));
     ensure!(!files.is_empty(), "{} has no file named NAME.key", path.display());
-    files.sort_by_cached_key(|file| (file.as_os_str().len(), file.clone()));
+    files.sort_by_cached_key(|file| (sort_key(file), file.clone()));
     Ok(files)
 }
 
