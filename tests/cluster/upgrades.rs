@@ -14,6 +14,7 @@ impl Cluster {
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/upgrade"));
         script.env("DIR", self.folder(node)).env("PROGRAM", self.folder(node).join("program"));
         script.env("PATH", format!("{}:{}", self.dir.path().display(), env!("PATH")));
+        script.env("READY", "true");
         let output = script.env("RESTART", r#"touch "$DIR/restart""#).args(args).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         if output.status.success() { Ok(text) } else { Err(text) }
@@ -117,5 +118,33 @@ fn a_site_does_not_pass_for_ready_with_bad_settings_or_a_dead_timer() {
         fs::write(folder.join("node.toml"), format!("[api]\n{setting}\n")).unwrap();
         assert_says(cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(), cause);
         assert!(!folder.join("program.next").exists());
+    }
+}
+
+#[test]
+fn going_back_ends_at_one_release_however_far_a_site_has_come() {
+    let cluster = Cluster::init(1);
+    let [program, previous] = ["program", "program.previous"].map(|it| cluster.folder(0).join(it));
+    let release = |version: &str| {
+        let path = cluster.dir.path().join(version);
+        let text = format!(
+            "#!/bin/sh\n[ $1 != --version ] || exec echo stillframe {version}\nexec '{PROGRAM}' \"$@\"\n"
+        );
+        fs::write(&path, text).unwrap();
+        path
+    };
+    let stage = |path: &std::path::Path| cluster.upgrade(0, &["stage", path.to_str().unwrap()]);
+    fs::copy(release("0.3.0"), &previous).unwrap();
+    fs::copy(release("0.4.0"), program).unwrap();
+    assert_says(stage(&previous).unwrap_err(), "no way back");
+    for has_switched in [false, true] {
+        stage(&release("0.5.0")).unwrap();
+        if has_switched {
+            assert_says(cluster.upgrade(0, &["now"]).unwrap(), "0.5.0");
+        }
+        for _ in 0..2 {
+            stage(&previous).unwrap();
+            assert_says(cluster.upgrade(0, &["now"]).unwrap(), "0.4.0");
+        }
     }
 }
