@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use stillframe_client::Status;
 use stillframe_client::fleet::{Cause, Fleet, OwnWord, Site, SiteState};
@@ -17,8 +17,10 @@ use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
 use crate::Handle;
+use crate::account::Account;
 use crate::app::App;
 use crate::failure::Failure;
+use crate::guard::Rights;
 use crate::handle::Word;
 use crate::request::Params;
 use crate::waits::millis;
@@ -63,6 +65,7 @@ struct HexChallenge(#[serde(with = "hex")] Challenge);
 )]
 pub(crate) async fn fleet(
     State(app): State<Arc<App>>,
+    Extension(account): Extension<Account>,
     Params(query): Params<FleetQuery>,
 ) -> Result<Json<Fleet>, Failure> {
     let (handle, deadline) = (&app.handle, Instant::now() + WAIT_MAX);
@@ -70,6 +73,8 @@ pub(crate) async fn fleet(
     handle.check_membership()?;
     let (roster, me) = (handle.roster(), handle.slot());
     let challenge = query.challenge.map(|it| it.0);
+    let may_write = account.rights() == Some(Rights::Write);
+    let precedence = (may_write && challenge.is_some()).then(|| handle.precedence());
     let signature_of = |id: NodeId| handle.signature_of(id, challenge?);
     let status = loop {
         let is_lacking = |id: &NodeId| {
@@ -78,7 +83,7 @@ pub(crate) async fn fleet(
         };
         let lacking = Vec::from_iter(roster.voters().iter().filter(is_lacking));
         let is_done = lacking.is_empty() || Instant::now() >= deadline;
-        handle.want_surveyed(lacking, challenge);
+        handle.want_surveyed(lacking, challenge, precedence.as_ref());
         // The driver asks them as it gives its status. If it is too busy for one, it may give the next.
         let status = app.status().await;
         if is_done {

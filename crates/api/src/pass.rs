@@ -7,6 +7,7 @@ use axum::extract::State;
 use hex::FromHex;
 use stillframe_client::wire::{PASS_PREFIX, Problem};
 use stillframe_core::crypto::hash_of;
+use stillframe_core::roster::{Edit, GuestEdit};
 use stillframe_core::{Roster, Time};
 
 use crate::app::App;
@@ -30,8 +31,20 @@ impl Challenges {
         Self(secret)
     }
 
-    fn at(&self, time: Time) -> String {
-        hex::encode(hash_of("challenge", &(self.0, time.as_secs() / CHALLENGE_LASTS.as_secs())).0)
+    /// A member may have passed this node's challenge off as its own, and kept the answer. So every
+    /// pass ends with a change that may shut a member out.
+    fn at(&self, roster: &Roster, time: Time) -> String {
+        let edits = roster.changes().iter().flat_map(|it| &it.change.edits);
+        let partings = edits.filter(|it| {
+            matches!(
+                it,
+                Edit::Retire(_)
+                    | Edit::Replace(..)
+                    | Edit::Guests(GuestEdit::Retire(_) | GuestEdit::Rekey(..))
+            )
+        });
+        let span = time.as_secs() / CHALLENGE_LASTS.as_secs();
+        hex::encode(hash_of("challenge", &(self.0, partings.count() as u64, span)).0)
     }
 
     /// Whether `token` is the operator's answer to a recent challenge, and so opens `path`.
@@ -40,7 +53,7 @@ impl Challenges {
         signature.filter(|_| PATHS.contains(&path)).is_some_and(|signature| {
             [now, now.saturating_sub(CHALLENGE_LASTS)]
                 .into_iter()
-                .any(|time| roster.is_pass(&self.at(time), signature))
+                .any(|time| roster.is_pass(&self.at(roster, time), signature))
         })
     }
 }
@@ -51,12 +64,12 @@ impl Challenges {
     path = "/v1/roster/challenge",
     security(()),
     responses(
-        (status = 200, description = "Its answer is taken for five to ten minutes", body = String),
+        (status = 200, description = "Its answer is taken for five to ten minutes, or until a member is retired or replaced", body = String),
         (status = "4XX", description = "Refused", body = Problem),
     )
 )]
 pub(crate) async fn challenge(State(app): State<Arc<App>>, _: Params<NoQuery>) -> String {
-    app.challenges.at(since_boot())
+    app.challenges.at(&app.handle.roster(), since_boot())
 }
 
 #[cfg(test)]
@@ -70,7 +83,8 @@ mod tests {
         let (roster, node, now) =
             (Roster::stand_in(4, 1).0, Challenges::new(), 9 * CHALLENGE_LASTS);
         let [pass, forged] = [0, 1].map(|seed| {
-            let signature = roster.sign_pass(&node.at(now), &SecretKeys::from_seed(&[seed; 32]));
+            let signature =
+                roster.sign_pass(&node.at(&roster, now), &SecretKeys::from_seed(&[seed; 32]));
             format!("{PASS_PREFIX}{}", hex::encode(signature))
         });
         assert!(node.admits(&roster, now + CHALLENGE_LASTS, &pass, "/v1/roster"));
@@ -78,5 +92,11 @@ mod tests {
         assert!(!node.admits(&roster, now, &pass, "/v1/slot"));
         assert!(!node.admits(&roster, now, &forged, "/v1/roster"));
         assert!(!Challenges::new().admits(&roster, now, &pass, "/v1/roster"));
+
+        for (edits, lasts) in [(vec![Edit::Retire(3)], false), (Vec::new(), true)] {
+            let change = roster.propose(edits).sign(&SecretKeys::from_seed(&[0; 32]));
+            let next = roster.follow(&[change]).unwrap();
+            assert_eq!(node.admits(&next, now, &pass, "/v1/scan"), lasts);
+        }
     }
 }

@@ -35,7 +35,12 @@ struct State {
     signatures: BTreeMap<NodeId, (Challenge, Signature)>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
+    precedence: Precedence,
 }
+
+/// Members answer only ten surveys a second. While a request holds this, those that lack it ask nothing.
+#[derive(Clone, Default)]
+pub(crate) struct Precedence(Arc<()>);
 
 impl Surveys {
     fn state(&self) -> MutexGuard<'_, State> {
@@ -90,8 +95,37 @@ impl Handle {
         last.filter(|last| last.0 == challenge).map(|last| last.1)
     }
 
+    pub(crate) fn precedence(&self) -> Precedence {
+        self.0.surveys.state().precedence.clone()
+    }
+
     /// They are asked when the driver next gives its status.
-    pub(crate) fn want_surveyed(&self, members: Vec<NodeId>, challenge: Option<Challenge>) {
-        self.0.surveys.state().wanted = (members, challenge);
+    pub(crate) fn want_surveyed(
+        &self,
+        members: Vec<NodeId>,
+        challenge: Option<Challenge>,
+        precedence: Option<&Precedence>,
+    ) {
+        let mut state = self.0.surveys.state();
+        if precedence.is_some() || Arc::strong_count(&state.precedence.0) == 1 {
+            state.wanted = (members, challenge);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::Roster;
+
+    #[test]
+    fn a_readers_challenge_does_not_displace_the_operators() {
+        let (handle, inbox) = crate::channel(0, Roster::stand_in(4, 1).0.into(), String::new);
+        let (operators, readers, precedence) = (Some([1; 16]), Some([2; 16]), handle.precedence());
+        handle.want_surveyed(vec![1], operators, Some(&precedence));
+        handle.want_surveyed(vec![2], readers, None);
+        assert_eq!(inbox.take_members_to_survey(), (vec![1], operators));
+        drop(precedence);
+        handle.want_surveyed(vec![2], readers, None);
+        assert_eq!(inbox.take_members_to_survey(), (vec![2], readers));
     }
 }

@@ -30,7 +30,7 @@ pub(super) async fn check_speakers(
     if !edits.any(|it| matches!(it, Edit::Version(_))) {
         return Ok(());
     }
-    let mut challenge = Challenge::default();
+    let (mut challenge, precedence) = (Challenge::default(), handle.precedence());
     getrandom::fill(&mut challenge).expect("the system has random numbers");
     let speaks = |id: NodeId| {
         let spoken = handle.word_of(id, STATUS_LAG).map(|word| word.health.versions);
@@ -58,7 +58,7 @@ pub(super) async fn check_speakers(
             );
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
         }
-        handle.want_surveyed(behind.clone(), Some(challenge));
+        handle.want_surveyed(behind.clone(), Some(challenge), Some(&precedence));
         // The driver asks them as it gives its status.
         handle.status().await?;
         sleep(LOOK_EVERY).await;

@@ -29,7 +29,7 @@ pub(super) async fn await_quorum(
 ) -> Result<(), Failure> {
     let refuse = |code, message| Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message);
     let (began, asked_at) = (Instant::now(), since_boot());
-    let last_look_at = deadline.min(began + STATUS_LAG);
+    let (last_look_at, precedence) = (deadline.min(began + STATUS_LAG), app.handle.precedence());
     loop {
         let has_partner = meets_partner(app, next, last_look_at).await;
         let (status, snapshot) =
@@ -60,7 +60,7 @@ pub(super) async fn await_quorum(
                 }
                 // The driver asks them as it gives its next status.
                 let silent = live.iter().filter(|id| !heard.contains(*id)).collect();
-                app.handle.want_surveyed(silent, None);
+                app.handle.want_surveyed(silent, None, Some(&precedence));
                 app.handle.status().await?;
                 sleep(LOOK_EVERY).await;
                 continue;
