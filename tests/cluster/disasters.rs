@@ -416,3 +416,16 @@ async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() 
     cluster.start_all().await;
     assert_eq!(cluster.scan(3).await, ["before", "", &large, ""]);
 }
+
+#[tokio::test]
+async fn a_restart_frees_no_period_that_its_salvage_shows_on_sale() {
+    let cluster = Cluster::running(1).await;
+    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    let claim = format!("reserve --pool=line --period=200 --amount=100 --node={}", cluster.url(0));
+    cluster.operate(&claim).unwrap();
+    cluster.salvage(0, "0.json").unwrap();
+    let refusal = cluster.operate("roster restart 0.json --free-from=200").unwrap_err();
+    assert_says(refusal, "slot 0 has a claim on period 200");
+    cluster.operate("roster restart 0.json --free-from=201").unwrap();
+}

@@ -25,6 +25,7 @@ mod queue;
 mod receipt;
 mod room;
 mod seen;
+mod sold;
 mod tally;
 
 pub use call::{CallId, Haste, Outcome, Refusal, Request};
@@ -33,5 +34,6 @@ pub use desk::{Desk, Edition};
 pub use queue::STALE_ROUNDS;
 pub use receipt::{Flaw, Grant, Receipt};
 pub use seen::Seen;
+pub use sold::last_sold;
 pub use stillframe_kernel::roster::pools::{Amount, Period};
 pub use tally::{Basis, Count, Tally};

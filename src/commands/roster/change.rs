@@ -463,10 +463,10 @@ fn edits(
             *remarks = format!("  The operator becomes {}, in {shown}.\n", outline_operator(key));
             Ok(vec![Edit::Operator(key)])
         }
-        Command::Restart { views, .. } => {
+        Command::Restart { views, word, .. } => {
             let edit;
             Choice { edit, remarks: *remarks, joined: *joined, shown: *from } =
-                views.choose(roster, listed, fate)?;
+                views.choose(roster, listed, fate, word)?;
             Ok(vec![edit])
         }
     };

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
 use stillframe_config::Folder;
@@ -11,10 +11,13 @@ use stillframe_core::handover::{Fate, restart_edit};
 use stillframe_core::lattice::slot_of;
 use stillframe_core::members::Members;
 use stillframe_core::roster::Edit;
+use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::begin_restart;
+use stillframe_reserve::last_sold;
 
 use super::overlap;
+use crate::commands::pools::FreeFrom;
 
 #[derive(clap::Args)]
 pub struct Views {
@@ -64,7 +67,13 @@ impl Views {
     }
 
     /// Joins them all, for a restart that follows `roster`. The file has `listed` and `fate`.
-    pub fn choose(&self, roster: &Roster, listed: &Roster, fate: &Fate) -> Result<Choice> {
+    pub fn choose(
+        &self,
+        roster: &Roster,
+        listed: &Roster,
+        fate: &Fate,
+        word: &FreeFrom,
+    ) -> Result<Choice> {
         let saved = self.views.iter().map(|path| Ok((read(path, listed)?, path)));
         let saved = saved.collect::<Result<Vec<_>>>()?;
         let mut all = Salvage::default();
@@ -77,6 +86,7 @@ impl Views {
              file has it as refused. Give --with-refused"
         );
         overlap::check(listed, roster, shown, &self.stopped)?;
+        check_word(roster, &all, word)?;
         let edit = restart_edit(roster, &all);
         let has_view = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
         let rank = |it: &Saved| (has_view(it), it.snapshot.height());
@@ -114,6 +124,27 @@ impl Views {
         }
         Ok(Choice { edit, remarks, joined, shown })
     }
+}
+
+/// Refuses to free a period that the salvages show on sale, since its other claims may be lost.
+fn check_word(roster: &Roster, all: &Salvage, word: &FreeFrom) -> Result<()> {
+    let contents = all.contents(roster);
+    for edit in word.edits(roster, roster.number() + 1)? {
+        let Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) = edit else { continue };
+        let Some(number) = roster.pools().named(&pool).map(|it| it.number) else { continue };
+        let sold = contents
+            .items()
+            .flat_map(|it| Some((last_sold(it.value(), number)?, slot_of(it.entry().slot))));
+        if let Some((last, slot)) = sold.max().filter(|(last, _)| *last >= period) {
+            bail!(
+                "nothing was changed: --free-from {pool}={period} is too early, for slot {} has a \
+                 claim on period {last}. Give a later one. If that claim is false, leave the flag \
+                 out, and run `stillframe roster settle` once the fleet serves",
+                roster.title(slot)
+            );
+        }
+    }
+    Ok(())
 }
 
 fn read(path: &Path, roster: &Roster) -> Result<Saved> {
