@@ -2,6 +2,7 @@
 
 mod access;
 mod ahead;
+mod changes;
 mod chosen;
 mod confirmed;
 mod fences;

@@ -1,0 +1,68 @@
+//! What the server asks of the voters before it takes a change of the roster.
+
+use std::time::Duration;
+
+use stillframe_api::Command;
+use stillframe_core::crypto::encode;
+use stillframe_core::message::{Health, OWN_VERSIONS};
+use stillframe_core::roster::{Edit, Member};
+use stillframe_core::{NodeId, Roster};
+
+use crate::fixture::{Served, healthy};
+use crate::snapshots::{roster, second_roster};
+
+impl Served {
+    /// Submits `edit` to a fleet of four that looks healthy, and in which all but `deaf` answer surveys.
+    /// Returns the refusal, unless the change passes the checks of the voters.
+    async fn refusal_of(&mut self, edit: Edit, deaf: &[NodeId], wait: Duration) -> Option<String> {
+        let (change, (first, keys)) =
+            (encode(&second_roster(4, edit).changes()[0]), Roster::stand_in(4, 1));
+        let (client, inbox) = (self.client.clone().with_timeout(wait), &mut self.inbox);
+        let drive = async {
+            loop {
+                match inbox.recv().await {
+                    Some(Command::Status { request }) => inbox.status(request, healthy()),
+                    Some(Command::Scan { .. }) => return,
+                    _ => {}
+                }
+                let (asked, challenge) = inbox.take_members_to_survey();
+                for id in asked.into_iter().filter(|id| !deaf.contains(id)) {
+                    let health = Health { versions: OWN_VERSIONS, ..Health::default() };
+                    inbox.note_health(id, Duration::ZERO, 0, health);
+                    if let Some(it) = challenge {
+                        let signature =
+                            first.sign_versions(it, OWN_VERSIONS, &keys[usize::from(id)]);
+                        inbox.note_signature(id, it, signature);
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            outcome = client.submit_roster(change) => Some(outcome.unwrap_err().to_string()),
+            () = drive => None,
+        }
+    }
+}
+
+const SHORT: Duration = Duration::from_secs(3);
+const LONG: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn a_voter_that_answers_no_question_does_not_count_for_a_change() {
+    let moved = Member { address: "127.0.0.1:1".into(), ..roster(4).listing().members[2].clone() };
+    let (mut node, edit) = (Served::start(4).await, Edit::Replace(2, moved));
+    let refusal = node.refusal_of(edit.clone(), &[3], SHORT).await.unwrap();
+    assert!(refusal.contains("too few members answered"), "{refusal}");
+    assert_eq!(node.refusal_of(edit, &[2], LONG).await, None);
+}
+
+#[tokio::test]
+async fn a_version_leaves_behind_neither_over_f_voters_nor_a_relay_that_is_needed() {
+    let (mut node, edit) = (Served::start(4).await, Edit::Version(OWN_VERSIONS.oldest));
+    let refusal = node.refusal_of(edit.clone(), &[2, 3], SHORT).await.unwrap();
+    assert!(refusal.contains("have not signed"), "{refusal}");
+    node.inbox.set_hidden([0, 1, 2].into_iter().collect());
+    let refusal = node.refusal_of(edit.clone(), &[3], SHORT).await.unwrap();
+    assert!(refusal.contains("public site 3"), "{refusal}");
+    assert_eq!(node.refusal_of(edit, &[2], LONG).await, None);
+}
