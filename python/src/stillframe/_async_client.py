@@ -87,7 +87,8 @@ class AsyncClient:
         """Writes this node's slot, and returns once the value is saved. Text is sent as UTF-8.
 
         Updates take effect in the order in which their calls began, whatever happens to the
-        connections or the node. One that was given up on cannot undo a later one, of any client.
+        connections or the node. Once given up on, an update cannot undo one that any client
+        begins afterwards.
 
         A `stamp`, `(writer, step)`, is for a program that must be the slot's only writer. Step 0,
         with the slot's scanned seq, takes the slot over. The seq of its acknowledgment is the
