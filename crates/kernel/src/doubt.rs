@@ -35,6 +35,9 @@ pub(crate) struct Doubt {
     past: Past,
     /// The first that each member of those rosters has stated since this process began.
     witnesses: BTreeMap<SigningKey, Progress>,
+    /// For each that has answered this process's inquiry: under which roster, and whether it held a bid.
+    /// Members that are reached only through a relay state nothing else.
+    answers: BTreeMap<SigningKey, (u32, bool)>,
     /// The number of the member's roster when the witnesses were last counted, unless more have come.
     weighed_under: Option<u32>,
 }
@@ -43,22 +46,31 @@ impl Doubt {
     pub fn new(listed: &Listed) -> Self {
         let mut past = listed.roster.past();
         past.sizes.truncate(listed.submitted() as usize + 1);
-        Self { past, witnesses: BTreeMap::new(), weighed_under: None }
+        Self { past, witnesses: BTreeMap::new(), answers: BTreeMap::new(), weighed_under: None }
     }
 
     /// Whether roster `later` cannot be the newest with a certificate. If it were, a quorum of it
-    /// would have entered it, a quorum of roster `own` would have closed, and at most its f members
-    /// could deny either.
+    /// would have entered it, a quorum of roster `own` would have closed, and one would hold a bid.
+    /// At most its f members could deny any of those.
     fn rules_out(&self, own: u32, later: u32) -> bool {
         let faults = self.past.sizes[later as usize].faults;
-        let lacks_quorum = |number: u32, reached: Progress| {
-            let denials = self.witnesses.iter().filter(|(key, progress)| {
-                let tenure = &self.past.tenures[*key];
-                **progress < reached && tenure.contains(&number) && tenure.contains(&later)
+        let lacks_quorum = |number: u32, denies: &dyn Fn(&SigningKey) -> bool| {
+            let denials = self.past.tenures.iter().filter(|(key, tenure)| {
+                tenure.contains(&number) && tenure.contains(&later) && denies(key)
             });
             denials.count() > self.past.sizes[number as usize].spare + faults
         };
-        lacks_quorum(later, Progress::entered(later)) || lacks_quorum(own, Progress::closed(own))
+        let has_not_entered = |key: &_| match self.witnesses.get(key) {
+            Some(progress) => *progress < Progress::entered(later),
+            None => self.answers.get(key).is_some_and(|(under, _)| *under < later),
+        };
+        let has_closed = |key: &_| self.witnesses.get(key).map(|it| *it >= Progress::closed(own));
+        // A member can close with no bid, so these denials do not add up with those of closing.
+        let has_no_bid =
+            |key: &_| self.answers.get(key) == Some(&(own, false)) && has_closed(key) != Some(true);
+        lacks_quorum(later, &has_not_entered)
+            || lacks_quorum(own, &|key| has_closed(key) == Some(false))
+            || lacks_quorum(own, &has_no_bid)
     }
 }
 
@@ -92,6 +104,17 @@ impl Kernel {
         if doubt.past.tenures.contains_key(&key) && !doubt.witnesses.contains_key(&key) {
             doubt.witnesses.insert(key, progress);
             doubt.weighed_under = None;
+        }
+    }
+
+    /// `from` has answered this process's inquiry, with a true tag under the member's roster.
+    pub(crate) fn hear_answer(&mut self, from: NodeId, has_bid: bool) {
+        if let Some((doubt, keys)) = self.doubt.as_mut().zip(self.roster.keys(from)) {
+            let said = (self.roster.number(), has_bid);
+            if doubt.answers.get(&keys.signing) < Some(&said) {
+                doubt.answers.insert(keys.signing, said);
+                doubt.weighed_under = None;
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::crypto::SecretKeys;
 use stillframe_kernel::roster::{self, Edit};
-use stillframe_kernel::{NodeId, Progress, Roster};
+use stillframe_kernel::{Answer, NodeId, Nonce, Progress, Roster};
 
 use crate::member::Member;
 use crate::refusals::entrance;
@@ -20,6 +20,12 @@ fn grown(roster: &Roster, slots: &[NodeId]) -> Arc<Roster> {
         Edit::Add(roster::Member { keys, address, region: String::new() })
     };
     world::changed(roster, slots.iter().map(add).collect())
+}
+
+fn answer(from: NodeId, nonce: Nonce, is_wary: bool) -> Answer {
+    let (voted, counts, base, seals, tag) = Default::default();
+    let answer = Answer { nonce, voted, counts, is_wary, base, seals, tag };
+    world::start(0, from, Vec::new(), 0).witness().forge_answer(OWNER, answer)
 }
 
 /// Whether `later` can have a certificate, if any f of its members understate how far they have gone.
@@ -44,7 +50,9 @@ fn a_disk_musters_exactly_when_no_later_roster_can_be_in_force() {
     assert_eq!([six.faults(), seven.faults()], [1, 2]);
     let mut founder = Member::born(0, OWNER);
     founder.kernel = world::open(&seven.clone().into(), OWNER, founder.disk.1.clone());
-    [1, LIAR].into_iter().for_each(|from| founder.hear_from(from, Default::default(), &[], false));
+    // A muster needs these. They speak for their senders too, so they come once the words have been weighed.
+    let nonce = founder.kernel.inquiry().unwrap().0;
+    let answers = [1, LIAR].map(|from| (from, answer(from, nonce, false)));
 
     let words =
         [Progress::default(), Progress::closed(0), Progress::entered(1), Progress::entered(2)];
@@ -58,6 +66,7 @@ fn a_disk_musters_exactly_when_no_later_roster_can_be_in_force() {
             word.inspect(|progress| kernel.hear_progress(member.keys.signing, *progress));
         }
         kernel.weigh_doubt();
+        answers.iter().for_each(|(from, it)| kernel.handle_answer(*from, it.clone()));
         let is_safe = !may_be_in_force(&six, said) && !may_be_in_force(&seven, said);
         assert_eq!(kernel.muster(), is_safe, "H6: after {said:?}");
         musters += usize::from(is_safe);
@@ -78,4 +87,25 @@ fn a_member_states_how_far_it_has_gone_before_it_votes_and_after_a_restart() {
     assert_states(&mut member, Progress::closed(0));
     member.enter(&entrance());
     assert_states(&mut member, Progress::entered(1));
+}
+
+#[test]
+fn answers_to_its_inquiry_end_a_doubt_with_no_handshake() {
+    let stays_in_doubt = |added: &[NodeId], answers: &[(NodeId, bool)], is_fresh: bool| {
+        let listed = grown(world::roster(0), added).into();
+        let mut kernel = world::open(&listed, OWNER, Member::born(0, OWNER).disk.1.clone());
+        let nonce = if is_fresh { kernel.inquiry().unwrap().0 } else { Nonce([9; 12]) };
+        for &(from, is_wary) in answers {
+            kernel.handle_answer(from, answer(from, nonce, is_wary));
+        }
+        kernel.weigh_doubt();
+        kernel.is_in_doubt()
+    };
+    let [with_bids, without] = [true, false].map(|it| [OWNER, 1, LIAR].map(|from| (from, it)));
+    assert!(!stays_in_doubt(&[], &with_bids, true));
+    assert!(stays_in_doubt(&[], &without[..2], true), "H6: too few");
+    assert!(stays_in_doubt(&[], &without, false), "H6: given to an earlier process");
+    // Three that have not entered leave a roster of six its quorum, if one of them lies.
+    assert!(!stays_in_doubt(&[4, 5], &without, true));
+    assert!(stays_in_doubt(&[4, 5], &[without[0], without[1], with_bids[2]], true), "H6");
 }

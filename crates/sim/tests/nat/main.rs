@@ -50,6 +50,17 @@ fn two_public_sites_carry_eleven_hidden_ones_and_the_margin_says_so() {
     assert!((2..13).all(|pid| margin(&world, pid) < 0));
 }
 
+#[test]
+fn hidden_sites_end_their_doubt_after_a_blackout_though_they_never_shake_hands() {
+    let (mut world, _) = fleet(Setup::new(7), &(3..7).collect());
+    assert!(serves(&mut world, 0..7, ms(5000)));
+    let next = world.sign(&world.roster, &[]).unwrap();
+    (0..7).for_each(|pid| world.crash(pid));
+    world.processes.iter_mut().for_each(|process| process.listed = next.clone());
+    world.start_all();
+    assert!(serves(&mut world, 0..7, ms(20_000)));
+}
+
 /// The p99 of scans and of updates, and the members that worked for others.
 fn under_load(hidden: &Members) -> ([Duration; 2], BTreeMap<String, Members>) {
     let geography = Geography { regions: 4, ..Geography::default() };

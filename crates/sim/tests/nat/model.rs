@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_core::crypto::Digest;
+use stillframe_core::handover::Note;
 use stillframe_core::members::Members;
 use stillframe_core::nat::{Echo, Errand, Nat, Router};
 use stillframe_core::{Machine, Message, NodeId, Output, RequestId, Site, Status, Time};
@@ -137,6 +138,16 @@ impl Machine for Routed {
         let is_open = self.sent_at.get(&from).is_some_and(|at| now < *at + NAT_FORGETS_AFTER);
         let can_dial = self.net.can_dial(from, self.me);
         if !(can_dial || (is_open && self.net.can_dial(self.me, from))) {
+            return;
+        }
+        // The simulator has every pair shake hands, which those behind two NATs cannot.
+        if let Message::Handover(note) = &message
+            && let Note::Met(key, _) = **note
+            && let roster = self.site.roster()
+            && let Some(peer) =
+                roster.peers().iter().find(|id| roster.keys(*id).unwrap().signing == key)
+            && !(self.net.can_dial(peer, self.me) || self.net.can_dial(self.me, peer))
+        {
             return;
         }
         if !self.met.contains(from) {

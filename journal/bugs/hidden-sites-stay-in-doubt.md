@@ -1,0 +1,13 @@
+# A fleet behind NAT stayed in doubt after a blackout
+
+**Found by** a model tester. Seven voters, four of them hidden, lost power during a `submit` and were given the operator's file. Nothing served after 90 s.
+
+**Cause.** Only handshakes told a member's progress, and two hidden sites never shake hands. So none had enough witnesses for H6.
+
+**Fix.** An answer to the inquiry of R11 now counts too. It is relayed, it repeats a nonce of this process, and its tag names the roster. So it shows that its sender has entered no later roster, and says whether it holds a bid. No change is chosen before a quorum holds a bid.
+
+A first attempt added two notes that asked for the progress. Release 0.4.0 would not have answered them.
+
+**Cost.** None. A hidden site still waits if many members hold a bid and the change adds so many voters that the old ones alone cannot deny its quorum.
+
+**Test.** `hidden_sites_end_their_doubt_after_a_blackout_though_they_never_shake_hands`, `answers_to_its_inquiry_end_a_doubt_with_no_handshake`
