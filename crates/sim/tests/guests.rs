@@ -11,6 +11,7 @@ use stillframe_core::crypto::Work;
 use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
+use stillframe_liars::{Liar, Plot};
 use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::guests::{Crowd, Guests, Wish};
 use stillframe_sim::load::Load;
@@ -282,4 +283,56 @@ fn a_light_sites_traffic_hardly_grows_with_the_slots() {
     let scattered = [996, 9996].map(|light| gigabytes_a_month(traffic((light, true), 0.2, 30)));
     println!("{scattered:.2?} for scattered slots, of which only the site's own changes");
     assert!(large < 10.0 && large < small * 1.2 && idle < 0.3);
+}
+
+fn longest_wait_since(world: &World, since: Duration) -> Duration {
+    let waits = guests(world).visitors.iter().flat_map(|it| &it.waits);
+    waits.filter(|(_, at, _)| *at >= since).map(|(.., wait)| *wait).max().unwrap()
+}
+
+/// Each light site writes every 5 s, in turn. Returns the longest wait once all have found a gateway.
+fn write_in_turn(world: &mut World) -> Duration {
+    let count = guests(world).visitors.len();
+    world.start_all();
+    for turn in 0..count * 8 {
+        world.guests.as_mut().unwrap().visitors[turn % count].wishes.push(Wish::Update);
+        world.run_for(ms(5000) / count as u32).unwrap();
+    }
+    let end = world.now();
+    world.run_for(TIMEOUT).unwrap();
+    assert_eq!(guests(world).visitors.iter().find_map(|it| it.unfinished(end)), None);
+    longest_wait_since(world, ms(15_000))
+}
+
+#[test]
+fn two_gateways_of_many_voters_carry_what_the_roster_allows() {
+    // Each site's gap is 3.2 s.
+    let crowd = Crowd { light: 30, total_bytes_per_second: Some(3200), ..Crowd::default() };
+    let crowd = Crowd { hidden: (2..25).collect(), adjacent: Some(1), ..crowd };
+    let longest = write_in_turn(&mut fleet(Setup::new(25), crowd));
+    assert!(longest < TIMEOUT / 2, "{longest:?}");
+}
+
+/// Sponsors are handed entries of 64 KiB that can raise no view.
+#[test]
+fn a_liar_that_poses_as_away_has_nothing_spread_and_starves_no_light_site() {
+    let crowd = Crowd { light: 4, total_bytes_per_second: Some(11_000), ..Crowd::default() };
+    let mut world = fleet(Setup::new(7), Crowd { adjacent: Some(1), ..crowd });
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+    let plot = Plot::new(roster, tuning, &"sponge".parse().unwrap(), 1, 0);
+    let id = *plot.cast.keys().next().unwrap();
+    let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
+    let liar = move |site| Liar::new(Box::new(site), id, keys.clone(), &plot, told.clone());
+    world.corrupt(id, Box::new(move |site| Box::new(liar(site))));
+    let spread = Rc::new(RefCell::new(0));
+    let count = spread.clone();
+    world.filter(move |parcel, _| {
+        if let Message::Light(entries) = parcel.message.bare() {
+            *count.borrow_mut() += entries.iter().filter(|it| it.entry.slot == id).count();
+        }
+        Verdict::Pass
+    });
+    let longest = write_in_turn(&mut world);
+    assert!(longest < TIMEOUT / 2, "{longest:?}");
+    assert_eq!(spread.take(), 0);
 }

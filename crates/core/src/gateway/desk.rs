@@ -23,6 +23,15 @@ pub(crate) struct GuestPoll {
     pub is_urgent: bool,
 }
 
+/// A hub's report on a guest's poll.
+#[derive(Clone)]
+pub(crate) struct GuestReport {
+    pub hub: NodeId,
+    /// Whose poll it was. Several guests can name one nonce, and only the hub itself knows which did.
+    pub guest: Option<NodeId>,
+    pub report: Report,
+}
+
 /// A light site's entry whose signature has been checked, and its tag for each voter.
 pub(crate) struct GuestEntry {
     pub held: Arc<Held>,
@@ -39,14 +48,17 @@ pub(super) enum Work {
 pub(crate) struct Desk {
     /// For the read path, which answers with the hubs' reports.
     pub polls: Vec<GuestPoll>,
-    pub(super) reports: Vec<(NodeId, Report)>,
+    pub(super) reports: Vec<GuestReport>,
     /// For the node: the same, on the polls of the voters that it sponsors.
-    pub(super) sponsored: BTreeMap<Nonce, Vec<(NodeId, Report)>>,
+    pub(super) sponsored: BTreeMap<Nonce, Vec<GuestReport>>,
     /// For the node: light sites' entries, and the round that they need to end.
     pub entries: Vec<GuestEntry>,
     pub wanted_round: Round,
     /// From the node: its proofs of equivocation.
     pub marks: Marks,
+    /// From the node: how many voters cannot be dialled, and whether light entries far exceed their total.
+    pub hidden_voters: usize,
+    pub is_flooded: bool,
     pub(super) awaits_view: bool,
     pub(super) waker: Option<Waker>,
 }
@@ -70,10 +82,10 @@ impl Desk {
     }
 
     /// Says whether the node must be woken.
-    pub fn add_report(&mut self, hub: NodeId, report: Report) -> bool {
-        let sponsored = self.sponsored.get_mut(&report.nonce);
-        let is_for_node = sponsored.is_some_and(|list| add(list, (hub, report.clone())));
-        if add(&mut self.reports, (hub, report)) {
+    pub fn add_report(&mut self, it: GuestReport) -> bool {
+        let sponsored = self.sponsored.get_mut(&it.report.nonce);
+        let is_for_node = sponsored.is_some_and(|list| add(list, it.clone()));
+        if add(&mut self.reports, it) {
             self.ring();
         }
         is_for_node

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll};
+pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll, GuestReport};
 use self::reply::Stock;
 pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
 pub(crate) use self::sponsor::Sponsor;
@@ -26,7 +26,7 @@ use crate::guest::distance;
 use crate::message::guest::{Errand, ToGateway, ToGuest};
 use crate::read::Board;
 use crate::roster::SigningKey;
-use crate::spread::light_cost;
+use crate::spread::{Dues, light_cost};
 use crate::{NodeId, Roster, Time, Tuning};
 
 /// A guest's last connection may be dead without either end's knowing.
@@ -128,6 +128,7 @@ pub struct Gateway {
     seats_max: usize,
     /// Each with the time until which it is left to grow.
     budgets: [(Budget, Time); RATIONS],
+    dues: Dues,
     /// The next slot whose key it is to derive, and when.
     preparing: (usize, Time),
     outputs: VecDeque<GatewayOutput>,
@@ -138,7 +139,7 @@ impl Gateway {
     pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, waker: Waker) -> Self {
         board.desk().waker = Some(waker.clone());
         let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::ZERO);
-        let (stock, seats, budgets, preparing, outputs) = Default::default();
+        let (stock, seats, budgets, dues, preparing, outputs) = Default::default();
         Self {
             board,
             me,
@@ -149,6 +150,7 @@ impl Gateway {
             seats,
             seats_max: usize::MAX,
             budgets,
+            dues,
             preparing,
             outputs,
             deadline,
@@ -253,14 +255,15 @@ impl Gateway {
         if !is_busy {
             return self.stock = None;
         }
-        for (hub, report) in reports {
-            let mut polls = self.seats.values_mut().flat_map(|seat| &mut seat.tasks).flatten();
-            let task = polls.find(|task| task.has_polled(report.nonce));
-            task.into_iter().for_each(|task| task.take_report(&self.grid, hub, &report));
+        for seat in self.seats.values_mut() {
+            for task in seat.tasks.iter_mut().flatten() {
+                reports.iter().for_each(|it| task.offer_report(&self.grid, seat.guest, it));
+            }
         }
         let mut stock = Stock::after(self.stock.take(), &self.board.witness, marks);
         self.ration(now, Ration::Polls, &mut stock);
         self.ration(now, Ration::Entries, &mut stock);
+        self.publish_dues(now, &stock);
         self.make_room(now);
         while self.ration(now, Ration::Bytes, &mut stock) {}
         while self.ration(now, Ration::BytesForRetired, &mut stock) {}
@@ -359,8 +362,24 @@ impl Gateway {
         if self.board.desk().add_poll(poll) {
             self.outputs.push_back(GatewayOutput::WakeReader);
         }
-        let voters = self.roster().voters().len() as u32;
-        Some(POLL_EVERY_MIN.max(Duration::from_secs(1) * voters / FLEET_POLLS_PER_SECOND))
+        let public = self.roster().voters().len().saturating_sub(self.board.desk().hidden_voters);
+        Some(POLL_EVERY_MIN.max(Duration::from_secs(1) * public as u32 / FLEET_POLLS_PER_SECOND))
+    }
+
+    /// Passes on the entries that the budget has left waiting, as far as their sites' own rates allow. Not during
+    /// a flood, since a hostile site can claim its due at every gateway.
+    fn publish_dues(&mut self, now: Time, stock: &Stock) {
+        if self.board.desk().is_flooded {
+            return;
+        }
+        let is_due = |(_, seat): &(_, &Seat)| {
+            let seq = seat.tasks.iter().flatten().find_map(|it| it.waiting_seq(stock));
+            !seat.is_retired
+                && seq.is_some_and(|it| self.dues.claim(&stock.roster, now, seat.guest, it))
+        };
+        for id in Vec::from_iter(self.seats.iter().filter(is_due).map(|(id, _)| *id)) {
+            self.publish(now, id, stock);
+        }
     }
 
     fn publish(&mut self, now: Time, id: SeatId, stock: &Stock) -> Option<Duration> {

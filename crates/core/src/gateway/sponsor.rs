@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
-use super::GuestEntry;
 use super::reply::{SLOTS_BYTES, Stock};
 use super::task::Task;
+use super::{GuestEntry, SAVED};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::guest::distance;
@@ -18,6 +18,7 @@ use crate::lattice::{Published, Seq, may_cut};
 use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW_MAX, pack};
 use crate::message::guest::{Ask, Errand, ToGuest};
 use crate::read::Board;
+use crate::spread::{can_raise_view, light_cost};
 use crate::{NodeId, Output, Snapshot, Time};
 
 const SEATS_MAX: usize = 8;
@@ -62,6 +63,8 @@ struct Outgoing {
 #[derive(Default)]
 pub(crate) struct Sponsor {
     seats: BTreeMap<NodeId, Seat>,
+    /// What the row will charge this node for the seats' entries.
+    entries: Budget,
 }
 
 impl Sponsor {
@@ -121,19 +124,21 @@ impl Sponsor {
             return Vec::new();
         }
         self.seats.retain(|_, seat| !base.cx.is_due(seat.heard_at + AWAY_FOR));
-        let (mut reports, marks) = {
+        let (reports, marks) = {
             let mut desk = board.desk();
             let open = self.seats.values().filter(|it| !matches!(it.stage, Stage::Sending(_)));
             let awaited = open.flat_map(|it| it.task.nonce()).map(|nonce| (nonce, Vec::new()));
             (std::mem::replace(&mut desk.sponsored, awaited.collect()), desk.marks.clone())
         };
         let (mut stock, mut entries) = (Stock::after(None, &board.witness, marks), Vec::new());
-        for (&peer, seat) in &mut self.seats {
-            let own = seat.task.nonce().and_then(|nonce| reports.remove(&nonce));
-            for (hub, report) in own.into_iter().flatten() {
-                seat.task.take_report(&base.cx.grid, hub, &report);
+        // The seat whose entries were paid for longest ago goes first.
+        let mut line = Vec::from_iter(&mut self.seats);
+        line.sort_by_key(|(_, seat)| seat.outgoing.budget.ready_at(Duration::ZERO));
+        for (&peer, seat) in line {
+            for report in seat.task.nonce().and_then(|it| reports.get(&it)).into_iter().flatten() {
+                seat.task.offer_report(&base.cx.grid, peer, report);
             }
-            entries.extend(seat.outgoing.take(base, peer));
+            entries.extend(seat.outgoing.take(base, peer, &mut self.entries));
             seat.begin(base, board, &stock, peer);
             seat.answer(base, &mut stock, peer);
         }
@@ -142,12 +147,18 @@ impl Sponsor {
 }
 
 impl Outgoing {
-    /// The entry to spread, once the budget allows, if it is the peer's own.
-    fn take(&mut self, base: &mut Base, peer: NodeId) -> Option<GuestEntry> {
-        let entry = self.entry.take_if(|_| is_paid(base, self.budget))?;
-        self.budget.spend(base.cx.now, ASK_COSTS);
-        let held = Held::new(entry).filter(|it| it.entry().slot == peer)?;
-        held.is_signed(&base.cx.roster).then(|| GuestEntry { held, tags: Vec::new() })
+    /// The entry to spread, once its own budget and the `shared` one allow, if it is the peer's and of any use.
+    fn take(&mut self, base: &mut Base, peer: NodeId, shared: &mut Budget) -> Option<GuestEntry> {
+        let is_due =
+            |_: &mut _| is_paid(base, self.budget) && base.cx.is_due(shared.ready_at(SAVED));
+        let (entry, now) = (self.entry.take_if(is_due)?, base.cx.now);
+        self.budget.spend(now, ASK_COSTS);
+        (entry.slot == peer && can_raise_view(base, &entry)).then_some(())?;
+        let held = Held::new(entry).filter(|it| it.is_signed(&base.cx.roster))?;
+        let cost = light_cost(&base.cx.roster, peer, held.value().len());
+        shared.spend(now, cost);
+        self.budget.spend(now, cost.saturating_sub(ASK_COSTS));
+        Some(GuestEntry { held, tags: Vec::new() })
     }
 }
 

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::GuestPoll;
 use super::reply::{SLOT_BYTES, Stock};
+use super::{GuestPoll, GuestReport};
 use crate::grid::Grid;
-use crate::lattice::{Height, Round};
+use crate::lattice::{Height, Round, Seq, seq_of};
 use crate::members::Members;
 use crate::message::guest::{Ask, Errand, Tagged, ToGuest};
-use crate::message::{Nonce, Report, Request, Tags};
+use crate::message::{Nonce, Request, Tags};
 use crate::{NodeId, Time};
 
 /// An answer up to this size is made even while memory is short.
@@ -75,11 +75,6 @@ impl Task {
         if let Errand::Poll { nonce, .. } = self.ask.errand { Some(nonce) } else { None }
     }
 
-    /// Whether reports on `nonce` are owed to it. Anyone who has learnt a nonce can name it.
-    pub fn has_polled(&self, nonce: Nonce) -> bool {
-        self.polled == Some(nonce)
-    }
-
     /// A poll that a quorum has answered is late only for want of a view, so it is not sent again, unless
     /// the guest has been shown one and found the tags spoilt.
     pub fn take_poll(&mut self, guest: NodeId, stock: &Stock) -> Option<GuestPoll> {
@@ -100,6 +95,16 @@ impl Task {
         })
     }
 
+    /// The seq of its entry, if that has yet to be passed on. A call for a round counts as a past one.
+    pub fn waiting_seq(&self, stock: &Stock) -> Option<Seq> {
+        match &self.ask.errand {
+            _ if !self.is_new || self.spread_at.is_some() => None,
+            Errand::Publish(it) => Some(it.entry.seq),
+            Errand::Reach(_) => Some(seq_of(stock.snapshot.round()).wrapping_sub(1)),
+            _ => None,
+        }
+    }
+
     /// Its errand, if that needs the rounds and is due.
     pub fn take_work(&mut self, now: Time, stock: &Stock) -> Option<Errand> {
         let is_work = match &self.ask.errand {
@@ -114,8 +119,13 @@ impl Task {
         is_due.then(|| self.ask.errand.clone())
     }
 
-    /// The read path has checked that `hub` is of the report's block.
-    pub fn take_report(&mut self, grid: &Grid, hub: NodeId, report: &Report) {
+    /// Takes the report, if that can be on the poll that was sent for `asker`. Anyone who has learnt a nonce
+    /// can name it. The read path has checked that the hub is of the report's block.
+    pub fn offer_report(&mut self, grid: &Grid, asker: NodeId, offer: &GuestReport) {
+        let GuestReport { hub, guest, ref report } = *offer;
+        if self.polled != Some(report.nonce) || guest.is_some_and(|it| it != asker) {
+            return;
+        }
         let members = grid.block_members(report.block.into());
         let by_id = |part: &Tags| {
             let ids = part.voters.iter().flat_map(|place| members.get(usize::from(place)).copied());

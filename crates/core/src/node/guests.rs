@@ -8,12 +8,11 @@ use crate::spread::is_light_round_due;
 impl Node {
     /// Takes the light sites' entries. Says whether one of them needs the current round to end.
     pub(super) fn serve_light_sites(&mut self) -> bool {
-        if self.base.cx.roster.light_sites() == 0 {
-            return false;
-        }
         let wanted_round = {
             let mut desk = self.board.desk();
             self.lights.publish(&self.base, &self.stock.pool, std::mem::take(&mut desk.entries));
+            desk.hidden_voters = self.base.hidden().len();
+            desk.is_flooded = self.lights.is_flooded(self.base.cx.now);
             desk.wanted_round
         };
         self.base.round() <= wanted_round && is_light_round_due(&mut self.base)

@@ -6,9 +6,12 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 use stillframe_kernel::LastVote;
 
+use super::Board;
+use super::proxy::Proxy;
 use super::rota::{Awaited, Rota};
 use super::{RoundTrips, fair_gap, follow_up_for, gap, hub_wait, strained_gap};
 use crate::context::Context;
+use crate::gateway::GuestReport;
 use crate::lattice::Height;
 use crate::members::Members;
 use crate::message::{Read, Report, Request, Tags};
@@ -92,8 +95,8 @@ impl Hub {
     }
 
     /// `held` is the height of this node's snapshot, and `beat` its block's.
-    pub fn advance(&mut self, cx: &mut Context, held: Height, beat: u64) {
-        self.open.retain_mut(|question| question.advance(cx, self.block, held, beat));
+    pub fn advance(&mut self, cx: &mut Context, board: &Board, held: Height, beat: u64) {
+        self.open.retain_mut(|question| question.advance(cx, board, self.block, held, beat));
     }
 
     /// A quorum has answered a poll that this node sent `at`. So the scanners of earlier questions could do without
@@ -151,7 +154,14 @@ impl Hub {
 
 impl Question {
     /// Reports if that is due, and says whether the question stays open.
-    fn advance(&mut self, cx: &mut Context, block: usize, held: Height, beat: u64) -> bool {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        board: &Board,
+        block: usize,
+        held: Height,
+        beat: u64,
+    ) -> bool {
         self.held.get_or_insert(held);
         // The rest get as long again as most took, so a block that is busy throughout has no more reports.
         if let Some(at) = self.soonest.take_if(|_| self.awaited.is_most(&self.answered)) {
@@ -162,7 +172,7 @@ impl Question {
             self.report_at = cx.now + cx.now.saturating_sub(self.asked_at) * 3;
         }
         if self.has_news || is_late {
-            self.send_reports(cx, block, (held, beat), is_late);
+            self.send_reports(cx, board, block, (held, beat), is_late);
         }
         let is_whole = self.answered.len() == cx.grid.block_members(block).len();
         let is_wanted = || !self.is_served || self.scanners.iter().any(|(_, it)| it.thorough);
@@ -176,6 +186,7 @@ impl Question {
     fn send_reports(
         &mut self,
         cx: &mut Context,
+        board: &Board,
         block: usize,
         (held, beat): (Height, u64),
         is_late: bool,
@@ -200,7 +211,13 @@ impl Question {
             let is_due = (has_more && (request.thorough || is_for_all))
                 || (has_moved && !request.idle && request.guest.is_none());
             if if scanner == cx.me { self.has_news } else { is_due } {
-                cx.send(scanner, Read::Report(Box::new(self.report(block, index, request, beat))));
+                let (report, guest) = (self.report(block, index, request, beat), request.guest);
+                match scanner == cx.me && guest.is_some() {
+                    true => {
+                        Proxy::handle_report(cx, board, GuestReport { hub: scanner, guest, report })
+                    }
+                    false => cx.send(scanner, Read::Report(report.into())),
+                }
             }
         }
         self.has_news = false;

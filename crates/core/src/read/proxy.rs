@@ -10,9 +10,9 @@ use super::rota::{Rota, stride};
 use super::scanner::direct_cost;
 use super::{Board, RoundTrips, gap, tick_length};
 use crate::context::{Budget, Context};
-use crate::gateway::GuestPoll;
+use crate::gateway::{GuestPoll, GuestReport};
 use crate::guest::poll_gathering;
-use crate::message::{Poll, Read, Report, Request, Tick};
+use crate::message::{Poll, Read, Request, Tick};
 use crate::{Message, NodeId, Output, Time};
 
 /// A question has room for this many guests, besides the voters' own polls.
@@ -127,12 +127,13 @@ impl Proxy {
     }
 
     /// Leaves a report on a guest's poll for the gateway, if a hub of that block can have made it.
-    pub fn handle_report(cx: &mut Context, board: &Board, hub: NodeId, report: Report) {
+    pub fn handle_report(cx: &mut Context, board: &Board, it: GuestReport) {
+        let GuestReport { hub, ref report, .. } = it;
         let block = usize::from(report.block);
         let sizes = report.parts.iter().map(|part| part.voters.len().max(part.tags.len()).max(1));
         if (hub == cx.me || cx.grid.block_of(hub) == block)
             && sizes.sum::<usize>() <= cx.grid.block_members(block).len() * ANSWERS_EACH_MAX
-            && board.desk().add_report(hub, report)
+            && board.desk().add_report(it)
         {
             cx.outputs.push_back(Output::Wake);
         }

@@ -16,6 +16,7 @@ use super::rota::Rota;
 use super::scanner::Scanner;
 use super::sharing::{share_packets, unshare};
 use crate::context::Context;
+use crate::gateway::GuestReport;
 use crate::message::Read;
 use crate::{Message, NodeId, Output, RequestId, Time, Tuning};
 
@@ -131,7 +132,11 @@ impl Reader {
                     hub.handle_stated(place, number, (voted, &tags), abstains);
                 }
             }
-            Read::Report(it) if it.is_for_guest => Proxy::handle_report(cx, &self.board, from, *it),
+            Read::Report(it) if it.is_for_guest => Proxy::handle_report(
+                cx,
+                &self.board,
+                GuestReport { hub: from, guest: None, report: *it },
+            ),
             Read::Report(report) => {
                 let scanner = self.scanner.as_mut().expect("it is taken only while it moves");
                 let before = self.board.notices().quorum_heard_at;
@@ -182,7 +187,9 @@ impl Reader {
                 let hub = self.hubs.entry(key).or_insert_with(|| Hub::new(key.0));
                 hub.ask(&mut self.cx, trips, &self.rota, polls);
             }
-            self.hubs.values_mut().for_each(|hub| hub.advance(&mut self.cx, held, beat));
+            self.hubs
+                .values_mut()
+                .for_each(|hub| hub.advance(&mut self.cx, &self.board, held, beat));
             // A step that acted may have set a timer.
             if !has_acted && self.cx.loopback.is_empty() && self.cx.outputs.len() == outputs {
                 return share_packets(&mut self.cx.outputs);

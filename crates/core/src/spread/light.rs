@@ -14,21 +14,15 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
+use super::tolls::{ENTRIES_SAVED, Tolls};
 use super::{Pool, Relay, Wave};
 use crate::base::Base;
 use crate::context::{Budget, Context};
 use crate::gateway::GuestEntry;
-use crate::lattice::{Entry, Round, Seq, may_cut, round_of};
+use crate::lattice::{Entry, Published, Round, Seq, may_cut, round_of};
 use crate::message::guest::Tagged;
-use crate::roster::LIGHT_ENTRY_BYTES;
-use crate::{Message, NodeId, Roster, Time};
+use crate::{Message, NodeId, Time};
 
-/// Guests do not spread quite evenly, so a gateway may pass on this many times its share.
-const SHARES: u64 = 4;
-/// A gateway saves up for one second. The rest allows for delays on the way.
-const PEER_SAVED: Duration = Duration::from_secs(3);
-/// A light site itself saves up fewer entries than this.
-const ENTRIES_SAVED: u32 = 8;
 /// An entry that comes from its gateway again is relayed again after this long.
 const RELAY_AGAIN_AFTER: Duration = Duration::from_millis(900);
 /// A gateway spreads an entry that it already held only once in this time for each voter.
@@ -47,13 +41,12 @@ pub(crate) fn is_light_round_due(base: &mut Base) -> bool {
     base.cx.is_due(base.pace.round_at + Duration::from_millis(150))
 }
 
-/// How much of one gateway's time an entry of `slot` with that many bytes uses up. A short value costs as
-/// much as the site's longest, since its tags and its signature do.
-pub(crate) fn light_cost(roster: &Roster, slot: NodeId, value_bytes: usize) -> Duration {
-    let value_bytes = value_bytes.max(roster.limits(slot).map_or(0, |it| it.value_bytes.into()));
-    let bytes =
-        (value_bytes + LIGHT_ENTRY_BYTES) as u64 * (roster.voters().len() as u64).max(SHARES);
-    Duration::from_micros(bytes * 1_000_000 / SHARES / u64::from(roster.light_bytes_per_second()))
+/// Whether a cut may yet take the entry, if its signature is good.
+pub(crate) fn can_raise_view(base: &Base, it: &Published) -> bool {
+    base.cx.roster.owners().contains(it.slot)
+        && base.cx.roster.allows(it.slot, &it.value)
+        && it.seq > base.kernel.snapshot().view.seq(it.slot)
+        && may_cut(it.seq, base.round().max(round_of(it.seq)))
 }
 
 /// Entries that leave together.
@@ -111,7 +104,7 @@ pub(crate) struct Lights {
     from_row: Vec<Arrival>,
     untagged: VecDeque<Arrival>,
     relayed: BTreeMap<Entry, Time>,
-    peers: BTreeMap<NodeId, Budget>,
+    tolls: Tolls,
     repeats: Budget,
     /// Each slot's rate, and the highest seq that has been charged to it.
     rates: Vec<(Budget, Seq)>,
@@ -129,6 +122,10 @@ fn gathering_time(base: &Base) -> Duration {
 }
 
 impl Lights {
+    pub fn is_flooded(&self, now: Time) -> bool {
+        self.tolls.is_flooded(now)
+    }
+
     /// This node's gateway has checked these, and has kept to its budget. When rounds are late, every light
     /// site sends its entry again, and to further gateways. So few that have spread are spread again.
     pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<GuestEntry>) {
@@ -152,17 +149,14 @@ impl Lights {
         let (roster, now, row) = (base.cx.roster.clone(), base.cx.now, base.cx.grid.row_of(from));
         let is_gateway = row == base.cx.row();
         let gateways = if is_gateway { 1 } else { base.cx.grid.row_members(row).len() as u32 };
-        let (budget, round) = (self.peers.entry(from).or_default(), base.round());
-        let is_paid = |Tagged { entry, .. }: &Tagged| {
-            let cost = light_cost(&roster, entry.slot, entry.value.len());
-            budget.try_spend(now, cost / gateways, PEER_SAVED)
-        };
-        let is_of_use = |Tagged { entry: it, tags }: &Tagged| {
-            roster.owners().contains(it.slot)
-                && roster.allows(it.slot, &it.value)
+        let is_taken = |Tagged { entry, tags }: &Tagged| {
+            let Published { slot, seq, .. } = *entry;
+            let is_paid = self.tolls.charge(&roster, now, (from, gateways), entry);
+            can_raise_view(base, entry)
                 && tags.len() <= if is_gateway { roster.voters().len() } else { 1 }
-                && it.seq > base.kernel.snapshot().view.seq(it.slot)
-                && may_cut(it.seq, round.max(round_of(it.seq)))
+                && (is_paid
+                    || pool.find(slot, seq, None).is_none()
+                        && self.tolls.dues.claim(&roster, now, slot, seq))
         };
         let arrival = |Tagged { entry, tags }| {
             let held = Held::new(entry)?;
@@ -173,8 +167,7 @@ impl Lights {
             let held = known.find(|it| it.signed() == held.signed()).cloned().unwrap_or(held);
             Some(Arrival { at: now, from, entry: GuestEntry { held, tags } })
         };
-        let paid = entries.into_iter().take_while(is_paid);
-        let mut arrivals = Vec::from_iter(paid.filter(is_of_use).flat_map(arrival));
+        let mut arrivals = Vec::from_iter(entries.into_iter().filter(is_taken).flat_map(arrival));
         for Arrival { entry: GuestEntry { held, tags }, .. } in std::mem::take(&mut arrivals) {
             if !is_gateway && tags.first().is_some_and(|tag| base.kernel.check_tag(&held, *tag)) {
                 self.admit(base, pool, (now, from), held);

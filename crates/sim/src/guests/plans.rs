@@ -23,6 +23,8 @@ pub struct Crowd {
     pub per_second: f64,
     /// The length of a light site's values, if that is over 8 bytes.
     pub value_bytes: usize,
+    /// What all light sites together may write, if not the default.
+    pub total_bytes_per_second: Option<u32>,
     /// Each light site scans this many adjacent light slots, and each observer all slots. With none, they
     /// choose at random, and also watch and give up.
     pub adjacent: Option<NodeId>,
@@ -57,6 +59,7 @@ impl Plan {
             observers: rng.u16(..3),
             per_second: any_magnitude(rng, 0.3, 10.0),
             value_bytes: rng.usize(..=256),
+            total_bytes_per_second: None,
             adjacent: None,
             are_scattered: false,
             faults_per_second: any_magnitude(rng, 0.05, 2.0),
@@ -75,10 +78,11 @@ impl World {
         let light = voters as NodeId..voters as NodeId + crowd.light;
         let observers = FIRST_OBSERVER..FIRST_OBSERVER + crowd.observers;
         let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id, 0).public());
-        let edits = vec![
+        let mut edits = vec![
             GuestEdit::Admit(light.clone().map(keys).collect(), Some(Limits::default())),
             GuestEdit::Admit(observers.clone().map(keys).collect(), None),
         ];
+        edits.extend(crowd.total_bytes_per_second.map(GuestEdit::Cap));
         let roster = Roster::stand_in_with(voters, regions, edits).0;
         self.roster = Arc::new(if self.setup.measuring { roster.with_commons() } else { roster });
         self.watch.roster = self.roster.clone();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 
 use stillframe_core::lattice::Published;
-use stillframe_core::message::guest::Tagged;
+use stillframe_core::message::guest::{Tagged, ToGuest};
 use stillframe_core::roster::FIRST_OBSERVER;
 use stillframe_core::{Gateway, GatewayOutput, SeatId};
 
@@ -89,4 +89,24 @@ fn idle_seats_keep_no_guest_out_of_a_full_gateway() {
         while !turn(&voter, &mut gateway).is_empty() {}
         assert!(gateway.seats() <= 4);
     }
+}
+
+#[test]
+fn guests_that_name_the_same_nonce_each_get_their_own_tags() {
+    let tags_of = |seeds: &[usize]| {
+        let mut voter = Voter::new();
+        let mut gateway = voter.site.gateway(Waker::noop().clone());
+        let poll = ask(1, Errand::Poll { nonce: Default::default(), effort: 0, singly: false });
+        seeds.iter().for_each(|seed| seat(&voter, &mut gateway, *seed, poll.clone()));
+        turn(&voter, &mut gateway);
+        voter.settle();
+        gateway.advance(voter.now);
+        Vec::from_iter(std::iter::from_fn(|| gateway.poll_output()).flat_map(|it| match it {
+            GatewayOutput::Send { message: ToGuest::Tags { parts, .. }, .. } => Some(parts),
+            _ => None,
+        }))
+    };
+    let alone = [tags_of(&[LIGHT]), tags_of(&[OBSERVERS.start])].concat();
+    assert_ne!(alone[0], alone[1]);
+    assert_eq!(tags_of(&[LIGHT, OBSERVERS.start]), alone);
 }
