@@ -123,8 +123,9 @@ groups:
           summary: "Requests at {{ $labels.instance }} run past their deadline"
           runbook: Slow scans
 
+      # The metric times a write, which takes two syncs: of the log, and of its receipt.
       - alert: StillframeDiskSlow
-        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 0.512)
+        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 1.024)
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -262,8 +262,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'stillframe_ready{instance="a"}', values: 1x20 }
-      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
-      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+0x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="1.024"}', values: 0+9x20 }
       - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
       - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
       - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }

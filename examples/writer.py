@@ -4,6 +4,9 @@ import itertools
 
 import stillframe
 
+OPENING_SECONDS = 600
+"""An opening takes two writes, and a light site may have to wait long before each."""
+
 
 class Displaced(Exception):
     """The node has restarted, or another program has opened. Call `Writer.open` again."""
@@ -61,7 +64,8 @@ class Writer:
         self, value: bytes, stamp: tuple[int, int] | None, keep: bool = False
     ) -> stillframe.Ack:
         try:
-            return await self.node.update(value, stamp=stamp, keep=keep)
+            timeout = OPENING_SECONDS if keep else None
+            return await self.node.update(value, stamp=stamp, keep=keep, timeout=timeout)
         except stillframe.Refused as refusal:
             if refusal.code in ("fenced", "writer_forgotten"):
                 raise Displaced from refusal

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -92,6 +93,17 @@ async def writing(node: AsyncClient, value: bytes) -> Writer:
     await writer.open(value)
     await writer.update(value)
     return writer
+
+
+async def test_an_opening_outlasts_a_light_sites_gap(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", 1, "--light=1", guests=1).serving() as cluster:
+        cluster.change(0, "limit", "1", "--gap-ms=4000")
+        async with AsyncClient(cluster.urls[1], timeout=5) as node:
+            for _ in range(4):
+                await node.update("uses up the writes that were saved", timeout=PATIENCE)
+            before = (await node.scan()).slots[1].seq
+            await Writer(node).open(b"opens")
+            assert (await node.scan()).slots[1].seq > before
 
 
 async def open_again(writer: Writer) -> None:

@@ -15,6 +15,8 @@ import pytest
 import trustme
 from harness import PATIENCE, Cluster, Processes, claim_ports, wait_for
 
+from stillframe import StillframeError
+
 BROKER, BRIDGE = 0, 1
 
 
@@ -252,6 +254,29 @@ def test_a_new_key_keeps_no_topic_of_the_old_one(one_of_four: Site) -> None:
     site.connect(BRIDGE)
     site.publish("site/charge", b"21")
     assert list(site.topics_with("site/charge")) == ["site/charge"]
+
+
+def test_nor_does_a_bridge_that_runs_on_through_the_change_of_key(one_of_four: Site) -> None:
+    site = one_of_four
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/offer", b"9000")
+    site.topics_with("site/offer")
+    site.cluster.rekey(3)
+    site.publish("site/charge", b"21", "-s", "--retain")
+    assert list(site.topics_with("site/charge")) == ["site/charge"]
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_it_listens_while_its_opening_waits_for_a_light_sites_gap(site: Site) -> None:
+    site.cluster.change(0, "limit", "1", "--gap-ms=60000")
+    with site.cluster.client(1) as light, pytest.raises(StillframeError):
+        for _ in range(100):
+            light.update("uses up the writes that were saved", timeout=3)
+    with site.cluster.client(0) as voter:
+        before = voter.scan().slots[1].seq
+        site.start(BROKER, BRIDGE)
+        wait_for("a subscription", lambda: "Subscribed" in site.said())
+        assert voter.scan().slots[1].seq == before > 0
 
 
 def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) -> None:

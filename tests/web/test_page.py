@@ -448,3 +448,90 @@ def test_the_table_of_sites_puts_those_in_trouble_first(
     rows = page.locator("#fleet-rows tr")
     expect(rows.first).to_have_text(re.compile("^2.*Unheard"))
     expect(rows.filter(has_text="%")).to_have_count(3)
+
+
+def show_names(cluster: Cluster, page: Page, names: list[str]) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    for slot, name in zip(overview["slots"], names, strict=True):
+        slot["labels"] = {"name": name}
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    expect(page.locator("#slot-name")).to_contain_text(names[0])
+
+
+@pytest.mark.parametrize(
+    ("query", "count"),
+    [("Battery A", 0), ("batt b", 1), ("27", 0), ("zurich", 1), ("node 3 (Weir)", 1)],
+)
+def test_a_search_finds_what_was_meant(
+    cluster: Cluster, page: Page, query: str, count: int
+) -> None:
+    show_names(cluster, page, ["Battery B", "Battery C", "Zürich", "Weir"])
+    page.locator("#query").fill(query)
+    expect(page.locator("#found-note")).to_have_text(f"{count} of 4 found")
+
+
+def test_a_long_name_stays_on_the_screen(cluster: Cluster, page: Page) -> None:
+    page.set_viewport_size(PHONE)
+    show_names(cluster, page, ["W" * 61, "b", "c", "d"])
+    assert page.evaluate("document.documentElement.scrollWidth") == PHONE["width"]
+
+
+def test_the_table_of_sites_keeps_no_old_rows(cluster: Cluster, page: Page) -> None:
+    page.goto(cluster.url(0))
+    toggle, rows = (
+        page.get_by_text("Which site is slow"),
+        page.locator("#fleet-rows tr"),
+    )
+    for count in 4, 0:
+        toggle.click()
+        expect(rows).to_have_count(count)
+    page.route("**/v1/fleet", lambda route: route.abort())
+    toggle.click()
+    expect(rows).to_contain_text("could not survey")
+
+
+def test_a_dead_sites_age_reads_like_a_live_ones(cluster: Cluster, page: Page) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    for slot in overview["slots"]:
+        slot |= {"seq": 2, "age_min_ms": 30_000, "age_ms": 30_100}
+    overview["status"]["unheard"] = [1]
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    expect(page.locator("#map [data-note='≥ 30 s']")).to_have_count(4)
+
+
+def test_a_demoted_voter_says_so(cluster: Cluster, page: Page) -> None:
+    cluster.roster("demote", "2")
+    cluster.roster("submit", f"--node={cluster.url(0)}", "--timeout-ms=30000")
+    page.goto(cluster.url(2))
+    expect(page.locator("#state")).to_have_text("Demoted")
+
+
+def test_a_light_site_says_why_it_lacks_a_slot_or_a_quorum(
+    tmp_path: Path, page: Page
+) -> None:
+    with harness.Cluster(
+        tmp_path / "fleet", 1, "--light=1", guests=1
+    ).serving() as fleet:
+        page.goto(fleet.urls[0])
+        expect(page.locator("#calm")).to_contain_text("Every voter")
+        page.goto(fleet.urls[1])
+        page.get_by_label("Slot 0:").click()
+        expect(page.locator("#slot-why")).to_contain_text("only the slots")
+        fleet.kill(0)
+        expect(page.locator("#warnings li")).not_to_have_count(0)
+
+
+def test_a_reservation_does_not_make_a_value_younger(
+    tmp_path: Path, page: Page
+) -> None:
+    with (
+        harness.Cluster(tmp_path / "fleet", 1, *harness.WITH_POOL).serving() as fleet,
+        fleet.client(0) as site,
+    ):
+        site.update("telemetry")
+        page.wait_for_timeout(1000)
+        assert site.reserve("line", 7, 1)
+        slot = page.request.get(f"{fleet.urls[0]}/v1/overview").json()["slots"][0]
+        assert slot["age_min_ms"] >= 900

@@ -138,17 +138,23 @@ function choose(id) {
 /** A site's labels besides its name, such as "feeder 7". */
 const tagsOf = (labels = {}) => Object.entries(labels).filter(([key]) => key !== "name").map((pair) => pair.join(" "));
 
+/** In lower case, with no accents. */
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
 /** Lists the sites whose name, label, slot, address, host or region is the query. If there are none, those that have each of its words. */
 function search() {
-  const wordsOf = (text) => text.toLowerCase().match(/\S+/g) ?? [];
+  const wordsOf = (text) => plain(text).match(/\S+/g) ?? [];
   const words = wordsOf($("query").value);
-  const names = ({ address, region, name, tags }, id) => [name, ...tags, `${id}`, `slot ${id}`, `node ${id}`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
+  const names = ({ address, region, name, tags }, id) => [name, ...tags, `${id}`, `slot ${id}`, `node ${id}`, `slot ${id} (${name})`, `node ${id} (${name})`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
   const isNamed = (id) => names(sites[id], id).some((name) => wordsOf(name).join(" ") === words.join(" "));
   const hasWords = (id) => {
-    const text = [sites[id].name, sites[id].address, sites[id].region, ...sites[id].tags].join(" ").toLowerCase();
+    const { name, address, region, tags } = sites[id];
+    const text = plain([name, address, region, ...tags].join(" "));
+    // Most sites have any letter or small number somewhere, so those must stand alone, and not in the address.
+    const has = (word) => (/^(\p{sc=Latin}|\d+)$/u.test(word) ? plain([id, name, region, ...tags].join(" ")).match(/\p{L}+|\d+/gu) : text).includes(word);
     // Most addresses have any small number, so one that follows a word must follow it there too.
     const follows = (digits, word) => text.split(word).slice(1).some((rest) => rest.match(/^[^a-z\d]?(\d+)/)?.[1] === digits);
-    return words.every((word, at) => (at > 0 && /^\d+$/.test(word) ? follows(word, words[at - 1]) : word === String(id) || text.includes(word)));
+    return words.every((word, at) => (at > 0 && /^\d+$/.test(word) ? follows(word, words[at - 1]) : has(word)));
   };
   const isSlot = (id) => String(id) === words.at(-1);
   const named = words.length ? [...sites.keys()].filter(isNamed) : [];
@@ -185,7 +191,7 @@ function drawMap(slots, states) {
   const hasNotes = $("map").dataset.size === "large";
   cells.forEach((cell, id) => {
     const { age_min_ms: least, age_ms: most } = slots[id];
-    const bound = () => (most === null || states[id] === "old" ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`);
+    const bound = () => (most === null || least >= 10_000 ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`);
     // Among thousands of cells, only those that change may be touched.
     if (hasNotes) cell.dataset.note = ["empty", "unsure"].includes(states[id]) || least === null ? STATES[states[id]] : bound();
     if (cell.ariaPressed !== String(id === chosen)) cell.ariaPressed = id === chosen;
@@ -242,6 +248,7 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   write("slot-name", name);
   write("slot-state", heard);
   write("slot-age", slot.seq ? age : isKnown ? "Never" : STATES.unknown);
+  write("slot-why", isKnown ? "" : state === "serving" ? "This node fetches only the slots that its clients scan." : "This node has no view of it yet.");
   write("slot-seq", slot.seq?.toLocaleString("en") ?? "–");
   const size = isKnown ? `${number(slot.bytes)} ${slot.bytes === 1 ? "byte" : "bytes"}` : "–";
   write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
@@ -260,13 +267,15 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
 function draw(overview, asked) {
   const { status, state } = overview;
   const tone = state !== "serving" ? "bad" : status.warnings.length ? "warn" : "good";
-  drawHeader(HEADLINES[state], tone, status.summary);
+  const isDemoted = state === "retired" && overview.slots[status.slot]?.light && !status.retired.includes(status.slot);
+  drawHeader(isDemoted ? "Demoted" : HEADLINES[state], tone, status.summary);
   // A retired node hears from no one, so all that it could show is out of date.
   main.hidden = state === "retired";
   drawTiles(overview);
   write("version", `Stillframe ${status.version}, wire version ${status.wire_version}.`);
-  $("warnings").replaceChildren(...status.warnings.map((warning) => element("li", {}, warning)));
-  $("calm").hidden = status.warnings.length > 0 || status.kind !== "voter";
+  const troubles = status.warnings.length || state === "serving" ? status.warnings : [status.summary];
+  $("warnings").replaceChildren(...troubles.map((warning) => element("li", {}, warning)));
+  $("calm").hidden = troubles.length > 0 || status.kind !== "voter";
   $("fleet").hidden = status.kind !== "voter";
   const states = statesOf(overview);
   if (overview.slots[asked]) drawSlot(overview, states, asked);
@@ -314,8 +323,10 @@ function drawFleet({ sites }) {
 
 /** Each survey sends a message to every voter, so there is none unless the table is open. */
 async function survey() {
-  if (!$("fleet").open || document.hidden) return;
-  await ask("/v1/fleet").then((response) => response.json()).then(drawFleet).catch(() => drawFleet({ sites: [] }));
+  // Old rows would pass for live ones when the table is next seen.
+  if (!$("fleet").open || document.hidden) return $("fleet-rows").replaceChildren();
+  const fail = () => $("fleet-rows").replaceChildren(element("tr", {}, element("td", { colSpan: 12 }, "The node could not survey the sites.")));
+  await ask("/v1/fleet").then((response) => response.json()).then(drawFleet).catch(fail);
 }
 
 $("fleet").ontoggle = survey;

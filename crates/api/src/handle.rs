@@ -88,7 +88,7 @@ impl Newest {
     }
 
     fn advance(&mut self, snapshot: Arc<Snapshot>, fresh: &Fresh) {
-        self.ages.note_newest(&snapshot, fresh);
+        self.ages.note_newest(&self.snapshot, &snapshot, fresh);
         self.snapshot = snapshot;
     }
 }

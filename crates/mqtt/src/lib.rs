@@ -23,6 +23,7 @@ use anyhow::Result;
 use stillframe_cli::Connection;
 
 use crate::mailbox::Mailbox;
+use crate::value::Topics;
 
 /// Keep a node's slot up to date with the newest message of each MQTT topic
 #[derive(Debug, clap::Args)]
@@ -40,18 +41,33 @@ pub struct Bridge {
 impl Bridge {
     /// Runs until the broker or the node refuses something that no retry would mend.
     pub async fn run(self) -> Result<()> {
-        let (login, mailbox) = (self.broker.login()?, Mailbox::default());
+        let login = self.broker.login()?;
         let slot = slot::Slot {
             client: self.connection.client()?,
             heartbeat: Duration::from_millis(self.heartbeat_ms.into()),
             prints_acks: self.connection.json,
         };
+        let wanted = |mut topics: Topics| {
+            topics.retain(|topic, _| self.broker.wants(topic));
+            topics
+        };
         // A broker repeats only retained messages, so an earlier run's others would be lost.
-        let mut saved = slot.read().await?;
-        saved.retain(|topic, _| self.broker.wants(topic));
-        tokio::select! {
-            ended = self.broker.listen(&login, &mailbox, &saved) => ended,
-            ended = slot.keep(&mailbox, saved.clone()) => ended,
+        let mut seen = wanted(slot.read().await?);
+        let mut is_first_key = true;
+        loop {
+            let mailbox = Mailbox::default();
+            // An opening can take long, so the bridge listens meanwhile.
+            let write = async {
+                let key = slot.key().await?;
+                let saved = wanted(slot.open().await?);
+                slot.keep(&mailbox, if is_first_key { saved } else { Topics::new() }, key).await
+            };
+            tokio::select! {
+                ended = self.broker.listen(&login, &mailbox, &seen) => return ended,
+                ended = write => ended?,
+            }
+            // The site has a new key, and the last may have been a thief's.
+            (seen, is_first_key) = (Topics::new(), false);
         }
     }
 }

@@ -90,8 +90,8 @@ impl Mailbox {
     pub fn report_doubt(&self, topic: &str) {
         if self.state().doubted.insert(topic.into()) {
             note!(
-                "error: the broker retains an earlier message of {topic:?} than the last that came. \
-                 The slot keeps the last, which is wrong if the earlier one was sent again unseen."
+                "error: the broker retains an earlier message of {topic:?} than the last that came, \
+                 or none any more. The slot keeps the last, which is wrong if the topic has changed unseen."
             );
         }
     }

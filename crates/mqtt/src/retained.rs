@@ -24,6 +24,8 @@ pub(crate) struct Retained {
     newest: Fingerprint,
     /// What the broker last said that it retains.
     held: Fingerprint,
+    /// That was the newest message then, so the topic's device has its messages retained.
+    is_kept: bool,
     /// The live messages since, any of which it may have retained.
     live: HashSet<Fingerprint>,
     has_forgotten: bool,
@@ -32,7 +34,8 @@ pub(crate) struct Retained {
 impl Retained {
     /// For a message that an earlier run has left in the slot.
     pub fn inherited(newest: Fingerprint, was_retained: bool) -> Self {
-        Self { newest, held: if was_retained { newest } else { EMPTY }, ..Self::default() }
+        let held = if was_retained { newest } else { EMPTY };
+        Self { newest, held, is_kept: was_retained, ..Self::default() }
     }
 
     pub fn note_live(&mut self, payload: Fingerprint) {
@@ -46,17 +49,25 @@ impl Retained {
             payload == self.held || self.live.contains(&payload) || self.has_forgotten;
         let verdict = match payload {
             _ if payload == self.newest => Verdict::Known,
+            EMPTY if may_be_missed && self.is_kept => Verdict::News,
+            // The broker may only have lost an older message than the newest.
+            EMPTY if may_be_missed && self.is_held() => Verdict::Earlier,
             _ if may_be_missed && !may_have_come => Verdict::News,
             EMPTY => Verdict::Known,
             _ => Verdict::Earlier,
         };
         let newest = if verdict == Verdict::News { payload } else { self.newest };
-        *self = Self { newest, held: payload, ..Self::default() };
+        let is_kept = payload == newest && payload != EMPTY;
+        *self = Self { newest, held: payload, is_kept, ..Self::default() };
         verdict
     }
 
     pub fn is_held(&self) -> bool {
         self.held != EMPTY
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.is_kept
     }
 
     pub fn remembered(&self) -> usize {

@@ -37,7 +37,7 @@ pub(crate) enum Output {
     Subscribed,
     /// A topic's newest message.
     News(String, Message),
-    /// The broker has begun, or ceased, to retain a message of this topic.
+    /// The broker has begun, or ceased, to retain the newest message of this topic.
     Retains(String, bool),
     /// A topic's newest message, of so many bytes, can never fit.
     TooLarge(String, usize),
@@ -207,7 +207,7 @@ impl Session {
         let topic = self.topics.entry(name.clone()).or_default();
         let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
         (topic.is_heard, topic.is_missing) = (true, false);
-        let was_held = topic.retained.is_held();
+        let was_kept = topic.retained.is_kept();
         let verdict = if retain {
             topic.is_oversized = !fits;
             topic.retained.judge(fingerprint, may_be_missed)
@@ -218,9 +218,9 @@ impl Session {
             }
             Verdict::News
         };
-        let is_held = topic.retained.is_held();
-        message.iter_mut().for_each(|it| it.is_retained |= is_held);
-        self.outputs.extend((is_held != was_held).then(|| Output::Retains(name.clone(), is_held)));
+        let is_kept = topic.retained.is_kept();
+        message.iter_mut().for_each(|it| it.is_retained |= is_kept);
+        self.outputs.extend((is_kept != was_kept).then(|| Output::Retains(name.clone(), is_kept)));
         self.outputs.extend(match (verdict, message) {
             (Verdict::Known, _) => None,
             (Verdict::Earlier, _) => Some(Output::Doubt(name)),
@@ -276,11 +276,12 @@ impl Session {
             if survey.may_lack_answers {
                 self.link.ask_about(&name);
             } else if std::mem::take(&mut topic.is_missing) {
-                if topic.retained.judge(EMPTY, true) == Verdict::News {
-                    self.outputs.push(Output::News(name, Message::new(b"", None)));
-                } else {
-                    self.outputs.push(Output::Retains(name, false));
-                }
+                self.outputs.push(Output::Retains(name.clone(), false));
+                self.outputs.extend(match topic.retained.judge(EMPTY, true) {
+                    Verdict::News => Some(Output::News(name, Message::new(b"", None))),
+                    Verdict::Earlier => Some(Output::Doubt(name)),
+                    Verdict::Known => None,
+                });
             } else if !topic.retained.is_held() && !self.link.will_ask_about(&name) {
                 // None of its live messages was retained.
                 topic.retained.judge(EMPTY, false);

@@ -48,7 +48,24 @@ impl Slot {
             status.kind != Kind::Observer,
             "that node is an observer, and has no slot to write"
         );
-        persist(async || self.take_over(status.slot).await).await
+        let own = persist(async || self.own_value(status.slot).await).await?;
+        Ok(own.map(|(_, held)| value::decode(&held)).unwrap_or_default())
+    }
+
+    /// Takes the slot over, and returns what it holds then.
+    pub async fn open(&self) -> Result<Topics> {
+        persist(async || self.take_over(self.client.status().await?.slot).await).await
+    }
+
+    /// Stands for the site's present key.
+    pub async fn key(&self) -> Result<u64> {
+        persist(async || self.first_seq().await).await
+    }
+
+    /// The least seq that the site's present key can have signed.
+    async fn first_seq(&self) -> Result<u64, Error> {
+        let status = self.client.status().await?;
+        Ok(status.rekeyed.iter().find(|key| key.slot == status.slot).map_or(0, |key| key.from_seq))
     }
 
     /// An earlier run's last write may still be on its way. An opening that keeps the value ends after it.
@@ -65,18 +82,31 @@ impl Slot {
     /// The slot's seq and value, unless an earlier key signed it. That one may have been a thief's.
     async fn own_value(&self, own: u16) -> Result<Option<(u64, Vec<u8>)>, Error> {
         let view = self.client.clone().with_slots(Choice::from_iter([own])).scan().await?;
-        let rekeyed = self.client.status().await?.rekeyed;
-        let first = rekeyed.iter().find(|key| key.slot == own).map_or(0, |key| key.from_seq);
+        let first = self.first_seq().await?;
         let slot = view.slot(own).filter(|slot| slot.seq >= first);
         Ok(slot.and_then(|slot| Some((slot.seq, slot.value.as_deref()?.to_vec()))))
     }
 
-    pub async fn keep(&self, mailbox: &Mailbox, saved: Topics) -> Result<()> {
-        let (mut packer, mut limit) = (Packer::new(saved), None);
+    /// Runs until the site has another `key`. That takes a new node, so it looks after each failure, and at
+    /// each heartbeat in case no write has failed.
+    pub async fn keep(&self, mailbox: &Mailbox, saved: Topics, key: u64) -> Result<()> {
+        let (mut packer, mut limit, mut looked_at) =
+            (Packer::new(saved), None, Some(Instant::now()));
         loop {
             tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
             limit.take_if(|it: &mut Limit| it.learnt_at.elapsed() > LIMIT_KEPT);
-            persist(async || self.write(mailbox, &mut packer, &mut limit).await).await?;
+            let has_same_key = persist(async || {
+                let recent = looked_at.take().filter(|at| at.elapsed() < self.heartbeat);
+                if recent.is_none() && self.first_seq().await? > key {
+                    return Ok(false);
+                }
+                self.write(mailbox, &mut packer, &mut limit).await?;
+                looked_at = recent.or(Some(Instant::now()));
+                Ok(true)
+            });
+            if !has_same_key.await? {
+                return Ok(());
+            }
         }
     }
 

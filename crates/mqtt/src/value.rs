@@ -48,7 +48,7 @@ pub(crate) struct Message {
     json: Option<Box<RawValue>>,
     text: Option<String>,
     base64: Option<String>,
-    /// The broker retains a message of its topic. A later run that finds none then knows that it was cleared.
+    /// The broker retains the messages of its topic. A later run that finds none then knows that it was cleared.
     pub is_retained: bool,
 }
 

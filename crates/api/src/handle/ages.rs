@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use stillframe_core::lattice::Version;
+use stillframe_core::lattice::{Body, Version};
 use stillframe_core::{Snapshot, Time};
 
 use crate::clock::since_boot;
@@ -44,17 +44,32 @@ fn has(snapshot: &Snapshot, slot: u16) -> bool {
     snapshot.part.as_ref().is_none_or(|part| part.slots.contains(slot))
 }
 
+/// Whether the slot has other claims than at `seq`, and the same value. A reservation writes no new one.
+fn has_only_claimed(last: &Snapshot, next: &Snapshot, (slot, seq): (u16, u64)) -> bool {
+    let is_known = usize::from(slot) < last.view.slots()
+        && has(last, slot)
+        && last.view.version(slot).seq == seq;
+    is_known && {
+        let [old, new] = [last, next].map(|it| Body::split(&it.values[usize::from(slot)]));
+        old.1 != new.1 && old.0 == new.0
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Ages {
     changes: Vec<Change>,
 }
 
 impl Ages {
-    pub fn note_newest(&mut self, snapshot: &Snapshot, fresh: &Fresh) {
+    pub fn note_newest(&mut self, last: &Snapshot, snapshot: &Snapshot, fresh: &Fresh) {
         let (fresh, seen_at) = (fresh.0.load_full(), since_boot());
         self.changes.resize(snapshot.view.slots(), Change::default());
         for ((slot, Version { seq, .. }), change) in snapshot.view.cells().zip(&mut self.changes) {
             if seq != change.seq && has(snapshot, slot) {
+                if change.seq > 0 && has_only_claimed(last, snapshot, (slot, change.seq)) {
+                    change.seq = seq;
+                    continue;
+                }
                 let lacking = (fresh.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)))
                     .find(|(_, fresh)| fresh.view.version(slot).seq < seq && has(fresh, slot));
                 let absent_at = lacking.map(|(began, _)| *began).max(change.absent_at);
@@ -89,7 +104,7 @@ mod tests {
         let (mut ages, fresh) = (Ages::default(), Fresh::default());
         fresh.note(since_boot(), &view.clone().into());
         view.view.0[1].seq = 5;
-        ages.note_newest(&view, &fresh);
+        ages.note_newest(&view, &view, &fresh);
         let known = [4, 5, 6].map(|seq| ages.bounds(1, seq).iter().flatten().count());
         assert_eq!(known, [0, 2, 0]);
     }

@@ -298,3 +298,28 @@ fn a_drop_behind_a_few_large_messages_is_noticed() {
     world.settle();
     assert_eq!((world.dropped > 0, world.shown("mode")), (true, "fault"));
 }
+
+#[test]
+fn a_second_clearing_is_not_taken_for_the_first() {
+    let mut world = World::connected();
+    for payload in ["300 kW", "", "500 kW"] {
+        world.publish("offer", payload, true);
+        world.drain();
+    }
+    world.cut();
+    world.publish("offer", "", true);
+    world.settle();
+    assert_eq!(world.shown("offer"), "");
+}
+
+#[test]
+fn a_broker_that_loses_an_older_message_does_not_empty_the_topic() {
+    let mut world = World::connected();
+    world.publish("mode", "idle", true);
+    world.publish("mode", "fault", false);
+    world.settle();
+    world.retained.clear();
+    world.cut();
+    world.settle();
+    assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("fault", true));
+}
