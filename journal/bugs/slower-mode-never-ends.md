@@ -6,8 +6,10 @@
 
 **Cause.** Each slower mode ended only after quick fetches. Distance alone makes a fetch slow, and so can a lying sponsor.
 
-**Fix.** A node tries the usual mode again whatever it has measured: the waves after 8 s, and the rounds after a minute. Each trial that fails doubles the wait, up to a minute and 16 minutes.
+**What failed.** At first every voter tried the rounds after a minute. A model tester found that one on a steady 300 kbit/s then failed 15 to 46 of 675 calls, for up to 12 s on end.
 
-**Test.** `a_distant_one_votes_again_after_each_outage` and `one_whose_sponsor_is_distant_votes_again`.
+**Fix.** A node tries the waves again after 8 s, whatever it has measured. It tries the rounds after a minute if round trips explain its views' time, and otherwise after an hour. Each trial that fails doubles the wait, up to a minute and an hour. It takes another sponsor each minute.
 
-**Cost.** A voter whose link stays thin pays for each trial with the seconds that it takes to leave again, and its calls can time out then.
+**Test.** `a_distant_one_votes_again_after_each_outage`, `one_whose_sponsor_is_distant_votes_again` and `one_whose_link_stays_thin_is_spared_an_early_trial`.
+
+**Cost.** Once an hour, calls at a voter whose link stays thin can time out for the seconds that it takes to leave again.

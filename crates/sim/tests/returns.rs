@@ -112,11 +112,21 @@ fn a_distant_one_votes_again_after_each_outage() {
 #[test]
 fn one_that_is_away_hears_the_voters_that_answer_its_polls() {
     let mut world = fleet(Setup::new(7), &[6]);
-    for _ in 0..40 {
-        world.run_for(ms(250)).unwrap();
-        let margin = world.status(6).unwrap().margin(&world.roster);
-        assert_eq!(margin, world.status(0).unwrap().margin(&world.roster));
+    for bits in [200_000, 40_000] {
+        world.set_link_rate(6, Some(bits));
+        world.run_for(ms(10_000)).unwrap();
+        for _ in 0..40 {
+            world.run_for(ms(250)).unwrap();
+            let margin = world.status(6).unwrap().margin(&world.roster);
+            assert_eq!(margin, world.status(0).unwrap().margin(&world.roster), "{bits}");
+        }
     }
+}
+
+#[test]
+fn one_whose_link_stays_thin_is_spared_an_early_trial() {
+    let mut world = fleet(Setup::new(10), &[9]);
+    assert!(!sends_within(&mut world, 9, |it| matches!(it, Message::Away(false)), ms(70_000)));
 }
 
 /// The first `count` members begin to tell `lie`.

@@ -46,8 +46,9 @@ pub(crate) const HEADER_WITHIN: Duration = Duration::from_secs(1);
 const ERRANDS_ON_END: u32 = 3;
 /// While what was sent before it went keeps arriving, answers queue behind that, so more may fail.
 const FAILURES_MAX: u32 = 12;
-/// It tries the rounds after [`AWAY_FOR`], and waits twice as long after each trial that fails, up to this.
-const TRIAL_GAP_MAX: Duration = AWAY_FOR.saturating_mul(16);
+/// If distance explains its views' time, it tries the rounds after [`AWAY_FOR`], and waits twice as long after each
+/// trial that fails. Otherwise it waits this long, since a trial on a thin link costs its clients seconds.
+const TRIAL_GAP_MAX: Duration = AWAY_FOR.saturating_mul(60);
 pub(crate) const PIECE_BYTES_MIN: usize = 2048;
 const HELPERS_MAX: usize = 7;
 const ZSTD_LEVEL: i32 = 1;
@@ -113,6 +114,8 @@ struct Away {
     suspects: Members,
     race: Race,
     last: Option<Fetched>,
+    /// When that view came.
+    served_at: Time,
     /// How many views on end have lacked the entry that was asked for.
     misses: u32,
 }
@@ -120,6 +123,12 @@ struct Away {
 impl Lifeline {
     pub fn is_away(&self) -> bool {
         self.away.is_some()
+    }
+
+    /// How much longer than usual it may go without a poll, since it begins one only after each view.
+    pub fn poll_gap(&self) -> Duration {
+        let last = self.away.as_ref().and_then(|away| away.last.as_ref());
+        last.map_or(Duration::ZERO, |it| (HEADER_WITHIN + it.took * 2).min(DATE_HOLDS_FOR * 2))
     }
 
     pub fn note_values(&mut self, now: Time) {
@@ -361,7 +370,12 @@ impl Lifeline {
         let least = HEADER_WITHIN * (1 + base.cx.roster.voters().len() as u32 / 32);
         let left_at = self.moved.map_or(now, |(at, _)| at);
         let stays_until = left_at + doubled(least, self.relapses * 2, AWAY_FOR);
-        let is_trial = now >= left_at + doubled(AWAY_FOR, self.trials, TRIAL_GAP_MAX);
+        let first_gap = if transfer.was_only_far(&base.cx) { AWAY_FOR } else { TRIAL_GAP_MAX };
+        let is_trial = now >= left_at + doubled(first_gap, self.trials, TRIAL_GAP_MAX);
+        // A liar can make a good link look thin, so no sponsor is kept for over a minute.
+        let minute = |at: Time| at.saturating_sub(left_at).as_secs() / AWAY_FOR.as_secs();
+        let is_new_minute = minute(std::mem::replace(&mut away.served_at, now)) < minute(now);
+        self.order.rotate_left(usize::from(is_new_minute));
         self.trials += u32::from(is_trial);
         let have_rounds_stopped = !has_risen && now >= base.pace.round_at + HEADER_WITHIN;
         if away.is_needed

@@ -212,6 +212,14 @@ impl Transfer {
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }
 
+    /// Once it is done: whether round trips as long as the first piece's explain its time. A thin link takes that
+    /// long for every piece.
+    pub fn was_only_far(&self, cx: &Context) -> bool {
+        let trips = 1 + usize::from(self.pieces).div_ceil(WINDOW * self.owed.len()).min(2) as u32;
+        let took = self.first_took.unwrap_or_default() * trips + cx.time_for(self.bytes);
+        cx.now <= self.began_at + took
+    }
+
     /// Once it is done: those who have sent a piece first, and those whose piece the sponsor has contradicted.
     pub fn senders(&self) -> (Members, Members) {
         let right = BTreeMap::from_iter(self.given.iter().map(|(_, piece, hash)| (piece, hash)));
