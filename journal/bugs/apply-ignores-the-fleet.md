@@ -13,3 +13,5 @@
 **Test.** `all_voters_are_replaced_by_way_of_the_first_with_one_dead`, `no_step_waits_for_dead_sites_that_the_plan_retires`, `a_row_keeps_its_port_and_no_rival_of_a_step_is_signed`.
 
 **Cost.** A plan may have one more step. A dry run asks no node, so its order may differ.
+
+**The rest.** A second model tester found two faults in that fix. A node that was cut off took every voter for dead, so a survey now counts only if a quorum answers. And any retirement waited for the site that was added last, but not for earlier ones. It now waits for every added site, and only if the oldest running voters all leave. The tests are `a_node_that_hears_no_quorum_does_not_have_the_others_retired_first` and `an_added_site_that_is_down_holds_up_no_retirement_that_leaves_it_a_way_in`.

@@ -11,3 +11,5 @@
 **Test.** `no_version_is_signed_or_taken_that_the_voters_do_not_speak`.
 
 **Cost.** Only `roster version` itself can leave over a tenth of f behind.
+
+**The rest.** A second model tester found that `roster version` asked the voters of the file's last roster, and not those of the pending switch. The test is `a_pending_switch_is_put_to_the_voters_of_its_own_roster`.

@@ -11,3 +11,5 @@
 **Test.** `a_pending_period_is_not_carried_out_by_a_command_that_names_a_later_one`.
 
 **Cost.** Changes that are signed before one `submit` cannot name rising periods.
+
+**The rest.** A second model tester oversold in the same way with `pool` and `settle`, which now refuse too. Where the change had come into force unnoticed, the advice led nowhere, so `withdraw` now saves its proof. The same test covers these.

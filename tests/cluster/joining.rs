@@ -152,7 +152,22 @@ async fn a_pending_period_is_not_carried_out_by_a_command_that_names_a_later_one
         assert_says(cluster.apply(flags).unwrap_err(), "signed with --free-from line=100");
     }
     assert_says(cluster.operate("roster retire 2 --free-from=221").unwrap_err(), "line=100");
+    assert_says(cluster.operate("roster settle --free-from=221").unwrap_err(), "line=100");
+    cluster.copy("roster.toml", "unproven.toml");
     assert_says(cluster.apply(" --free-from=100").unwrap(), "with 3 voters");
+
+    // As after a submission whose answer was lost.
+    cluster.copy("unproven.toml", "roster.toml");
+    let refusal = cluster.operate(&format!("roster withdraw --node={}", cluster.url(0)));
+    assert_says(refusal.unwrap_err(), "nothing has been signed after it");
+    cluster.operate("roster settle --free-from=221 --dry-run").unwrap();
+
+    for (terms, first) in [("--limit=2000", 400), ("--site=1=100", 300)] {
+        let pool =
+            |period| cluster.operate(&format!("roster pool line {terms} --free-from={period}"));
+        pool(first).unwrap();
+        assert_says(pool(first + 1).unwrap_err(), &format!("line={first}"));
+    }
 }
 
 #[tokio::test]
@@ -278,4 +293,23 @@ fn light_sites_get_slots_in_the_order_of_their_names() {
     }
     let said = cluster.operate("roster admit --light keys").unwrap();
     assert!(names.map(|name| said.find(name).unwrap()).is_sorted(), "{said}");
+}
+
+#[tokio::test]
+async fn a_node_that_hears_no_quorum_does_not_have_the_others_retired_first() {
+    let mut cluster = named_cluster().await;
+    (1..4).for_each(|node| cluster.kill(node));
+    let new = [cluster.visit(), cluster.visit(), cluster.visit()];
+    cluster.list(new.into_iter().chain([0]), 7);
+    assert_says(cluster.apply(" --retire --wait=0").unwrap_err(), "Step 1: 6 voters");
+}
+
+#[tokio::test]
+async fn an_added_site_that_is_down_holds_up_no_retirement_that_leaves_it_a_way_in() {
+    let mut cluster = named_cluster_of(7).await;
+    cluster.visit();
+    cluster.list(0..8, 7);
+    cluster.apply(" --wait=60").unwrap();
+    cluster.list((0..8).filter(|node| *node != 1), 7);
+    assert_says(cluster.apply(" --retire --wait=60").unwrap(), "with 7 voters");
 }

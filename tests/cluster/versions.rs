@@ -78,3 +78,12 @@ async fn a_shared_setting_reaches_every_member_through_the_roster() {
     cluster.update(3, "after").await;
     assert_eq!(cluster.scan(0).await[3], "after");
 }
+
+#[tokio::test]
+async fn a_pending_switch_is_put_to_the_voters_of_its_own_roster() {
+    let cluster = Cluster::running(4).await;
+    cluster.sign_version(UNSPOKEN);
+    cluster.operate("roster retire 3").unwrap();
+    let said = cluster.operate(&format!("roster version {UNSPOKEN} --node={}", cluster.url(0)));
+    assert_says(said.unwrap_err(), "0 of 4 voters");
+}

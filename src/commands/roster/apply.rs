@@ -41,18 +41,20 @@ pub struct Apply {
     pub connection: Connection,
     /// The node's slot, and the voters that answered it just before the plan was made. A dry run has none.
     #[arg(skip)]
-    fleet: OnceLock<(NodeId, Vec<NodeId>)>,
+    fleet: OnceLock<(NodeId, Option<Vec<NodeId>>)>,
 }
 
 impl Apply {
     /// It asks the voters afresh, since a status takes seconds to miss one.
-    pub async fn survey(&self, client: &Client, slot: NodeId) {
+    pub async fn survey(&self, client: &Client, status: &Status) {
         if self.retire {
             // A node that cannot ask will say why when it is given the first step.
             let sites =
                 client.signed_fleet(keys::random()).await.into_iter().flat_map(|it| it.sites);
             let live = sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot));
-            self.fleet.get_or_init(|| (slot, live.collect()));
+            // A node that hears no quorum may be cut off itself, and knows of no death.
+            let live = Some(Vec::from_iter(live)).filter(|it| it.len() >= status.quorum);
+            self.fleet.get_or_init(|| (status.slot, live));
         }
     }
 
@@ -61,7 +63,7 @@ impl Apply {
         let Some((asked, live)) = self.fleet.get() else { return };
         edits.sort_by_key(|edit| match edit {
             Edit::Retire(slot) if slot == asked => 2,
-            Edit::Retire(slot) if !live.contains(slot) => 0,
+            Edit::Retire(slot) if live.as_ref().is_some_and(|it| !it.contains(slot)) => 0,
             _ => 1,
         });
     }
@@ -122,18 +124,28 @@ async fn attempt(
 }
 
 /// Names the members that stay and cannot vote, if they have used up over half of the step's margin.
-/// It waits for none that `last` drops. A site that has just been added may know only the voters that
-/// leave, so those stay until it votes.
+/// It waits for none that `last` drops.
 fn absentees(status: &Status, next: &Roster, last: &Roster) -> Option<String> {
     let awaited = next.staying().iter().filter(|slot| last.voters().contains(*slot));
     let absent = Vec::from_iter(awaited.filter(|slot| !status.has_vote_of(*slot)));
-    let would_strand = next.previous().is_some_and(|current| {
-        current.voters().iter().any(|id| !next.voters().contains(id) && status.has_vote_of(id))
-            && current.number() > 0
-            && absent.iter().any(|id| !current.staying().contains(*id))
-    });
+    let would_strand = would_strand(status, next, &absent);
     let margin = next.staying().len().saturating_sub(next.quorum());
     (status.roster < next.number() && (would_strand || absent.len() > margin.div_ceil(2))).then(
         || format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(next, &absent)),
     )
+}
+
+/// Whether `next` retires the last running voters that one of the `absent` may know. A site that waits
+/// to join knocks only at the voters of its own file, which can be of any roster before its arrival.
+fn would_strand(status: &Status, next: &Roster, absent: &[NodeId]) -> bool {
+    let Some(current) = next.previous() else { return false };
+    let arrival = |id: NodeId| current.arrival_of(current.keys(id)?);
+    let oldest = |stays: bool| {
+        let live = current.voters().iter().filter(|id| status.has_vote_of(*id));
+        live.filter(|id| next.voters().contains(*id) == stays).flat_map(arrival).min()
+    };
+    oldest(false).is_some_and(|leaving| {
+        oldest(true).is_none_or(|staying| staying > leaving)
+            && absent.iter().any(|id| arrival(*id) > Some(leaving))
+    })
 }

@@ -8,6 +8,7 @@ use stillframe_config::{Address, check_addresses, keys};
 use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
+use stillframe_core::roster::pools::Cause;
 use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
@@ -200,7 +201,7 @@ pub async fn run(command: &Command) -> Result<()> {
     let client = operator.client(&apply.connection, &roster).await?;
     let status = client.status().await.context("nothing was changed")?;
     check_not_old(operator, &roster, status.roster)?;
-    apply.survey(&client, status.slot).await;
+    apply.survey(&client, &status).await;
     sign(command)?;
     apply.carry_out(operator).await
 }
@@ -226,14 +227,20 @@ async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -
     if is_signed && fate.in_force() == roster.number() {
         return deliver(&format!("Wire version {version} is in force already.\n"));
     }
+    // A switch that is pending concerns the voters of its own roster, and later changes may retire some.
+    let is_switch = |edit: &Edit| *edit == Edit::Version(version);
+    let signed =
+        roster.changes().iter().rfind(|it| is_signed && it.change.edits.iter().any(is_switch));
+    let number = signed.map_or(roster.number() + 1, |it| it.change.number);
+    let earlier = (number < roster.number()).then(|| roster.earlier(number)).flatten();
     // A change that has come into force only needs its certificate in the file.
     if in_force.wire_version != version || !is_signed {
-        switch.ask_voters(&roster, &client).await?;
+        switch.ask_voters(earlier.as_ref().unwrap_or(&roster), &client).await?;
     }
     if !is_signed {
         sign(command)?;
     }
-    if signing.dry_run { Ok(()) } else { submit::all(operator, connection, Some(version)).await }
+    if signing.dry_run { Ok(()) } else { submit::all(operator, connection, Some(number)).await }
 }
 
 fn sign(command: &Command) -> Result<()> {
@@ -392,9 +399,19 @@ fn edits(
         ensure!(new != *old, "slot {slot} is already {}", outline(old));
         Ok(vec![Edit::Replace(slot, new)])
     };
+    // With no period, a change frees nothing. A restart's own doubt is on every site.
+    if let Command::Retire { word, .. }
+    | Command::Rekey { word, .. }
+    | Command::Settle { word, .. } = command
+    {
+        pending::check_word(roster, fate, word, |it, is_given| {
+            is_given && pending::is_on_a_site(it)
+        })?;
+    }
     let edits: Result<Vec<Edit>> = match command {
         Command::Apply { apply, word, .. } => {
-            pending::check_word(roster, fate, word)?;
+            // It submits what is pending itself, so it needs the word again.
+            pending::check_word(roster, fate, word, |cause, _| pending::is_on_a_site(cause))?;
             let sites =
                 sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port, Some(roster))?;
             let mut edits = plan::edits(roster, &sites, apply.retire, remarks)?;
@@ -402,7 +419,17 @@ fn edits(
             let words = word.edits(roster, roster.number() + 1)?;
             Ok(if edits.is_empty() { edits } else { [edits, words].concat() })
         }
-        Command::Pool { terms, word, .. } => Ok(vec![terms.edit(roster, word)?]),
+        Command::Pool { terms, word, .. } => {
+            let edit = terms.edit(roster, word)?;
+            // Any other limit may well begin at another period.
+            let is_repeat = roster.pools().all().iter().any(|it| edit == it.terms.clone().into());
+            pending::check_word(roster, fate, word, |cause, is_given| {
+                is_given
+                    && (matches!(cause, Cause::Ratings(_))
+                        || is_repeat && matches!(cause, Cause::Limit(_)))
+            })?;
+            Ok(vec![edit])
+        }
         Command::Settle { word, .. } => {
             let edits = word.edits(roster, 0)?;
             ensure!(!edits.is_empty(), "give --free-from, for a roster that has a pool");
@@ -477,12 +504,6 @@ fn edits(
     else {
         return edits;
     };
-    // With no period, the change frees nothing. A restart's own doubt is on every site.
-    if matches!(command, Command::Retire { .. } | Command::Rekey { .. })
-        && !word.edits(roster, 0)?.is_empty()
-    {
-        pending::check_word(roster, fate, word)?;
-    }
     Ok([edits?, word.edits(roster, roster.number() + 1)?].concat())
 }
 

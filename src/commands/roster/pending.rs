@@ -8,9 +8,19 @@ use stillframe_core::roster::pools::{Cause, PoolEdit};
 
 use crate::commands::pools::FreeFrom;
 
+pub fn is_on_a_site(cause: &Cause) -> bool {
+    matches!(cause, Cause::Key(_) | Cause::Ratings(_))
+}
+
 /// Refuses if one of them frees a period that `word` does not. A key goes on selling until the change
 /// that ends it is in force, so the period that was signed with that change may be too early by now.
-pub fn check_word(roster: &Roster, fate: &Fate, word: &FreeFrom) -> Result<()> {
+/// `concerns` chooses the doubts, by their cause and by whether `word` has a period for their pool.
+pub fn check_word(
+    roster: &Roster,
+    fate: &Fate,
+    word: &FreeFrom,
+    concerns: impl Fn(&Cause, bool) -> bool,
+) -> Result<()> {
     let words = word.edits(roster, 0)?;
     for pool in roster.pools().all() {
         let name = &pool.terms.name;
@@ -19,8 +29,8 @@ pub fn check_word(roster: &Roster, fate: &Fate, word: &FreeFrom) -> Result<()> {
             _ => None,
         });
         for doubt in pool.doubts.iter().filter(|it| it.roster > fate.in_force()) {
-            let is_on_a_site = matches!(doubt.cause, Cause::Key(_) | Cause::Ratings(_));
-            let Some(signed) = doubt.free_from.filter(|_| is_on_a_site) else { continue };
+            let is_concerned = concerns(&doubt.cause, given.is_some());
+            let Some(signed) = doubt.free_from.filter(|_| is_concerned) else { continue };
             ensure!(
                 given.is_some_and(|given| given <= signed),
                 "nothing was changed: roster {} was signed with --free-from {name}={signed}, and \

@@ -25,8 +25,8 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
     all(operator, connection, None).await
 }
 
-/// The voters have just been asked about the wire version `asked`.
-pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u16>) -> Result<()> {
+/// The voters have just been asked about the wire version of roster number `asked`.
+pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u32>) -> Result<()> {
     let (file, roster) = (&operator.file, read_roster(&operator.file.roster)?);
     let last = roster.changes().len().checked_sub(1).with_context(|| {
         format!("{} holds only the first roster, which is never submitted", file.roster.display())
@@ -55,7 +55,7 @@ pub async fn one(
     path: &Path,
     next: &Roster,
     client: &Client,
-    asked: Option<u16>,
+    asked: Option<u32>,
 ) -> Result<Status> {
     let (number, signed) =
         (next.number(), next.changes().last().context("the first roster is never submitted")?);
@@ -63,7 +63,7 @@ pub async fn one(
     let signer = Operator { file: File { roster: path.into() }, operator_key: None };
     let _turn = noted(signer.take_turn());
     let is_first_try = noted(note_submitted(path, next, None));
-    if asked != Some(next.wire_version())
+    if asked != Some(number)
         && let Err(error) = check_switch(next, client).await
     {
         if is_first_try {

@@ -2,7 +2,7 @@
 //!
 //! Any node may hold one, and bid for it later. So this puts a rival in force that changes nothing.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Connection, certificate_of, say};
 use stillframe_client::{Client, View};
 use stillframe_config::{keys, read_roster_and_fate, replace_roster};
@@ -62,16 +62,20 @@ pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
         certificate = proof_of(&view, &blank).with_context(advice)?;
         in_force = blank;
     }
-    ensure!(
-        in_force.digest() != roster.digest(),
-        "roster {number} is in force, and nothing has been signed after it"
-    );
+    let proven = Fate { certificate: Some(certificate), ..Fate::default() };
+    if in_force.digest() == roster.digest() {
+        // Other commands would go on taking that change for pending.
+        if fate.in_force() < number {
+            replace_roster(path, &in_force, &proven)?;
+        }
+        bail!("roster {number} is in force, and nothing has been signed after it");
+    }
 
     let number = in_force.number();
     // The file had no proof of these, so the operator may mean them too.
     let unproven = in_force.changes().iter().skip(fate.in_force() as usize).map(|it| &it.change);
     let kept: Vec<_> = unproven.filter(|it| !it.edits.is_empty()).map(|it| it.number).collect();
-    replace_roster(path, &in_force, &Fate { certificate: Some(certificate), ..Fate::default() })?;
+    replace_roster(path, &in_force, &proven)?;
     if connection.json {
         say!("{}", serde_json::json!({ "roster": number, "not_withdrawn": kept }));
     } else {
