@@ -31,6 +31,8 @@ class Writer:
     async def open(self, value: bytes) -> None:
         """Takes the slot over. No update may be under way."""
         slot = (await self.node.status()).slot
+        if self._has_written and self._number is not None:
+            await self._ask_for_successor(value)
         seq = await self._look(slot)
         self._sent[next(self._steps)] = hash(value)
         # With `keep`, an opening that arrives after its program has died replaces no one.
@@ -45,6 +47,14 @@ class Writer:
         await self._send(value, None if self._number is None else (self._number, step))
         self._sent = {later: it for later, it in self._sent.items() if later >= step}
         self._has_written = True
+
+    async def _ask_for_successor(self, value: bytes) -> None:
+        """A successor's values may equal this program's, so only the node can tell of it."""
+        try:
+            await self.update(value)
+        except Displaced as refusal:
+            if "has written" in str(refusal.__cause__):
+                raise Replaced("another program writes this slot") from refusal
 
     async def _look(self, slot: int) -> int:
         """The slot's seq, unless another program has overwritten this one's value."""

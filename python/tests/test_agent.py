@@ -134,6 +134,14 @@ async def test_an_agent_stops_only_for_a_successor_that_writes(cluster: Cluster)
             await open_again(old)
 
 
+async def test_an_agent_stops_for_a_successor_with_equal_values(cluster: Cluster) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        old = await writing(node, b"at rest")
+        await writing(node, b"at rest")
+        with pytest.raises(Replaced):
+            await open_again(old)
+
+
 async def test_an_agent_that_opens_again_gives_way_to_one_that_wrote_meanwhile(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

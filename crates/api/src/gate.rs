@@ -196,16 +196,25 @@ impl Gate {
             Some(stamp) => Some((stamp, self.stamps().await)),
             None => None,
         };
+        // Its value is the one that it scanned, and an earlier process's last entry may have landed since.
+        let replaces = rank.keeps && !self.queued().await.has_value();
         let is_plain = stamp.as_ref().is_none_or(|(stamp, stamps)| {
             matches!(stamps.judge(*stamp), Verdict::Newest | Verdict::Overtaken)
         });
         let newest = Arc::clone(&self.handle.newest().borrow().snapshot);
-        if !is_plain || self.within(rank, &newest).is_err() {
+        if !is_plain || replaces || self.within(rank, &newest).is_err() {
             let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
+            if replaces {
+                self.handle.own_round().await?;
+            }
             // The node may know less than its client, or more than still holds.
             let fresh = self.certified_scan().await?;
             self.within(rank, &fresh)?;
             if let Some((own, reached)) = before {
+                if replaces && own.writer < self.seq_in(&fresh) && !self.queued().await.has_value()
+                {
+                    return Err(forgotten(own.writer));
+                }
                 stamp = Some((own, self.check_writer(own, reached, self.seq_in(&fresh)).await?));
             }
         }
@@ -259,6 +268,11 @@ impl Gate {
         }
         match stamps.judge(stamp) {
             Verdict::Newest | Verdict::Overtaken => Ok(stamps),
+            // docs/api.md promises the words "has written".
+            Verdict::Replaced(other) if stamps.has_written_after(writer) => Err(fenced(format!(
+                "writer {other} has taken over from writer {writer}: another program writes this slot, \
+                 and has written since it opened"
+            ))),
             Verdict::Replaced(other) => Err(fenced(format!(
                 "writer {other} has taken over from writer {writer}: another program writes this slot"
             ))),
@@ -278,6 +292,10 @@ impl Gate {
 }
 
 impl Queued {
+    fn has_value(&self) -> bool {
+        self.values.load(Ordering::SeqCst) > 0
+    }
+
     async fn repeat<'a>(&self, handle: &'a Handle) -> Result<Pending<'a, Saved>, Stopped> {
         self.repeated.get_or_init(|| digest(&self.value));
         handle.update(self.value.clone()).await
@@ -325,7 +343,7 @@ impl<'a> Admitted<'a> {
         // Among stamped updates, the stamps decide.
         let is_overtaken = match &stamp {
             // Its scan showed all that earlier runs acknowledged, but may lack any value of this one.
-            Some(_) if keeps => queued.values.load(Ordering::SeqCst) > 0,
+            Some(_) if keeps => queued.has_value(),
             Some((stamp, stamps)) => {
                 stamps.judge(*stamp) == Verdict::Overtaken || position < queued.highest_unstamped
             }

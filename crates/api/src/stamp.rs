@@ -67,6 +67,8 @@ pub(crate) struct Stamps {
     given: Option<(Seq, Seq)>,
     /// The slot has had this seq.
     reached: Seq,
+    /// The last writer of which it has taken a step after the opening.
+    last_to_write: Seq,
     run: Run,
 }
 
@@ -107,6 +109,14 @@ impl Stamps {
     pub fn take(&mut self, stamp: Stamp) {
         self.highest = self.highest.max(stamp);
         self.reach(stamp.writer);
+        if !stamp.opens() {
+            self.last_to_write = stamp.writer;
+        }
+    }
+
+    /// Whether a later writer has done more than open.
+    pub fn has_written_after(&self, writer: Seq) -> bool {
+        self.last_to_write > writer
     }
 
     pub fn open(&mut self, stamp: Stamp, writer: Seq) {

@@ -134,3 +134,14 @@ async fn what_was_given_up_before_the_node_caught_up_is_not_queued_after_that() 
     let opening = ask(address, "PUT /v1/slot?stamp=20.0&keep=true", b"new");
     assert_eq!(drive(&mut node, &mut 20, opening).await.1, ["new", "new"]);
 }
+
+#[tokio::test]
+async fn an_opening_keeps_an_earlier_processes_entry_that_landed_after_its_scan() {
+    let mut node = Served::start(4).await;
+    let (client, address) = (node.client.clone(), node.address);
+    node.inbox.rejoined(2);
+    drive(&mut node, &mut 2, client.scan()).await.0.unwrap();
+    let opening = ask(address, "PUT /v1/slot?stamp=2.0&keep=true", b"as scanned");
+    let ((status, _), queued) = drive(&mut node, &mut 3, opening).await;
+    assert_eq!((status, queued.len()), (409, 0));
+}

@@ -81,3 +81,31 @@ impl Guest {
         }
     }
 }
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+    use crate::Roster;
+    use crate::crypto::SecretKeys;
+    use crate::message::guest::Errand;
+    use crate::roster::{GuestEdit, Limits};
+
+    #[test]
+    fn the_waits_of_updates_that_were_given_up_add_up_to_a_stall() {
+        let keys = SecretKeys::stand_in(4, 0);
+        let admit = GuestEdit::Admit(vec![(&keys.public()).into()], Some(Limits::default()));
+        let roster = Roster::stand_in_with(4, 1, vec![admit]).0;
+        let mut guest = Guest::new(roster.into(), 4, keys, [0; 32]);
+        let stalls = [0, 3].map(|second| {
+            let [began, given_up] = [second, second + 3].map(Time::from_secs);
+            guest.served_at = Some(began);
+            guest.advance(began);
+            guest.begin(began, Errand::Reach(9), None);
+            guest.advance(given_up);
+            let status = guest.status(given_up);
+            guest.finish(given_up, UPDATES, None);
+            status.stalled
+        });
+        assert_eq!(stalls, [false, true]);
+    }
+}
