@@ -2,7 +2,7 @@
 
 **Found by** a model tester, who read it in the code beside [a bug that showed](reservation-undoes-standbys-update.md).
 
-**How it showed.** In tests of the kernel and the server. A node is cut off, the roster changes, and a standby saves a value. The original then signs an update that has waited all along,
+**How it showed.** In tests of the kernel and the server, and for `keep` on real processes. A node is cut off, the roster changes, and a standby saves a value. The original then signs an update that has waited all along,
 or takes a ticket or a writer from before, or queues its last value again for an overtaken ticket or an opening with `keep`.
 
 **Cause.** A process looked for another's entries only from its floor on, and takes a new floor under each roster.
@@ -13,6 +13,6 @@ Before its first floor a process can tell nothing. So once it has caught up, it 
 **Not chosen.** To stop a voter too. One that served an ended roster from a restored disk sees just the same, and must go on (H12).
 Early tickets first lapsed even before the node had caught up, which failed a client's backlog of large values.
 
-**Tests.** `two_processes_that_run_in_turn_undo_nothing_of_each_others`, `nothing_from_before_a_standbys_update_is_queued_after_it`, `what_was_given_up_before_the_node_caught_up_is_not_queued_after_that`.
+**Tests.** `two_processes_that_run_in_turn_undo_nothing_of_each_others`, `a_value_that_has_waited_since_before_a_standbys_is_dropped`, `nothing_from_before_a_standbys_update_is_queued_after_it`, `what_was_given_up_before_the_node_caught_up_is_not_queued_after_that`.
 
 **Left.** A request that reaches a node before it has ever caught up, and whose connection stays open, is saved afterwards, whatever a standby did meanwhile.

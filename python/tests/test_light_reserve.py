@@ -60,13 +60,13 @@ def test_a_light_site_that_is_in_no_pool_is_refused_and_writes_on(tmp_path: Path
         assert site.reserve("feeder", NOW, 30)
 
 
-def test_a_value_over_a_lowered_limit_is_named_as_the_cause(market: Cluster, sites: Sites) -> None:
+def test_a_saved_value_over_a_lowered_limit_blocks_no_claim(market: Cluster, sites: Sites) -> None:
     sites[4].update(bytes(256))
     market.change(0, "limit", "4", "--value-bytes=100")
-    with pytest.raises(Refused, match="256 bytes"):
-        sites[4].reserve("line", NOW, 1)
-    sites[4].update(bytes(100))
     assert sites[4].reserve("line", NOW, 1)
+    assert sites[0].scan().slots[4].value == bytes(256)
+    with pytest.raises(Refused, match="256 bytes"):
+        sites[4].update(bytes(256))
 
 
 def test_an_idle_light_site_reserves_after_a_rival_joins(market: Cluster, sites: Sites) -> None:

@@ -42,6 +42,15 @@ pub(crate) struct Rank {
     pub keeps: bool,
 }
 
+impl Rank {
+    /// How much of its `limit` the update may wait for a light site's rate. An opening must then be saved
+    /// twice, and one that times out has spent two entries.
+    pub fn time_to_begin(self, limit: Duration) -> Duration {
+        let opens = self.stamp.is_some_and(Stamp::opens);
+        if opens { limit - OPENING_GAP.min(limit / 2) } else { limit }
+    }
+}
+
 pub(crate) struct Gate {
     handle: Handle,
     pub tickets: Tickets,

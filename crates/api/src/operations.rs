@@ -317,7 +317,7 @@ async fn save(
     let arrival = async {
         let (value, turn, charge) = upload.read().await?;
         let position = app.gate.date(rank, &turn)?;
-        app.handle.check_limits(value.len(), limit).await?;
+        app.handle.check_limits(value.len(), rank.time_to_begin(limit)).await?;
         turn.wait().await;
         Ok::<_, Failure>((value, position, Some(turn), charge))
     };

@@ -124,7 +124,7 @@ impl Handle {
         }
         if wait >= limit {
             let message = format!(
-                "the roster lets this light site write again in {} ms, which is past the timeout: \
+                "the roster lets this light site write again in {} ms, too late for the timeout: \
                  `stillframe roster limit` changes its rate",
                 wait.as_millis()
             );
