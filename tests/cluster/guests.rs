@@ -274,3 +274,27 @@ async fn guests_follow_a_restart_that_loses_a_value_they_hold() {
     assert_eq!(cluster.scan(OBSERVER).await[LIGHT..], ["kept", ""]);
     cluster.update(5, "again").await;
 }
+
+fn saved_roster(cluster: &Cluster, node: usize) -> u32 {
+    let path = cluster.dir.path().join(format!("node-{node}/roster.toml"));
+    stillframe_config::read_roster(&path).map_or(0, |roster| roster.number())
+}
+
+#[tokio::test]
+async fn a_roster_that_the_folder_refused_is_saved_later() {
+    let cluster = running().await;
+    let file = |node| cluster.dir.path().join(format!("node-{node}/roster.toml"));
+    for node in [1, LIGHT] {
+        std::fs::remove_file(file(node)).unwrap();
+        std::fs::create_dir(file(node)).unwrap();
+    }
+    cluster.operate("roster set cutter_rounds=7").unwrap();
+    cluster.operate(&format!("roster submit --node={}", cluster.url(0))).unwrap();
+    for node in [1, LIGHT] {
+        cluster.update(node, "under the next roster").await;
+    }
+    for node in [1, LIGHT] {
+        std::fs::remove_dir(file(node)).unwrap();
+        until("the roster is saved", async || saved_roster(&cluster, node) == 1).await;
+    }
+}

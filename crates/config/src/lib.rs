@@ -19,7 +19,7 @@ pub use folder::{Config, Folder, Loaded, SECRET_KEY_FILE};
 pub use guests::GuestConfig;
 pub use listening::LaterListen;
 pub use roster::{
-    OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, note_refused, note_submitted,
+    OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, lists_roster, note_refused, note_submitted,
     parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,
     replace_roster, write_roster,
 };

@@ -327,6 +327,11 @@ pub fn replace_roster(path: &Path, roster: &Roster, fate: &Fate) -> Result<()> {
     text::replace(path, &format(roster, fate)?)
 }
 
+/// Whether the file can be read, and has `roster` as its last or an earlier one.
+pub fn lists_roster(path: &Path, roster: &Roster) -> bool {
+    read_unproven(path).is_ok_and(|(listed, _)| listed.descends_from(roster))
+}
+
 /// If the file lists `roster`, it comes to say that this may be in force, or by `certificate` that it is.
 /// Returns whether it had said that it was unsubmitted.
 pub fn note_submitted(

@@ -7,12 +7,35 @@ use std::time::Duration;
 
 use anyhow::Result;
 use stillframe_config::{Config, Folder};
-use stillframe_config::{note_submitted, read_proof, replace_proof, replace_roster};
+use stillframe_config::{lists_roster, note_submitted, read_proof, replace_proof, replace_roster};
 use stillframe_core::Roster;
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Makes the folder's file list `roster` as submitted, or by `certificate` as in force. Later changes stay in it,
+/// also those that an operator has copied there since the node started.
+pub fn save(folder: &Folder, roster: &Roster, certificate: Option<&Certificate>) -> Result<()> {
+    let path = folder.roster();
+    if lists_roster(&path, roster) {
+        note_submitted(&path, roster, certificate)?;
+    } else {
+        replace_roster(
+            &path,
+            roster,
+            &Fate { certificate: certificate.cloned(), ..Fate::default() },
+        )?;
+    }
+    folder.note_checked(roster);
+    Ok(())
+}
+
+pub fn warn_unsaved(error: anyhow::Error) {
+    tracing::warn!(
+        "cannot save the new roster, and will keep trying. If this lasts, copy the new roster by hand: {error:#}"
+    );
+}
 
 enum Chore {
     Roster(Arc<Roster>),
@@ -33,6 +56,9 @@ struct Writer {
     certificate: Option<Certificate>,
     /// Only `data/` must be writable, so a proof that the folder does not take is tried again.
     unsaved: Option<Note>,
+    /// So are `listed`, and the note in the file that a roster is in force.
+    is_listed_unsaved: bool,
+    unnoted: Option<(Arc<Roster>, Certificate)>,
 }
 
 impl RosterFile {
@@ -41,11 +67,18 @@ impl RosterFile {
         let (sender, chores) = mpsc::channel();
         let Config { folder, last_signed: listed, fate: Fate { certificate, .. }, .. } =
             config.clone();
-        let mut writer = Writer { folder, listed, certificate, unsaved: None };
+        let mut writer = Writer {
+            folder,
+            listed,
+            certificate,
+            unsaved: None,
+            is_listed_unsaved: false,
+            unnoted: None,
+        };
         let (tell, tried) = mpsc::channel();
         let write_all = move || {
             loop {
-                let pause = if writer.unsaved.is_some() { RETRY_AFTER } else { Duration::MAX };
+                let pause = if writer.is_behind() { RETRY_AFTER } else { Duration::MAX };
                 match chores.recv_timeout(pause) {
                     Ok(Chore::Roster(roster)) => writer.list(roster),
                     Ok(Chore::Proof(roster, certificate)) => {
@@ -53,7 +86,7 @@ impl RosterFile {
                         tell.send(*certificate).ok();
                         waker.wake_by_ref();
                     }
-                    Err(RecvTimeoutError::Timeout) => _ = writer.save_proof(),
+                    Err(RecvTimeoutError::Timeout) => _ = (writer.save_proof(), writer.save_file()),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
@@ -82,16 +115,31 @@ impl Writer {
             return;
         }
         self.certificate.take_if(|it| !roster.digests().any(|own| own == it.ballot.challenge));
-        let fate = Fate { certificate: self.certificate.clone(), ..Fate::default() };
-        match replace_roster(&self.folder.roster(), &roster, &fate) {
-            Ok(()) => self.folder.note_checked(&roster),
-            Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
+        (self.listed, self.is_listed_unsaved) = (roster, true);
+        self.save_file().unwrap_or_else(warn_unsaved);
+    }
+
+    fn is_behind(&self) -> bool {
+        self.unsaved.is_some() || self.is_listed_unsaved || self.unnoted.is_some()
+    }
+
+    fn save_file(&mut self) -> Result<()> {
+        // The certificate may be of an earlier roster, so it must not be noted in a file that has this one.
+        if self.is_listed_unsaved && !lists_roster(&self.folder.roster(), &self.listed) {
+            let is_own =
+                |it: &&Certificate| self.listed.digests().any(|own| own == it.ballot.challenge);
+            save(&self.folder, &self.listed, self.certificate.as_ref().filter(is_own))?;
         }
-        self.listed = roster;
+        self.is_listed_unsaved = false;
+        if let Some((roster, proof)) = &self.unnoted {
+            note_submitted(&self.folder.roster(), roster, Some(proof))?;
+        }
+        self.unnoted = None;
+        Ok(())
     }
 
     /// One certificate that names a roster is as good as another.
-    fn prove(&mut self, roster: &Roster, proof: Certificate) {
+    fn prove(&mut self, roster: &Arc<Roster>, proof: Certificate) {
         let warn = |error| tracing::warn!("cannot note that the roster is in force: {error:#}");
         let names = |proof: &Certificate| proof.ballot.names(roster);
         // An earlier roster's would replace one that has been copied into the folder since.
@@ -102,9 +150,8 @@ impl Writer {
             self.save_proof().unwrap_or_else(warn);
         }
         if self.listed.descends_from(roster) && !self.certificate.iter().any(names) {
-            note_submitted(&self.folder.roster(), roster, Some(&proof))
-                .map(drop)
-                .unwrap_or_else(warn);
+            self.unnoted = Some((roster.clone(), proof.clone()));
+            self.save_file().unwrap_or_else(warn);
         }
         // A node that enters a roster on a certificate has that first.
         self.certificate = Some(proof);
@@ -136,8 +183,15 @@ mod tests {
         });
         let (folder, listed) = (Folder(dir.path().into()), Arc::new(first));
         replace_proof(&folder, &new.0).unwrap();
-        let mut writer = Writer { folder, listed, certificate: None, unsaved: Some(old.0) };
-        writer.prove(&next, new.1);
+        let mut writer = Writer {
+            folder,
+            listed,
+            certificate: None,
+            unsaved: Some(old.0),
+            is_listed_unsaved: false,
+            unnoted: None,
+        };
+        writer.prove(&next.into(), new.1);
         writer.save_proof().unwrap();
         assert_eq!(read_proof(&writer.folder), Some(new.0));
     }

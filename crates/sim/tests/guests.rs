@@ -12,6 +12,7 @@ use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 use stillframe_liars::{Liar, Plot};
+use stillframe_sim::changes::Step;
 use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::guests::{Crowd, Guests, Wish};
 use stillframe_sim::load::Load;
@@ -335,4 +336,16 @@ fn a_liar_that_poses_as_away_has_nothing_spread_and_starves_no_light_site() {
     let longest = write_in_turn(&mut world);
     assert!(longest < TIMEOUT / 2, "{longest:?}");
     assert_eq!(spread.take(), 0);
+}
+
+#[test]
+fn an_idle_guest_hears_from_its_gateway_that_this_has_been_retired() {
+    let crowd = Crowd { observers: 1, hidden: (0..4).collect(), ..Crowd::default() };
+    let mut world = fleet(Setup::new(5), crowd);
+    world.start_all();
+    world.run_for(ms(5000)).unwrap();
+    let next = world.sign(&world.roster, &[Step::Retire(4)]).unwrap();
+    world.submit(0, &next);
+    world.run_for(ms(3000)).unwrap();
+    assert_eq!(guests(&world).visitors[0].roster.number(), 1);
 }

@@ -135,3 +135,44 @@ fn gateways_that_race_on_a_thin_link_leave_one_of_them_half_of_it() {
         }
     }
 }
+
+#[test]
+fn a_guest_that_no_voter_answers_has_soon_dialled_a_hundred() {
+    let (mut guest, _) = scanning(100, None);
+    let all = (0..70).flat_map(|step| outputs(&mut guest, ms(step * 50)));
+    let voter = |it| if let GuestOutput::Dial { voter, .. } = it { Some(voter) } else { None };
+    assert_eq!(BTreeSet::from_iter(all.flat_map(voter)).len(), 100);
+}
+
+#[test]
+fn a_search_begins_with_the_voters_that_have_answered_before() {
+    let (mut guest, _) = scanning(64, None);
+    let voter = |it| if let GuestOutput::Dial { voter, .. } = it { Some(voter) } else { None };
+    let known = outputs(&mut guest, ms(0)).into_iter().find_map(voter).unwrap();
+    guest.handle_opened(FIRST);
+    guest.handle_closed(FIRST);
+    let all = (0..20).flat_map(|step| outputs(&mut guest, ms(step * 50)));
+    assert!(all.flat_map(voter).take(3).any(|it| it == known));
+}
+
+/// Every gateway is correct, and together they bring 2 KiB of a change a second.
+#[test]
+fn a_link_that_brings_a_long_change_is_left_to_finish_it() {
+    let (mut guest, _) = scanning(4, None);
+    let mut open = Vec::new();
+    for step in 0..600 {
+        let now = ms(step * 100);
+        for output in outputs(&mut guest, now) {
+            if let GuestOutput::Dial { link, .. } = output {
+                guest.handle_opened(link);
+                open.push(link);
+            } else if let GuestOutput::Close(link) = output {
+                open.retain(|it| *it != link);
+            }
+        }
+        assert!(open.contains(&FIRST), "it was closed after {now:?}");
+        if step % 10 == 0 {
+            guest.handle_part_of_change(now, open[step as usize / 10 % open.len()], 2048);
+        }
+    }
+}

@@ -119,6 +119,13 @@ pub enum ToGuest {
     Unlisted(u32) = 5,
 }
 
+impl ToGuest {
+    /// Whether a message that begins with these bytes is a [`ToGuest::Change`].
+    pub fn begins_change(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&3)
+    }
+}
+
 /// One slot of a view, or its annex. Its seq is 0 if the guest holds an entry that a restart has lost (H8).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shown {

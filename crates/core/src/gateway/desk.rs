@@ -6,9 +6,9 @@ use std::task::Waker;
 
 use stillframe_kernel::Held;
 
-use crate::NodeId;
-use crate::lattice::{Equivocation, Round};
+use crate::lattice::{Certificate, Equivocation, Round};
 use crate::message::{Nonce, Report, Request};
+use crate::{NodeId, Roster};
 
 /// Each list is emptied at its reader's next turn, so this is reached only if that thread hangs.
 const WAITING_MAX: usize = 4096;
@@ -59,6 +59,8 @@ pub(crate) struct Desk {
     /// From the node: how many voters cannot be dialled, and whether light entries far exceed their total.
     pub hidden_voters: usize,
     pub is_flooded: bool,
+    /// From a site that has been retired: the roster that does without it, and a certificate of that.
+    pub later: Option<(Arc<Roster>, Certificate)>,
     pub(super) awaits_view: bool,
     pub(super) waker: Option<Waker>,
 }

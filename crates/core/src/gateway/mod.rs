@@ -75,7 +75,10 @@ struct Seat {
     is_retired: bool,
     /// How late this voter comes in the guest's order.
     distance: Digest,
-    tasks: [Option<Task>; Errand::LANES],
+    /// The newest roster that it has named or been sent. Changes can be long, so it is sent each only once.
+    roster: Option<u32>,
+    /// One for each lane, and one that shows a later roster, which no ask can replace or cancel.
+    tasks: [Option<Task>; Errand::LANES + 1],
     unsent_bytes: usize,
     sent_at: Time,
     /// When it last had a turn at each of the budgets.
@@ -83,6 +86,16 @@ struct Seat {
 }
 
 impl Seat {
+    /// Replaces the asks under an earlier roster with one task that shows the newest. An idle guest gets that too,
+    /// since the voters that it knows may be about to stop.
+    fn bring_up_to(&mut self, newest: u32) {
+        let [asked @ .., news] = &mut self.tasks;
+        asked.iter_mut().for_each(|place| _ = place.take_if(|it| it.ask.roster < newest));
+        if news.is_none() {
+            *news = self.roster.filter(|it| *it < newest).map(Task::for_news);
+        }
+    }
+
     /// `None` while it has an ask, or may be about to send one.
     fn idle_for(&self, now: Time) -> Option<Duration> {
         let has_no_ask = self.unsent_bytes == 0 && self.tasks.iter().all(Option::is_none);
@@ -201,8 +214,17 @@ impl Gateway {
         };
         let (distance, (tasks, unsent_bytes)) = (distance(guest, self.me), Default::default());
         let (is_retired, turn_at) = (!lists(roster, guest, key), [now; RATIONS]);
-        let seat =
-            Seat { key, guest, is_retired, distance, tasks, unsent_bytes, sent_at: now, turn_at };
+        let seat = Seat {
+            key,
+            guest,
+            is_retired,
+            distance,
+            roster: None,
+            tasks,
+            unsent_bytes,
+            sent_at: now,
+            turn_at,
+        };
         self.seats.insert(id, seat);
         let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
         let rank = |it: &Seat| (it.is_retired, it.idle_for(now), it.distance);
@@ -226,11 +248,13 @@ impl Gateway {
         let Some(seat) = self.seats.get_mut(&id) else { return };
         match message {
             ToGateway::Ask(ask) => {
+                seat.roster = seat.roster.max(Some(ask.roster));
                 let place = &mut seat.tasks[ask.errand.lane()];
                 *place = Some(Task::after(place.take(), *ask, bytes));
             }
             ToGateway::Cancel(number) => {
-                seat.tasks.iter_mut().for_each(|it| _ = it.take_if(|it| it.ask.number == number));
+                let asked = seat.tasks.iter_mut().take(Errand::LANES);
+                asked.for_each(|it| _ = it.take_if(|it| it.ask.number == number));
             }
         }
     }
@@ -246,6 +270,9 @@ impl Gateway {
         self.follow_site();
         self.deadline = Time::MAX;
         self.prepare_keys(now);
+        let later = self.board.desk().later.clone();
+        let newest = later.as_ref().map_or(self.roster(), |it| &it.0).number();
+        self.seats.values_mut().for_each(|seat| seat.bring_up_to(newest));
         let is_busy = self.seats.values().any(|seat| seat.tasks.iter().any(Option::is_some));
         let (reports, marks) = {
             let mut desk = self.board.desk();
@@ -261,6 +288,7 @@ impl Gateway {
             }
         }
         let mut stock = Stock::after(self.stock.take(), &self.board.witness, marks);
+        stock.later = later;
         self.ration(now, Ration::Polls, &mut stock);
         self.ration(now, Ration::Entries, &mut stock);
         self.publish_dues(now, &stock);
@@ -408,11 +436,18 @@ impl Gateway {
         let seat = self.seats.get_mut(&id).filter(|seat| seat.unsent_bytes < UNSENT_BYTES_MAX)?;
         let is_listed =
             stock.roster.guest(seat.guest).is_some_and(|it| it.keys.signing == seat.key);
+        // It would take a roster with no certificate for a lie, and hang up.
+        if seat.is_retired && !stock.is_certified() {
+            return None;
+        }
         let mut cost = 0;
         for place in &mut seat.tasks {
             let Some(task) = place else { continue };
-            let before = task.held_bytes();
+            let (before, had_shown_roster) = (task.held_bytes(), task.has_shown_roster);
             cost += task.answer(stock, is_listed, *room > 0);
+            if task.has_shown_roster && !had_shown_roster {
+                seat.roster = Some(stock.newest().number());
+            }
             *room = room.saturating_sub(task.held_bytes().saturating_sub(before));
             if let Some((message, bytes)) = task.next_message() {
                 seat.sent_at = if seat.unsent_bytes == 0 { now } else { seat.sent_at };

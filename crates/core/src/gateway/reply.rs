@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stillframe_kernel::{Held, Witness};
 
 use super::desk::{GuestEntry, Marks, Work};
-use crate::lattice::{Path, ViewTree, annex_of};
+use crate::lattice::{Certificate, Path, ViewTree, annex_of};
 use crate::message::guest::{Ask, Errand, MARKS_MAX, Shown, Tagged, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
@@ -19,6 +19,8 @@ pub(super) struct Stock {
     pub roster: Arc<Roster>,
     pub snapshot: Arc<Snapshot>,
     pub marks: Marks,
+    /// See [`Desk::later`](super::Desk::later).
+    pub later: Option<(Arc<Roster>, Certificate)>,
     /// A view's slots go in messages of about this size.
     pub piece_bytes: usize,
     /// The snapshot's, once a path has been needed.
@@ -29,12 +31,19 @@ impl Stock {
     pub fn after(last: Option<Self>, witness: &Witness, marks: Marks) -> Self {
         let snapshot = witness.snapshot();
         let tree = last.filter(|it| Arc::ptr_eq(&it.snapshot, &snapshot)).and_then(|it| it.tree);
-        Self { roster: witness.roster().clone(), snapshot, marks, piece_bytes: SLOTS_BYTES, tree }
+        Self {
+            roster: witness.roster().clone(),
+            snapshot,
+            marks,
+            later: None,
+            piece_bytes: SLOTS_BYTES,
+            tree,
+        }
     }
 
     /// For the slots of an older snapshot.
     pub fn of(roster: Arc<Roster>, snapshot: Arc<Snapshot>, piece_bytes: usize) -> Self {
-        Self { roster, snapshot, marks: Marks::default(), piece_bytes, tree: None }
+        Self { roster, snapshot, marks: Marks::default(), later: None, piece_bytes, tree: None }
     }
 
     /// Whether a quorum of this roster has certified the snapshot.
@@ -54,10 +63,16 @@ impl Stock {
         (fits && held.is_signed(&self.roster)).then_some(Work::Entry(GuestEntry { held, tags }))
     }
 
-    /// What brings a guest from the roster with that number to this one (G4).
+    /// The newest roster that the site knows to be in force.
+    pub fn newest(&self) -> &Roster {
+        self.later.as_ref().map_or(&self.roster, |it| &it.0)
+    }
+
+    /// What brings a guest from the roster with that number to the newest (G4).
     pub fn news_since(&self, number: u32) -> Vec<ToGuest> {
-        let changes = self.roster.changes().iter().skip(number as usize);
-        let in_force = ToGuest::InForce(self.snapshot.certificate.clone().into());
+        let changes = self.newest().changes().iter().skip(number as usize);
+        let certificate = self.later.as_ref().map_or(&self.snapshot.certificate, |it| &it.1);
+        let in_force = ToGuest::InForce(certificate.clone().into());
         changes.map(|it| ToGuest::Change(it.clone().into())).chain([in_force]).collect()
     }
 

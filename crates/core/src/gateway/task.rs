@@ -31,7 +31,7 @@ pub(super) struct Task {
     claimed: BTreeMap<Height, Members>,
     /// That of the last view that it has shown.
     shown: Option<Height>,
-    has_shown_roster: bool,
+    pub has_shown_roster: bool,
     /// Whether the last view that it made needs room.
     is_large: bool,
     outbox: VecDeque<(ToGuest, usize)>,
@@ -65,6 +65,16 @@ impl Task {
             outbox,
             outbox_bytes,
         }
+    }
+
+    /// Shows a later roster to a guest that has not asked. Its own has this number.
+    pub fn for_news(roster: u32) -> Self {
+        let (number, height, slots, held, marked) = Default::default();
+        Self::after(
+            None,
+            Ask { number, roster, errand: Errand::Watch(height), slots, held, marked },
+            0,
+        )
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -180,9 +190,10 @@ impl Task {
         if !self.outbox.is_empty() || self.is_done() || is_early {
             return 0;
         }
-        if self.ask.roster < number && has_room {
+        if self.ask.roster < stock.newest().number() && has_room {
             self.has_shown_roster = true;
             self.queue(stock.news_since(self.ask.roster));
+            return 0;
         }
         let must_wait = self.is_large && !has_room;
         if self.ask.roster != number || !is_listed || must_wait || !self.is_ready(stock) {

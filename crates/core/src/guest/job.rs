@@ -8,7 +8,7 @@ use std::time::Duration;
 use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
 
 use super::links::{LinkId, Links};
-use super::pace::{Pace, poll_gathering};
+use super::pace::{Pace, Race, poll_gathering};
 use crate::lattice::{Body, Height, Part, Path, Places, Published, annex_of, slot_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
 use crate::roster::LIGHT_VALUE_BYTES_MAX;
@@ -51,10 +51,20 @@ struct Attempt {
     asked_at: Time,
     /// The view that it is sending, and the slots that have come.
     coming: Option<(Certified, Path, Items)>,
+    /// It is sending changes of the roster instead, which count as a view does.
+    has_news: bool,
+    /// It was dialled because the job was late, so no liar has chosen it.
+    is_new_rival: bool,
     /// When its last view began, and that view's bytes: in all, and since the last hedge.
     began_at: Option<Time>,
     bytes: usize,
     recent_bytes: usize,
+}
+
+impl Attempt {
+    fn is_sending(&self) -> bool {
+        self.coming.is_some() || self.has_news
+    }
 }
 
 pub(super) struct Job {
@@ -126,7 +136,7 @@ impl Job {
 
     /// Whether the link has sent a whole view, and has not begun another.
     pub fn has_shown(&self, link: LinkId) -> bool {
-        self.attempts.get(&link).is_some_and(|it| it.began_at.is_some() && it.coming.is_none())
+        self.attempts.get(&link).is_some_and(|it| it.began_at.is_some() && !it.is_sending())
     }
 
     /// The link whose view has come furthest, or else began first.
@@ -136,7 +146,7 @@ impl Job {
     }
 
     fn sending(&self) -> impl Iterator<Item = (&LinkId, &Attempt)> {
-        self.attempts.iter().filter(|(_, it)| it.coming.is_some())
+        self.attempts.iter().filter(|(_, it)| it.is_sending())
     }
 
     /// The spare link that has lately brought the least, or else the oldest.
@@ -144,7 +154,7 @@ impl Job {
         let may_go = |link: &LinkId| links.is_answered(*link) && !links.is_kept(*link);
         links.ids().skip(1).filter(may_go).min_by_key(|link| {
             let attempts = jobs.iter().flatten().flat_map(|job| job.attempts.get(link));
-            attempts.map(|it| it.recent_bytes + usize::from(it.coming.is_some())).sum::<usize>()
+            attempts.map(|it| it.recent_bytes + usize::from(it.is_sending())).sum::<usize>()
         })
     }
 
@@ -170,7 +180,7 @@ impl Job {
 
     /// Asks again wherever no view is on its way.
     fn repeat(&self, links: &mut Links) {
-        let idle = self.attempts.iter().filter(|(_, it)| it.coming.is_none());
+        let idle = self.attempts.iter().filter(|(_, it)| !it.is_sending());
         idle.for_each(|(link, _)| self.send(links, *link));
     }
 
@@ -196,7 +206,11 @@ impl Job {
         let leader = Self::leader([&*self]);
         let mut rivals = Vec::from_iter(self.sending().filter(|(link, _)| Some(**link) != leader));
         rivals.sort_by_key(|(_, it)| Reverse(it.began_at));
-        rivals.into_iter().skip(1).for_each(|(link, _)| links.close(*link));
+        for (link, _) in rivals.into_iter().skip(1) {
+            if !links.is_kept(*link) {
+                links.close(*link);
+            }
+        }
         self.attempts.retain(|link, _| links.is_open(*link));
         // A watch may wait for a view that no one has made yet.
         if !matches!(self.errand, Errand::Watch(from) if from > height) {
@@ -224,7 +238,9 @@ impl Job {
         let unanswered = links.ids().filter(|link| !links.is_answered(*link) && !self.uses(*link));
         for link in BTreeSet::from_iter(unanswered.chain(unused)) {
             self.send(links, link);
-            self.attempts.insert(link, Attempt { asked_at: now, ..Attempt::default() });
+            let is_new_rival = self.hedges > 0 && !links.is_answered(link);
+            self.attempts
+                .insert(link, Attempt { asked_at: now, is_new_rival, ..Attempt::default() });
         }
         self.due_since = self.due_since.map(|_| now);
         self.late_at(links, pace)
@@ -251,6 +267,15 @@ impl Job {
         let (coming, began_at) = (Some((certified, path, Items::new())), Some(now));
         *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
         Some(())
+    }
+
+    pub fn add_news(&mut self, now: Time, link: LinkId, bytes: usize) {
+        if let Some(attempt) = self.attempts.get_mut(&link) {
+            attempt.began_at.get_or_insert(now);
+            attempt.has_news = true;
+            attempt.bytes += bytes;
+            attempt.recent_bytes += bytes;
+        }
     }
 
     /// `None` if no view can have these slots next.
@@ -291,6 +316,13 @@ impl Job {
             Errand::Watch(_) if self.hedges == 0 => return,
             _ => attempt.asked_at,
         };
-        pace.note(self.hedges > 0, began_at - asked_at, now - began_at, attempt.bytes);
+        let rivals =
+            || self.attempts.iter().filter(|(id, _)| *id != link && links.is_answered(**id));
+        let tried = |(_, it): (_, &Attempt)| now - it.asked_at;
+        let race = (self.hedges > 0).then(|| Race {
+            any_rival: rivals().map(tried).max(),
+            new_rival: rivals().filter(|(_, it)| it.is_new_rival).map(tried).max(),
+        });
+        pace.note(race, began_at - asked_at, now - began_at, attempt.bytes);
     }
 }

@@ -17,11 +17,13 @@ use crate::{NodeId, Roster, Time};
 /// How many voters may have answered a guest's dials.
 const LINKS_MAX: usize = 3;
 /// How many voters a guest may be connected to or dialling.
-pub const DIALLED_MAX: usize = 32;
+pub const DIALLED_MAX: usize = 256;
+/// The same once one has answered. Handshakes may then be under way, which could fill a thin link.
+const DIALLED_WITH_LINK_MAX: usize = 32;
 const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
 const DIAL_EVERY: Duration = Duration::from_millis(250);
-const DIALS_SAVED: u32 = DIALLED_MAX as u32;
+const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
 /// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
 /// this many have given way to others, one more does only after [`HANDSHAKE_MAX`].
 const SWAPS_SAVED: u32 = 4;
@@ -48,6 +50,8 @@ struct Link {
 pub(super) struct Links {
     /// The voter to dial next is at the front.
     order: VecDeque<NodeId>,
+    /// The voters that have ever answered a dial, in the same way.
+    reached: VecDeque<NodeId>,
     /// The first is asked first, and the rest are spares.
     open: Vec<Link>,
     /// It gives way to no other.
@@ -71,11 +75,16 @@ impl Links {
         links
     }
 
-    /// Takes the voters of `roster`, and closes every link but `kept`.
+    /// Takes the voters of `roster`, and closes every link but `kept`, if that is to one of them.
     pub fn move_to(&mut self, roster: &Roster, me: NodeId, kept: Option<LinkId>) {
         let mut order = Vec::from_iter(roster.voters().iter());
         order.sort_by_cached_key(|voter| distance(me, *voter));
         self.order = order.into();
+        self.reached.retain(|voter| roster.voters().contains(*voter));
+        let is_to_voter = |id: &LinkId| {
+            self.open.iter().any(|it| it.id == *id && roster.voters().contains(it.voter))
+        };
+        let kept = kept.filter(is_to_voter);
         Vec::from_iter(self.ids().filter(|id| Some(*id) != kept))
             .into_iter()
             .for_each(|id| self.close(id));
@@ -98,8 +107,14 @@ impl Links {
         self.last_number
     }
 
+    fn dialled_max(&self) -> usize {
+        // A link from before the search may be dead, so only the dials since the last answer count.
+        let has_link = self.vain_dials < DIALS_SAVED / 2;
+        self.order.len().min(if has_link { DIALLED_WITH_LINK_MAX } else { DIALLED_MAX })
+    }
+
     pub fn may_dial_at(&self) -> Time {
-        self.dials.ready_at(DIAL_EVERY * DIALS_SAVED)
+        self.dials.ready_at(DIAL_EVERY * DIALS_SAVED.max(self.order.len().min(DIALLED_MAX) as u32))
     }
 
     pub fn is_answered(&self, id: LinkId) -> bool {
@@ -108,6 +123,10 @@ impl Links {
 
     pub fn note_answered(&mut self, id: LinkId) {
         self.vain_dials = 0;
+        if let Some(voter) = self.open.iter().find(|link| link.id == id).map(|link| link.voter) {
+            self.reached.retain(|it| *it != voter);
+            self.reached.push_back(voter);
+        }
         if self.open.iter().filter(|link| link.is_answered).count() >= LINKS_MAX {
             self.close(id);
         }
@@ -137,7 +156,7 @@ impl Links {
     /// be behind NAT. If there is no room, `spare` gives way, or else the oldest dial.
     pub fn dial(&mut self, now: Time, spare: Option<LinkId>) {
         let unanswered = Vec::from_iter(self.ids().filter(|id| !self.is_answered(*id)));
-        let most = DIALLED_MAX.min(self.order.len());
+        let most = self.dialled_max();
         if self.open.len() - unanswered.len() >= LINKS_MAX {
             if !self.swaps.try_spend(now, HANDSHAKE_MAX, HANDSHAKE_MAX * SWAPS_SAVED) {
                 return;
@@ -153,7 +172,23 @@ impl Links {
             }
         }
         let count = (1 + unanswered.len()).min(most.saturating_sub(self.open.len()));
-        (0..count).for_each(|_| self.dial_next(now));
+        for turn in 0..count {
+            // The first is always the next in the order, so that liars who answer cannot become the only ones tried.
+            match turn {
+                1.. if self.may_dial_at() > now => break,
+                _ if turn % 2 == 1 && self.dial_reached(now) => {}
+                _ => self.dial_next(now),
+            }
+        }
+    }
+
+    /// Dials a voter that has answered before, if one has no link.
+    fn dial_reached(&mut self, now: Time) -> bool {
+        let is_free = |voter: &NodeId| self.open.iter().all(|link| link.voter != *voter);
+        let Some(at) = self.reached.iter().position(is_free) else { return false };
+        self.open_link(now, self.reached[at]);
+        self.reached.rotate_left(at + 1);
+        true
     }
 
     /// A voter whose link is still silent when its turn comes again gets a new one. The old one may be dead, and
@@ -164,12 +199,17 @@ impl Links {
             link_to(*id).is_none_or(|it| now >= it.heard_at + HANDSHAKE_MAX && !self.is_kept(it.id))
         };
         let at = self.order.iter().position(is_free).expect("there are more voters than links");
-        let (id, voter) = (self.last_id + 1, self.order[at]);
+        let voter = self.order[at];
         if let Some(silent) = link_to(voter) {
             self.close(silent.id);
         }
         self.order.rotate_left(at + 1);
-        self.last_id = id;
+        self.open_link(now, voter);
+    }
+
+    fn open_link(&mut self, now: Time, voter: NodeId) {
+        self.last_id += 1;
+        let id = self.last_id;
         self.dials.spend(now, self.dial_gap());
         self.vain_dials = self.vain_dials.saturating_add(1);
         self.open.push(Link { id, voter, heard_at: now, is_answered: false, ahead: None });

@@ -39,6 +39,8 @@ const WATCHES: usize = 2;
 
 /// With no client, a guest polls this often, to keep its way through NAT open and to follow rosters.
 const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
+/// With no link either, no gateway can tell it of a change, so it polls sooner.
+const UNLINKED_POLL_EVERY: Duration = Duration::from_secs(5);
 /// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
 const WARY_FOR: Duration = Duration::from_secs(60);
 /// Several hubs may report one voter. A liar must not keep the guest hashing for longer than that takes.
@@ -182,6 +184,12 @@ impl Guest {
         self.links.close(link);
     }
 
+    /// So many more bytes of a [`ToGuest::Change`] have come. On a thin link one can take many seconds.
+    pub fn handle_part_of_change(&mut self, now: Time, link: LinkId, bytes: usize) {
+        self.links.note_heard(now, link);
+        self.jobs.iter_mut().flatten().for_each(|job| job.add_news(now, link, bytes));
+    }
+
     /// `now` must have been read after the message came.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: ToGuest) {
         self.links.note_heard(now, link);
@@ -312,6 +320,7 @@ impl Guest {
             self.kernel.is_in_force(&later, certificate).then(|| self.is_retired = true)?;
         }
         (self.jobs, self.watched, self.entries) = Default::default();
+        self.wants_poll = true;
         self.links.move_to(&later, self.me, Some(link).filter(|_| !self.is_retired));
         self.give_marks();
         self.outputs.push_back(GuestOutput::Roster(later, certificate.clone().into()));
@@ -381,6 +390,9 @@ impl Guest {
         // R17: watches get only what a recent poll dates, so no gateway can freeze one unnoticed.
         let own_at = match self.kernel.has_watches() {
             true => self.own_poll_at.map(|at| at + DATE_HOLDS_FOR / 2),
+            false if self.links.gateway().is_none() => {
+                self.served_at.map(|at| at + UNLINKED_POLL_EVERY)
+            }
             false => self.served_at.map(|at| at + IDLE_POLL_EVERY),
         };
         let is_own = self.is_due(now, own_at.unwrap_or_default());

@@ -111,6 +111,14 @@ impl Site {
     pub(super) fn advance_retirement(&mut self) {
         let Some(retirement) = &self.retirement else { return };
         self.node.base.cx.deadline = self.node.base.cx.now + self.node.silence_max();
+        // Its guests may know no voter that stays.
+        if let Some(certificate) = &retirement.certificate {
+            let mut desk = self.node.board.desk();
+            let last = desk.later.replace((retirement.roster.clone(), certificate.clone()));
+            if last.is_none_or(|(_, it)| it != *certificate) {
+                desk.ring();
+            }
+        }
         if retirement.certificate.is_none() && self.node.base.cx.is_due(self.news.gossip_at) {
             let (old, new) = (self.roster(), &retirement.roster);
             let stays = |id: &_| old.keys(*id) == new.keys(*id);

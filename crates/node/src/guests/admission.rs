@@ -142,7 +142,7 @@ async fn ask(
     let mut roster = known.follow(&[]).ok()?;
     loop {
         let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
-            Arrival::Opened => continue,
+            Arrival::Opened | Arrival::PartOfChange(_) => continue,
             Arrival::Message(message) => message,
             Arrival::Closed => return None,
         };

@@ -14,6 +14,8 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 /// A longer message is read, and paid for, in several pieces.
 const PIECE_BYTES: usize = 2048;
+/// Each write of this much gets [`PATIENCE`], so a long message may take as long as a thin link needs.
+const RECORD_BYTES: usize = 16 << 10;
 /// What TLS adds to a record, for the counts of bytes.
 const TLS_BYTES: usize = 22;
 
@@ -29,17 +31,22 @@ pub async fn write(
     messages: impl IntoIterator<Item = impl BorshSerialize>,
 ) -> Result<u64> {
     let frames = Vec::from_iter(messages.into_iter().map(|it| encode(&encode(&it)))).concat();
-    stream.write_all(&frames).await?;
-    stream.flush().await?;
+    for record in frames.chunks(RECORD_BYTES) {
+        let write = async {
+            stream.write_all(record).await?;
+            stream.flush().await
+        };
+        tokio::time::timeout(PATIENCE, write).await??;
+    }
     Ok((frames.len() + TLS_BYTES) as u64)
 }
 
-/// After each piece, `pay` is given how much of the message has come. Its length is only the sender's word, so
+/// After each piece, `pay` is given all that has come, and the piece's length. The message's length is only the sender's word, so
 /// nothing is charged or set aside for that. Returns the bytes that it took too.
 pub async fn read<T: BorshDeserialize>(
     stream: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
-    pay: impl AsyncFn(usize),
+    pay: impl AsyncFn(&[u8], usize),
 ) -> Result<(T, usize)> {
     let length = stream.read_u32_le().await? as usize;
     if length > bytes_max {
@@ -49,7 +56,7 @@ pub async fn read<T: BorshDeserialize>(
     for start in (0..length).step_by(PIECE_BYTES) {
         body.resize(length.min(start + PIECE_BYTES), 0);
         stream.read_exact(&mut body[start..]).await?;
-        pay(body.len()).await;
+        pay(&body, body.len() - start).await;
     }
     Ok((borsh::from_slice(&body)?, size_of::<u32>() + length + TLS_BYTES))
 }

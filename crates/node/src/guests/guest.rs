@@ -9,9 +9,8 @@ use std::time::Duration;
 use anyhow::Result;
 use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Command, Inbox, Purpose};
+use stillframe_config::GuestConfig;
 use stillframe_config::keys::random;
-use stillframe_config::{GuestConfig, note_submitted, replace_roster};
-use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, ToGateway};
@@ -21,12 +20,12 @@ use tokio::task::LocalSet;
 
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
-use crate::clients;
 use crate::daemon::{PARTING, listen};
 use crate::files::Shares;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
+use crate::{clients, roster_file};
 
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
@@ -85,6 +84,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         requests,
         reporter,
         config,
+        unsaved: None,
     };
     let (stop, stopped) = oneshot::channel();
     let serve = move || {
@@ -133,6 +133,8 @@ struct Driver {
     requests: RequestMetrics,
     reporter: Reporter,
     config: GuestConfig,
+    /// A roster that the folder has not taken. It is tried again with each report.
+    unsaved: Option<(Arc<Roster>, Certificate)>,
 }
 
 impl Driver {
@@ -152,6 +154,7 @@ impl Driver {
                 },
                 Some((link, message)) = arrived.recv() => match message {
                     Arrival::Opened => self.core.handle_opened(link),
+                    Arrival::PartOfChange(bytes) => self.core.handle_part_of_change(self.clock.now(), link, bytes),
                     Arrival::Message(message) => self.core.handle_message(self.clock.now(), link, message),
                     Arrival::Closed => self.core.handle_closed(link),
                 },
@@ -195,6 +198,7 @@ impl Driver {
     fn report(&mut self) -> Time {
         let now = self.clock.now();
         if self.reporter.deadline() <= now {
+            self.save_roster().ok();
             let status = self.core.status(now);
             self.reporter.report(now, &status, 0, Duration::ZERO);
         }
@@ -258,19 +262,19 @@ impl Driver {
         }
     }
 
+    fn save_roster(&mut self) -> Result<()> {
+        if let Some((roster, certificate)) = &self.unsaved {
+            roster_file::save(&self.config.folder, roster, Some(certificate))?;
+        }
+        self.unsaved = None;
+        Ok(())
+    }
+
     /// The file is written before any answer under the new roster, so that no start goes back behind one.
     fn change_roster(&mut self, roster: Arc<Roster>, certificate: Certificate) {
-        let GuestConfig { folder, last_signed, me, roster: first, .. } = &self.config;
-        let saved = if last_signed.descends_from(&roster) {
-            note_submitted(&folder.roster(), &roster, Some(&certificate)).map(drop)
-        } else {
-            let fate = Fate { certificate: Some(certificate), ..Fate::default() };
-            replace_roster(&folder.roster(), &roster, &fate)
-        };
-        match saved {
-            Ok(()) => folder.note_checked(&roster),
-            Err(error) => tracing::warn!("copy the new roster by hand: {error:#}"),
-        }
+        self.unsaved = Some((roster.clone(), certificate));
+        self.save_roster().unwrap_or_else(roster_file::warn_unsaved);
+        let GuestConfig { me, roster: first, .. } = &self.config;
         tracing::info!(number = roster.number(), "under another roster");
         if roster.contact(*me) != first.contact(*me) {
             self.reporter.retire();

@@ -26,6 +26,8 @@ const UNSENT_MAX: usize = 64;
 
 pub enum Arrival {
     Opened,
+    /// So many more bytes of a change have come.
+    PartOfChange(usize),
     Message(ToGuest),
     Closed,
 }
@@ -93,10 +95,15 @@ impl Dialler {
         let segment_bytes = SockRef::from(stream.get_ref().0).tcp_mss()?;
         self.arrivals.send((id, Arrival::Opened)).await.ok();
         let (mut input, mut output) = tokio::io::split(stream);
+        let note_piece = async |body: &[u8], bytes| {
+            if ToGuest::begins_change(body) {
+                self.arrivals.send((id, Arrival::PartOfChange(bytes))).await.ok();
+            }
+        };
         let read = async {
             loop {
                 let (message, bytes) =
-                    frames::read(&mut input, TO_GUEST_BYTES_MAX, async |_| {}).await?;
+                    frames::read(&mut input, TO_GUEST_BYTES_MAX, &note_piece).await?;
                 self.routes.note_message(segment_bytes, bytes);
                 self.metrics.messages_received.inc();
                 self.metrics.bytes_received.inc_by(bytes as u64);

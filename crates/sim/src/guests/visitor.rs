@@ -53,7 +53,7 @@ pub struct Visitor {
     pub(super) lie: Option<GuestLie>,
     pub(super) machine: Guest,
     /// The last roster among its outputs.
-    pub(super) roster: Arc<Roster>,
+    pub roster: Arc<Roster>,
     pub(super) open: BTreeMap<RequestId, Request>,
     /// The last view that its watches were given, in any life.
     pub(super) shown: Height,

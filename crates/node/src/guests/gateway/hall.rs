@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Metrics;
 use super::budgets::{Effort, Turns, Unfinished};
 use super::porch::Porch;
-use crate::guests::frames::{self, PATIENCE};
+use crate::guests::frames;
 use crate::transport::Tls;
 
 /// All listed keys together are read at 2,000 pieces of messages a second, and save up for half a second.
@@ -125,8 +125,8 @@ impl Hall {
         mut payer: watch::Receiver<Payer>,
     ) -> Result<()> {
         payer.wait_for(|it| *it != Payer::Unknown).await.map_err(Error::other)?;
-        let pay = async |bytes| {
-            let wasteful = self.unfinished.borrow_mut().grow(seat, bytes);
+        let pay = async |body: &[u8], _| {
+            let wasteful = self.unfinished.borrow_mut().grow(seat, body.len());
             wasteful.into_iter().for_each(|it| self.tell(it, Event::Closed));
             let is_listed = *payer.borrow() == Payer::Listed;
             if is_listed { &self.listed } else { &self.retired }.take().await;
@@ -149,7 +149,7 @@ impl Hall {
         let mut next = Vec::new();
         while unsent.recv_many(&mut next, MESSAGES_PER_WRITE_MAX).await > 0 {
             let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).unzip();
-            let sent = timeout(PATIENCE, frames::write(&mut output, messages)).await??;
+            let sent = frames::write(&mut output, messages).await?;
             self.metrics.bytes_sent.inc_by(sent);
             self.tell(seat, Event::Sent(bytes.iter().sum()));
         }

@@ -57,7 +57,8 @@ fn a_retired_key_is_shown_the_roster_from_a_small_budget_of_its_own() {
     for number in 1..=1000 {
         voter.now += Duration::from_millis(10);
         for seed in [retired, listed] {
-            gateway.handle_message(seed as SeatId, watch(number), 40);
+            gateway.handle_closed(seed as SeatId);
+            seat(&voter, &mut gateway, seed, watch(number));
         }
         for (seed, bytes) in turn(&voter, &mut gateway) {
             *sent.entry(seed).or_default() += bytes;
@@ -109,4 +110,19 @@ fn guests_that_name_the_same_nonce_each_get_their_own_tags() {
     let alone = [tags_of(&[LIGHT]), tags_of(&[OBSERVERS.start])].concat();
     assert_ne!(alone[0], alone[1]);
     assert_eq!(tags_of(&[LIGHT, OBSERVERS.start]), alone);
+}
+
+#[test]
+fn a_guest_is_sent_a_change_once_and_need_not_ask() {
+    let mut voter = Voter::new();
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let drain = |voter: &Voter, gateway: &mut Gateway| -> usize {
+        (0..20).flat_map(|_| turn(voter, gateway).remove(&LIGHT)).sum()
+    };
+    seat(&voter, &mut gateway, LIGHT, watch(1));
+    drain(&voter, &mut gateway);
+    voter.change(admit(100..400, None));
+    assert!((300 * 64..400 * 64).contains(&drain(&voter, &mut gateway)));
+    gateway.handle_message(LIGHT as SeatId, watch(2), 40);
+    assert_eq!(drain(&voter, &mut gateway), 0);
 }

@@ -79,7 +79,7 @@ impl Port {
 
 async fn begin_view(link: &mut Link) {
     frames::write(link, [watch(1)]).await.unwrap();
-    let answer = timeout(SOON, frames::read(link, usize::MAX, async |_| {})).await;
+    let answer = timeout(SOON, frames::read(link, usize::MAX, async |_, _| {})).await;
     assert!(matches!(answer, Ok(Ok((ToGuest::View { .. }, _)))), "{answer:?}");
 }
 

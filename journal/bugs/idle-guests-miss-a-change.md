@@ -1,0 +1,11 @@
+# Idle guests were lost when the voters were replaced
+
+**Found by** a model tester. `apply --retire` replaced all four voters, and the old ones were stopped. Two guests that had been connected throughout never served again.
+
+**Cause.** A gateway showed a change only in answer to an ask, and an idle guest asks once a minute. A retired voter's gateway never showed the roster that had retired it.
+
+**Fix.** A gateway sends each change to every seat unasked, and a retired voter's does too. A guest then leaves a gateway that is no voter, and polls, so that it is connected for the next change. One that has lost its link dials again within 5 s. Guests of 0.4.0 take the news too.
+
+**Cost.** Every guest polls once after a change. Where there are more guests than seats, idle ones keep displacing each other.
+
+**Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`
