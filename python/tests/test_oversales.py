@@ -141,7 +141,10 @@ def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: 
     assert sites[2].reserve("line", NOW + 2, 550)
     saved = sites[0].scan(proof=True)
     assert sites[0].reserve("line", NOW, SITE_KW)
-    market.restart(saved, f"--free-from={NOW + 1}")
+    market.restart(saved, f"--free-from={NOW + 3}")
+    assert sites[0].reserve("line", NOW + 2, 1).reason == "in_doubt"
+    # A restart frees no period that has claims. Settling does, which shows that those survived.
+    market.change(0, "settle", f"--free-from={NOW + 1}")
     assert [site.reserve("line", NOW, 1).reason for site in sites] == ["in_doubt"] * 4
     assert_room(sites[2], NOW + 1, 500)
     assert_room(sites[3], NOW + 2, 450)
