@@ -96,9 +96,12 @@ def test_no_wrong_clock_frees_a_sale_or_stops_a_site(
     market.change(0, "pool", "line", "--periods=4")
     assert sites[0].reserve("line", NOW, 500)
     assert all(sites[0].reserve("line", period, 1) for period in periods)
-    is_dropped = sum(period > NOW for period in periods) >= 4
-    assert sites[0].reserve("line", NOW, 101).reason == ("dropped" if is_dropped else "rating")
-    assert_room(sites[1], NOW, LINE_KW - (SITE_KW if is_dropped else 500))
+    if sum(period > NOW for period in periods) < 4:
+        # Only later periods push the sale off the list.
+        assert sites[1].free("line", NOW).free == LINE_KW - 500
+        assert all(sites[0].reserve("line", NOW + ahead, 1) for ahead in range(20, 24))
+    assert sites[0].reserve("line", NOW, 1).reason == "dropped"
+    assert_room(sites[1], NOW, LINE_KW - SITE_KW)
     assert_room(sites[0], NOW + 1, SITE_KW)
 
 

@@ -226,7 +226,7 @@ fn sell_among_wild_periods(count: u64) {
         for period in periods.chain((0..100).map(|it| NOW + 2 * it)) {
             let outcome = fleet.call(reserve(0, period, 0, 5));
             assert!(outcome == Granted || period.abs_diff(NOW) > 200, "period {period}");
-            sold.extend((outcome != Outcome::Full).then_some(period));
+            sold.extend((count == 300 || outcome != Outcome::Full).then_some(period));
         }
         assert!(sold.iter().all(|period| fleet.free(*period) <= 5));
         assert_eq!(fleet.call(reserve(0, NOW, 1, 1)), Refused(Refusal::Dropped));

@@ -240,13 +240,12 @@ impl World {
                 }
                 self.calls.insert(number, (call, None));
                 let (fresh, process) = (self.view.clone(), self.process(call.site));
-                // Each call begins with a scan. A stray process gets its own from its ended roster.
-                if process.desk.is_none() || process.view.roster.number() == fresh.roster.number() {
+                // The scan with which a later call begins may be old by the time the desk has it.
+                let desk = process.desk.get_or_insert_with(|| {
                     process.view = fresh;
                     process.certified.iter_mut().for_each(|(_, view)| *view = None);
-                }
-                let desk =
-                    process.desk.get_or_insert_with(|| Desk::open(call.site, &process.view.seen()));
+                    Desk::open(call.site, &process.view.seen())
+                });
                 desk.handle_call(
                     number,
                     Name::new(call.site, 0, call.period, &call.id.to_string()),
