@@ -4,10 +4,10 @@
 
 **Cause.** Periods left in the order of their first claims, only 100 were listed, and room was made before a claim was judged.
 
-**Fix.** A grant keeps `periods` periods up to its own and all later ones, and the default is 200. It also leaves a twentieth of the bytes spare, in which undecided claims take turns. Only a full list that was taken over is cut before a grant, once, for a claim that the pool has room for.
+**Fix.** A grant keeps `periods` periods up to its own and all later ones, and the default is 200. It also leaves a twentieth of the bytes spare, in which undecided claims take turns. [A later fix](full-list-refuses-a-burst.md) lets more of them in.
 
 Dropping the lowest period alone would let a fast clock fill the list for good. So when bytes are short, periods over 400 steps ahead go first. The step is the greatest common divisor of the distances, since fleets may count in seconds.
 
 **Tests.** Those of `crates/reserve/tests/search/lists.rs`, with a week of bids in any order.
 
-**Cost.** A busy site's entries carry about 3.6 KB of claims in place of 1.8, and receipts double too. A full light site decides about four new claims at a time, and a full voter sixteen.
+**Cost.** A busy site's entries carry about 3.6 KB of claims in place of 1.8, and receipts double too.

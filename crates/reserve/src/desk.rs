@@ -11,6 +11,7 @@ use stillframe_kernel::roster::pools::Pool;
 use crate::claims::{Claim, Claims, Stage};
 use crate::queue::{Plan, STALE_ROUNDS, age};
 use crate::room::Room;
+use crate::shelf::Shelf;
 use crate::{Basis, CallId, Haste, Name, Outcome, Period, Refusal, Request, Seen, Tally};
 
 /// Numbers a desk's writes, from 1.
@@ -46,6 +47,7 @@ struct Arrival {
 pub struct Desk {
     me: NodeId,
     claims: Claims,
+    shelf: Shelf,
     /// Its slot was void or garbled, so it cannot know what it has been granted.
     is_lost: bool,
     /// Its claims cannot be made to fit their room, so it writes nothing.
@@ -87,7 +89,7 @@ impl Desk {
         if self.traces.iter().any(|(_, own)| Some(*own) == digest) {
             return;
         }
-        self.is_lost = shown.is_none();
+        (self.is_lost, self.shelf) = (shown.is_none(), Shelf::default());
         self.claims = shown.cloned().map(Claims::inherited).unwrap_or_default();
         // Only a thief lists a pool that the site has never been in, and nobody counts that.
         let pools = BTreeSet::from_iter(seen.roster.pools().of(self.me).map(|it| it.number));
@@ -189,6 +191,7 @@ impl Desk {
         let saved = self.cases.iter().filter(|(_, case)| case.from <= self.saved);
         let saved = Vec::from_iter(saved.map(|(name, _)| *name));
         by_period(seen, &saved, |pool, names| self.decide(seen, pool, names));
+        self.is_changed |= self.shelf.put_back(&mut self.claims, &room, self.cases.is_empty());
 
         let (mut new, mut full, mut waiting) = (BTreeSet::new(), BTreeSet::new(), VecDeque::new());
         for arrival @ Arrival { call, name, haste, .. } in std::mem::take(&mut self.arrivals) {
@@ -196,8 +199,9 @@ impl Desk {
             // The site has only just joined the pool, and its next acknowledgment will show that.
             let is_early = !self.is_lost
                 && !seen.roster.pools().of(self.me).any(|pool| pool.number == name.pool);
-            if is_early || is_new && full.contains(&(name.pool, name.period)) && haste < Haste::Out
-            {
+            let lacks_room =
+                self.shelf.has(name) || is_new && full.contains(&(name.pool, name.period));
+            if is_early || lacks_room && haste < Haste::Out {
                 waiting.push_back(arrival);
                 continue;
             }
@@ -267,18 +271,20 @@ impl Desk {
     }
 
     /// C6: its claims and a new one, if there is room for that.
-    fn claims_with(&self, name: Name, claim: Claim, seen: &Seen) -> Option<Claims> {
+    fn claims_with(&mut self, name: Name, claim: Claim, seen: &Seen) -> Option<Claims> {
         let is_awaited = &|name| self.cases.contains_key(&name);
         let room = Room { bytes: seen.roster.claims_bytes(self.me), is_awaited };
-        room.with(&self.claims, name, claim).or_else(|| {
-            // Each grant leaves room to spare, but a list that was taken over may have none. That is
-            // made once, for a claim that the pool has room for.
-            (self.cases.is_empty() && !room.has_spare(&self.claims)).then_some(())?;
-            let pool = seen.roster.pools().all().get(usize::from(name.pool))?;
-            let plan = self.plan(seen, pool, name.period);
-            (plan.own_room.min(plan.pool_room) >= Some(claim.amount)).then_some(())?;
-            room.with(&room.spared(&self.claims, name)?, name, claim)
-        })
+        if let Some(more) = room.with(&self.claims, name, claim) {
+            return Some(more);
+        }
+        // Periods are set aside only for a claim that the pool has room for.
+        (!room.has_spare(&self.claims)).then_some(())?;
+        let pool = seen.roster.pools().all().get(usize::from(name.pool))?;
+        let plan = self.plan(seen, pool, name.period);
+        (plan.own_room.min(plan.pool_room) >= Some(claim.amount)).then_some(())?;
+        let more = room.with(&room.spared(&self.claims, name)?, name, claim)?;
+        self.shelf.keep(&self.claims, &more);
+        Some(more)
     }
 
     /// `names` are of one period, and each has been saved as it is now.

@@ -6,7 +6,7 @@
 //! | Module | Job | Rules |
 //! |---|---|---|
 //! | `claims`, `dropped` | What one site lists, within a bounded size | C4 |
-//! | `room` | What is merged or dropped to keep that size | C6 |
+//! | `room`, `shelf` | What is merged or dropped to keep that size | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
@@ -25,6 +25,7 @@ mod queue;
 mod receipt;
 mod room;
 mod seen;
+mod shelf;
 mod sold;
 mod tally;
 

@@ -30,6 +30,11 @@ impl Room<'_> {
         size(claims) <= self.lasting_bytes()
     }
 
+    /// A period that is listed again has left a span behind, which takes some of the spare room.
+    pub fn has_half_its_spare(&self, claims: &Claims) -> bool {
+        size(claims) <= self.lasting_bytes().midpoint(self.bytes)
+    }
+
     /// `claims` and one more, if that fits with no period dropped, and its grant could make the spare
     /// room again.
     pub fn with(&self, claims: &Claims, name: Name, claim: Claim) -> Option<Claims> {

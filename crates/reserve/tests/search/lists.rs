@@ -242,3 +242,46 @@ fn a_grant_makes_no_room_for_claims_that_are_being_refused() {
     };
     assert_eq!(dropped(96), dropped(0));
 }
+
+#[test]
+fn a_full_list_takes_a_days_bids_in_one_write() {
+    let (mut fleet, listed) = full_market();
+    let mut day = listed.end..listed.end + 96;
+    day.clone().for_each(|it| _ = fleet.take(reserve(0, it, 0, 1)));
+    assert_eq!(fleet.finish(), 1);
+    assert!(day.all(|it| fleet.free(it) == 999));
+}
+
+#[test]
+fn a_period_that_is_set_aside_counts_in_full_and_its_calls_wait() {
+    let (mut fleet, listed) = full_market();
+    for period in listed.end..listed.end + 96 {
+        fleet.take(reserve(1, period, 0, 600));
+    }
+    // Site 0 sees a later round, so its claims are the younger.
+    for step in [Step::Age(1), reserve(0, listed.end - 1, 0, 1), Step::Look(0)] {
+        fleet.take(step);
+    }
+    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 0, 600)));
+    let back = fleet.take(give_back(0, listed.start, 0, 0));
+    fleet.wave();
+    assert_eq!(fleet.free(listed.start), 400);
+    fleet.finish();
+    assert_eq!(fleet.world.calls[&back].1, Some(Kept(0)));
+    assert!(listed.skip(1).all(|it| fleet.free(it) == 996));
+}
+
+#[test]
+fn bursts_that_are_cut_short_at_a_full_list_free_no_sale() {
+    let ((mut fleet, listed), mut rng) = (full_market(), fastrand::Rng::with_seed(4));
+    let periods = listed.start..listed.end + 100;
+    for id in 10..50 {
+        for _ in 0..rng.u8(..60) {
+            fleet.take(reserve(rng.u16(..2), rng.u64(periods.clone()), id, rng.u64(1..600)));
+        }
+        (0..rng.u8(..3)).for_each(|_| fleet.wave());
+        let fault = rng.choice([Step::Cancel(0), Crash(0), Step::Surface(0)]);
+        fleet.world.due(0).into_iter().chain(fault).for_each(|step| _ = fleet.take(step));
+        assert!(periods.clone().all(|it| fleet.free(it) + fleet.world.sold(it, |_| true) <= 1000));
+    }
+}
