@@ -100,3 +100,14 @@ def test_a_slot_goes_back_only_in_another_cluster_or_through_a_restart() -> None
             with pytest.raises(Unavailable, match=f"has shown seq {floor}"):
                 node.scan()
             assert node.scan().slots[0].seq == seq
+
+
+def test_an_update_that_scans_other_slots_guards_its_own() -> None:
+    ack = {"slot": 0, "seq": 9, "superseded": False}
+    saved = {"round": 1, "id": "ab", "slots": [], "update": ack}
+    lost = {"round": 2, "id": "ab", "slots": [{"slot": 0, "seq": 8, "value": ""}]}
+    replies = naming(OLD, 1, json.dumps(saved).encode()), naming(OLD, 2, json.dumps(lost).encode())
+    with scripted(*replies) as (url, _), stillframe.Client(url) as node:
+        node.update_then_scan("lost", slots="1")
+        with pytest.raises(Unavailable, match="has shown seq 9"):
+            node.scan()

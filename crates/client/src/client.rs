@@ -279,7 +279,9 @@ impl Client {
             .await?;
         let answer = Answer::decode(self.format, &body.into()).map_err(Error::after_update)?;
         let lacking = || Error::garbled("it has no acknowledgment").after_update();
-        Ok((answer.update.ok_or_else(lacking)?, answer))
+        let ack = answer.update.ok_or_else(lacking)?;
+        self.floors.raise_seqs([(ack.slot, ack.seq)]);
+        Ok((ack, answer))
     }
 
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {

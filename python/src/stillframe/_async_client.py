@@ -154,6 +154,7 @@ class AsyncClient:
             answer = await self._transport.call(
                 UpdatedAnswer, "POST", "v1/update-then-scan", deadline, query, data
             )
+            self._transport.floors.raise_seqs([answer.update])
             with self._transport.own_errors(deadline.seconds, data):
                 return answer.update, self._transport.accept_seqs(answer.whole(since), seqs, data)
 

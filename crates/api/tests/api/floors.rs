@@ -146,3 +146,14 @@ async fn a_slot_that_has_gone_back_is_refused_in_a_later_round_too() {
         assert!(refusal.unwrap_err().to_string().contains("has shown seq 4"));
     }
 }
+
+#[tokio::test]
+async fn an_update_that_scans_other_slots_guards_its_own() {
+    let mut node = Served::start(4).await;
+    let client = node.client.clone().with_floors(FloorKeeping::InMemory);
+    let choosy = client.clone().with_slots("1".parse().unwrap());
+    drive(&mut node, &mut 3, choosy.update_then_scan("lost")).await.0.unwrap();
+    let restored = (0..9).fold(nth(&node, 1), |view, _| after(&view, [(1, "other".into())]));
+    let refusal = node.showing(&restored, client.scan()).await.unwrap_err();
+    assert!(refusal.to_string().contains("has shown seq 4"));
+}
