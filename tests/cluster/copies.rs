@@ -173,7 +173,32 @@ async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
     cluster.start_after(&locked_with("node-0/data"));
     cluster.assert_waits_as_a_copy(0).await;
     cluster.kill(0);
+    assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "has run since");
     cluster.start_after(&locked_with("volume"));
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[0], "saved");
+}
+
+#[tokio::test]
+async fn the_word_is_refused_for_a_backup_over_a_later_log_until_the_node_has_caught_up() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.kill(0);
+    cluster.shell("tar -cf backup node-0");
+    cluster.start_all().await;
+    cluster.update(0, "new").await;
+    cluster.blackout();
+    cluster.shell("tar -xf backup");
+    // An operator hears of the command from the node, whose start must not erase the signs.
+    for _ in 0..2 {
+        assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "has run since");
+        cluster.start(0);
+        cluster.assert_waits_as_a_copy(0).await;
+        cluster.kill(0);
+    }
+    cluster.start_all().await;
+    // The update needs the vote of node 0.
+    cluster.kill(3);
+    cluster.update(0, "newer").await;
+    cluster.replace_with_a_copy(0);
+    cluster.trust_copy(0);
 }

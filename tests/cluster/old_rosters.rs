@@ -36,7 +36,8 @@ impl Cluster {
     /// Leaves the node nothing that is newer than its old log, except for `roster`. The operator's
     /// word lets it vote from that log, as it would from a disk image.
     fn restore(&mut self, node: usize, roster: &str) {
-        self.kill(node);
+        self.lose_data(node);
+        fs::create_dir(self.folder(node).join("data")).unwrap();
         self.copy(&format!("log-{node}"), &format!("node-{node}/data/log"));
         self.copy(roster, &format!("node-{node}/roster.toml"));
         fs::remove_file(self.folder(node).join("roster.proof")).ok();

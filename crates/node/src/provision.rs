@@ -89,6 +89,7 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
 
 /// R12: takes the operator's word that a stopped node may vote from its log, though that may be a
 /// copy. The word does not pass to copies of this log. False if no node has written a whole log there.
+/// It fails if the folder disproves that word.
 pub fn trust_copy(config: &Config) -> Result<bool> {
     let (identity, data) = (identity_of(config), Locked::take(&config.folder.data())?);
     let Held::Whole(mut found) = data.read(identity)? else { return Ok(false) };
@@ -96,6 +97,15 @@ pub fn trust_copy(config: &Config) -> Result<bool> {
     if found.records.is_empty() || Unused::of(&found.records).is_some() {
         return Ok(false);
     }
+    let usage = Usage::of(&config.folder, &config.keys);
+    ensure!(
+        !data.is_outdated(&found) && !usage.has_left_roster_of(&found.records)?,
+        "{} was not changed, for it shows that a node has run since this copy was made, so the copy \
+         may lack acknowledged updates. Start the node, and it will catch up from a quorum of the \
+         others. If there can be none, put the newest copy in an empty data/, or restart the \
+         cluster: see `stillframe roster restart --help`",
+        config.folder.0.display()
+    );
     found.records.push(Kernel::trusted_record());
     let records = Vec::from_iter(found.records.iter().map(Vec::as_slice));
     Log::create(data, identity, &records).map(|_| true)
