@@ -45,7 +45,7 @@ async fn with_a_proven_liar() -> Cluster {
     cluster
 }
 
-fn verify(cluster: &Cluster, view: &View) -> Result<String, String> {
+fn verify(cluster: &Cluster, view: &impl serde::Serialize) -> Result<String, String> {
     fs::write(cluster.dir.path().join("saved.json"), serde_json::to_vec(view).unwrap()).unwrap();
     cluster.operate("verify saved.json --roster=roster.toml")
 }
@@ -148,4 +148,25 @@ async fn a_proven_liar_that_runs_is_no_part_of_the_margin() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn verify_believes_no_update_that_the_view_lacks_and_misses_no_restart() {
+    let mut cluster = Cluster::init(1);
+    cluster.operate("roster restart --empty").unwrap();
+    cluster.begin(0, "").unwrap();
+    cluster.start_all().await;
+    let client = cluster.client(0).with_proofs(true);
+    let seq = client.update("sold").await.unwrap().seq;
+    let view = client.scan().await.unwrap();
+    let with_update = |slot: u16, seq: u64| {
+        let mut saved = serde_json::to_value(&view).unwrap();
+        saved["update"] = serde_json::json!({"slot": slot, "seq": seq, "superseded": false});
+        verify(&cluster, &saved)
+    };
+    with_update(0, seq).unwrap();
+    for (slot, seq) in [(0, seq + 1000), (0, seq - 1), (0, 0), (99, seq)] {
+        assert_says(with_update(slot, seq).unwrap_err(), "`update` is not in its view");
+    }
+    assert_says(verify(&cluster, &View { restarted: None, ..view }).unwrap_err(), "last restart");
 }

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use stillframe_client::wire::Answer;
-use stillframe_client::{Format, View};
+use stillframe_client::{Ack, Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{
-    self, Body, Certificate, Entry, Equivocation, Version, ViewTree, annex_of,
+    self, Body, Certificate, Entry, Equivocation, Version, ViewTree, annex_of, seq_of,
 };
 
 use crate::{print, print_json, receipt};
@@ -40,7 +40,7 @@ impl Verify {
             let (words, json) = explained.with_context(|| format!("{name} is NOT verified"))?;
             return if self.json { print_json(&json) } else { print(words) };
         }
-        let view = scan_in(saved, &self.scan)?;
+        let Answer { view, update, .. } = scan_in(saved, &self.scan)?;
         let roster = stillframe_config::read_roster(&self.roster)?;
         // Its shards have no signatures, and can hold anything.
         ensure!(
@@ -49,8 +49,14 @@ impl Verify {
              has signed. `stillframe roster restart --dry-run` checks what a restart can use of it"
         );
         let roster = earlier_for(&view, &roster).unwrap_or(roster);
-        let check =
-            || anyhow::Ok((certificate_of(&view, &roster)?, equivocations(&view, &roster)?));
+        let check = || {
+            let certificate = certificate_of(&view, &roster)?;
+            ensure!(
+                update.as_ref().is_none_or(|it| may_hold(&view, &roster, it)),
+                "its `update` is not in its view"
+            );
+            Ok((certificate, equivocations(&view, &roster)?))
+        };
         let (certificate, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
         let signers = certificate.votes.signers.len();
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
@@ -87,14 +93,14 @@ pub(crate) fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
 }
 
 pub(crate) fn read(path: &Path) -> Result<View> {
-    scan_in(load(path)?, path)
+    Ok(scan_in(load(path)?, path)?.view)
 }
 
 fn load(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn scan_in(saved: Vec<u8>, path: &Path) -> Result<View> {
+fn scan_in(saved: Vec<u8>, path: &Path) -> Result<Answer> {
     parse(saved.into()).with_context(|| format!("{} is not a saved scan", path.display()))
 }
 
@@ -142,7 +148,7 @@ struct SlotKeys {
     void: IgnoredAny,
 }
 
-fn parse(saved: Bytes) -> Result<View> {
+fn parse(saved: Bytes) -> Result<Answer> {
     const CBOR_MAP: std::ops::RangeInclusive<u8> = 0xa0..=0xbf;
     let answer = if saved.first().is_some_and(|first| CBOR_MAP.contains(first)) {
         minicbor_serde::from_slice::<Keys>(&saved)?;
@@ -154,7 +160,7 @@ fn parse(saved: Bytes) -> Result<View> {
         serde_json::from_str(&text)?
     };
     ensure!(answer.since.is_none(), "it lists only the slots that changed: scan without `since`");
-    Ok(answer.view)
+    Ok(answer)
 }
 
 const UNCERTIFIED: &str = "its values or seqs are not the ones that were certified";
@@ -175,8 +181,9 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
     ensure!(is_in(view, roster.slots(), ballot.view)?, UNCERTIFIED);
     ensure!(view.id == hex::encode(ballot.view.0), "its id is not the one that was certified");
     ensure!(view.retired == roster.retired_by(number), "its retired slots are not the roster's");
-    // Proofs that release 0.2.0 saved do not name it.
-    let is_true = view.restarted.is_none() || view.restarted == roster.restarted_by(number);
+    // Proofs that release 0.2.0 saved name neither the restart nor their roster.
+    let is_excused = view.restarted.is_none() && !ballot.names(roster);
+    let is_true = is_excused || view.restarted == roster.restarted_by(number);
     ensure!(is_true, "its last restart is not the roster's");
     ensure!(view.round == ballot.round, "its certificate is of round {}", ballot.round);
 
@@ -189,6 +196,15 @@ pub fn certificate_of(view: &View, roster: &Roster) -> Result<Certificate> {
          another roster number {number}"
     );
     Ok(certificate)
+}
+
+/// Whether a certified view can have acknowledged `update`. For a slot that it does not list, only its round tells.
+fn may_hold(view: &View, roster: &Roster, update: &Ack) -> bool {
+    let listed = view.slots.iter().find(|it| it.slot == update.slot);
+    let highest = listed.map_or(seq_of(view.round), |it| it.seq);
+    roster.owners().contains(update.slot)
+        && (1..=highest).contains(&update.seq)
+        && update.seq.is_multiple_of(2)
 }
 
 /// Whether the view with that `hash`, which has so many `slots`, has all that `view` lists.
