@@ -8,7 +8,7 @@ use stillframe_config::{Folder, keys, read_roster};
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Equivocation, Published};
 
-use crate::common::{Cluster, until};
+use crate::common::{Cluster, stillframe, succeed, until};
 use crate::rosters::assert_says;
 
 const LIAR: usize = 3;
@@ -45,7 +45,11 @@ async fn with_a_proven_liar() -> Cluster {
     cluster
 }
 
-fn verify(cluster: &Cluster, view: &impl serde::Serialize) -> Result<String, String> {
+fn verify(cluster: &Cluster, view: &View) -> Result<String, String> {
+    verify_json(cluster, &serde_json::to_value(view).unwrap())
+}
+
+fn verify_json(cluster: &Cluster, view: &serde_json::Value) -> Result<String, String> {
     fs::write(cluster.dir.path().join("saved.json"), serde_json::to_vec(view).unwrap()).unwrap();
     cluster.operate("verify saved.json --roster=roster.toml")
 }
@@ -162,11 +166,50 @@ async fn verify_believes_no_update_that_the_view_lacks_and_misses_no_restart() {
     let with_update = |slot: u16, seq: u64| {
         let mut saved = serde_json::to_value(&view).unwrap();
         saved["update"] = serde_json::json!({"slot": slot, "seq": seq, "superseded": false});
-        verify(&cluster, &saved)
+        verify_json(&cluster, &saved)
     };
     with_update(0, seq).unwrap();
     for (slot, seq) in [(0, seq + 1000), (0, seq - 1), (0, 0), (99, seq)] {
         assert_says(with_update(slot, seq).unwrap_err(), "`update` is not in its view");
     }
     assert_says(verify(&cluster, &View { restarted: None, ..view }).unwrap_err(), "last restart");
+}
+
+#[tokio::test]
+async fn a_restart_after_a_disaster_keeps_the_evidence_of_any_of_its_files() {
+    let mut cluster = with_a_proven_liar().await;
+    cluster.salvage(0, "older.json").unwrap();
+    cluster.update(1, "two").await;
+    let mut newer = cluster.client(1).with_proofs(true).scan().await.unwrap();
+    newer.slots[LIAR].equivocated = false;
+    newer.proof.as_mut().unwrap().equivocations.clear();
+    fs::write(cluster.dir.path().join("newer.json"), serde_json::to_vec(&newer).unwrap()).unwrap();
+    (0..4).for_each(|node| cluster.lose_data(node));
+
+    assert_says(
+        cluster.operate("roster restart older.json newer.json").unwrap(),
+        "from newer.json",
+    );
+    (0..4).for_each(|node| drop(cluster.begin(node, " newer.json").unwrap()));
+    cluster.start_all().await;
+    assert_eq!(marked(&cluster.client(2).scan().await.unwrap()), [LIAR]);
+    assert_says(cluster.operate("verify newer.json --roster=roster.toml").unwrap(), "Proven");
+}
+
+#[tokio::test]
+async fn a_guest_keeps_a_mark_that_no_gateway_shows_it_again() {
+    const OBSERVER: usize = 4;
+    let mut cluster = Cluster::empty(5);
+    let mut init = stillframe("init", cluster.dir.path());
+    succeed(init.args(["--nodes=4", "--observers=1"]).args(cluster.ports.args()));
+    let files = [0, 1, 2, 3].map(|node| cluster.folder(node).join("data/evidence"));
+    let proof = hex::encode(two_values(&cluster, LIAR, ["a", "b"]));
+    files.iter().for_each(|file| fs::write(file, &proof).unwrap());
+    for _ in 0..2 {
+        cluster.start_all().await;
+        let client = cluster.client(OBSERVER);
+        until("it shows the mark", async || marked(&client.scan().await.unwrap()) == [LIAR]).await;
+        cluster.blackout();
+        files.iter().for_each(|file| fs::write(file, "").unwrap());
+    }
 }

@@ -1,13 +1,15 @@
 //! A saved salvage or scan, as a restart after a disaster reads it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base64_simd::STANDARD as BASE64;
 use stillframe_client::{Proof, View};
-use stillframe_core::lattice::Certificate;
-use stillframe_core::{Roster, Salvage, Snapshot};
+use stillframe_core::crypto::encode;
+use stillframe_core::lattice::{Certificate, Equivocation};
+use stillframe_core::{NodeId, Roster, Salvage, Snapshot};
 
 use crate::verify::{certificate_of, contents, decode, earlier_for, read};
 
@@ -17,6 +19,8 @@ pub struct Saved {
     pub snapshot: Arc<Snapshot>,
     /// That, and all that its proof has beyond it.
     pub salvage: Salvage,
+    /// Its proofs of equivocation against keys that are still listed, by slot.
+    pub evidence: BTreeMap<NodeId, Equivocation>,
 }
 
 impl Saved {
@@ -42,15 +46,25 @@ impl Saved {
             .and_then(|beyond| Salvage::decode(roster, snapshot.clone(), beyond.as_deref()))
             .context("part of it is damaged or forged, or is of a roster that this file lacks")?;
         ensure!(!salvage.needed().is_empty(), "it is the empty view, which no quorum has signed");
-        Ok(Self { view, snapshot, salvage })
+        let proofs = proof
+            .iter()
+            .flat_map(|it| &it.equivocations)
+            .filter_map(|it| decode::<Equivocation>(it));
+        let evidence =
+            proofs.filter(|it| it.is_valid(roster)).map(|it| (it.0.entry.slot, it)).collect();
+        Ok(Self { view, snapshot, salvage, evidence })
     }
 
-    /// The file as JSON, with `more` added to it.
-    pub fn text_with(&self, more: &Salvage) -> String {
+    /// The file as JSON, with `more` added to it, and `evidence` in place of its own.
+    pub fn text_with(&self, more: &Salvage, evidence: &BTreeMap<NodeId, Equivocation>) -> String {
         let mut salvage = self.salvage.clone();
         salvage.extend(more);
         let beyond = salvage.encode_beyond(&self.snapshot).map(|it| BASE64.encode_to_string(it));
-        let proof = self.view.proof.clone().map(|proof| Proof { beyond, ..proof });
-        serde_json::to_string(&View { proof, ..self.view.clone() }).expect("a view can be encoded")
+        let equivocations =
+            evidence.values().map(|it| BASE64.encode_to_string(encode(it))).collect();
+        let mut view = self.view.clone();
+        view.proof = view.proof.map(|proof| Proof { beyond, equivocations, ..proof });
+        view.slots.iter_mut().for_each(|it| it.equivocated = evidence.contains_key(&it.slot));
+        serde_json::to_string(&view).expect("a view can be encoded")
     }
 }

@@ -16,6 +16,25 @@ use stillframe_core::{Message, NodeId, Roster};
 /// One proof a line, in hex, so that damage costs only the lines that it hits.
 const FILE: &str = "evidence";
 
+/// The proofs in the file in `folder`. None has been checked.
+pub fn read(folder: &Path) -> Vec<Equivocation> {
+    let text = std::fs::read(folder.join(FILE)).unwrap_or_default();
+    let parse = |line: &[u8]| borsh::from_slice(&hex::decode(line.trim_ascii()).ok()?).ok();
+    text.split(|byte| *byte == b'\n').filter_map(parse).collect()
+}
+
+fn write(folder: &Path, proofs: &[Equivocation]) -> Result<()> {
+    let line = |proof: &Equivocation| hex::encode(encode(proof)) + "\n";
+    replace_text(&folder.join(FILE), &proofs.iter().map(line).collect::<String>())
+}
+
+/// Adds to that file those of `proofs` that it lacks, durably.
+pub fn add<'a>(folder: &Path, proofs: impl IntoIterator<Item = &'a Equivocation>) -> Result<()> {
+    let known = read(folder);
+    let new = Vec::from_iter(proofs.into_iter().filter(|it| !known.contains(it)).copied());
+    if new.is_empty() { Ok(()) } else { write(folder, &[known, new].concat()) }
+}
+
 /// One proof for each slot whose present key has signed two values for one seq.
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,
@@ -31,17 +50,12 @@ impl Evidence {
     /// Reads the file in the folder `data`, and gives out what holds under `roster`. `waker` is woken
     /// whenever [`Evidence::poll_saved`] has news.
     pub fn open(data: &Path, roster: &Roster, waker: Waker) -> Result<Self> {
-        let path = data.join(FILE);
-        let text = std::fs::read(&path).unwrap_or_default();
-        let parse = |line: &[u8]| borsh::from_slice(&hex::decode(line.trim_ascii()).ok()?).ok();
-        let later = text.split(|byte| *byte == b'\n').filter_map(parse).collect();
+        let (later, data) = (read(data), data.to_owned());
         let ((saves, batches), (tell, outcomes)) = (mpsc::channel::<Vec<_>>(), mpsc::channel());
         let save_all = move || {
             for batch in &batches {
                 let batch = batches.try_iter().last().unwrap_or(batch);
-                let line = |proof: &Equivocation| hex::encode(encode(proof)) + "\n";
-                let outcome = replace_text(&path, &batch.iter().map(line).collect::<String>());
-                tell.send(outcome.map(|()| batch)).ok();
+                tell.send(write(&data, &batch).map(|()| batch)).ok();
                 waker.wake_by_ref();
             }
         };

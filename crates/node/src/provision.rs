@@ -15,6 +15,7 @@ use stillframe_config::{
 };
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
+use stillframe_core::lattice::Equivocation;
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
@@ -22,6 +23,7 @@ use stillframe_kernel::Kernel;
 use stillframe_store::format::Identity;
 use stillframe_store::{Held, Locked, Log};
 
+use crate::evidence;
 use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::usage::{Unused, Usage, mark_if_unused, unused_under};
 
@@ -166,6 +168,15 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         }
     };
     bail!("{} was not changed, for {cause}", folder.0.display())
+}
+
+/// R5: gives a stopped node these proofs of equivocation, beside its own.
+pub fn keep_evidence<'a>(
+    folder: &Folder,
+    proofs: impl IntoIterator<Item = &'a Equivocation>,
+) -> Result<()> {
+    let _lock = Locked::take(&folder.data())?;
+    evidence::add(&folder.data(), proofs)
 }
 
 /// A new cluster's roster, which only `operator` can change.

@@ -1,5 +1,6 @@
 //! The way back when too few sites have their data: salvage views, choose one, and begin from it.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +14,7 @@ use stillframe_core::members::Members;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::{NodeId, Roster, Salvage};
-use stillframe_node::provision::begin_restart;
+use stillframe_node::provision::{begin_restart, keep_evidence};
 use stillframe_reserve::last_sold;
 
 use super::overlap;
@@ -115,9 +116,12 @@ impl Views {
                 lost.join(", ")
             );
         }
+        let evidence = BTreeMap::from_iter(saved.iter().flat_map(|(it, _)| it.evidence.clone()));
         // `begin` tells by the file's fragments whether a site's own were considered.
-        let is_enough = has_view(newest) && newest.salvage.lacks(&all, listed).is_empty();
-        let joined = (!is_enough).then(|| (path.to_path_buf(), newest.text_with(&all)));
+        let is_enough = has_view(newest)
+            && newest.salvage.lacks(&all, listed).is_empty()
+            && newest.evidence.len() == evidence.len();
+        let joined = (!is_enough).then(|| (path.to_path_buf(), newest.text_with(&all, &evidence)));
         if joined.is_some() {
             remarks +=
                 "  What only the other files hold is added to that one, so copy it afresh.\n";
@@ -156,9 +160,11 @@ pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     crate::commands::owner::check(&folder)?;
     let config = folder.load(&[])?;
     let saved = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
-    let salvage = saved.map(|it| it.salvage).unwrap_or_default();
+    let (salvage, evidence) = saved.map(|it| (it.salvage, it.evidence)).unwrap_or_default();
     let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
-    if begin_restart(&config, &salvage)? {
+    let is_new = begin_restart(&config, &salvage)?;
+    keep_evidence(&folder, evidence.values())?;
+    if is_new {
         say!(
             "{dir} is under roster {number}, which serves once {needed} sites are. Start the node."
         );

@@ -253,6 +253,12 @@ impl Guest {
         }
     }
 
+    /// Takes in those of its saved proofs that hold under this roster.
+    pub fn recall(&mut self, marks: Vec<Equivocation>) {
+        marks.into_iter().for_each(|proof| _ = self.kernel.convict(proof));
+        self.give_marks();
+    }
+
     fn take_marks(&mut self, marks: Vec<Equivocation>) -> Option<()> {
         let known = self.kernel.equivocations().len();
         let are_true = marks.into_iter().take(MARKS_MAX).all(|proof| self.kernel.convict(proof));

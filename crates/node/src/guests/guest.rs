@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Command, Inbox, Purpose};
 use stillframe_config::GuestConfig;
 use stillframe_config::keys::random;
-use stillframe_core::lattice::Certificate;
+use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, ToGateway};
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
@@ -21,6 +21,7 @@ use tokio::task::LocalSet;
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
 use crate::daemon::{PARTING, listen};
+use crate::evidence;
 use crate::files::Shares;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
@@ -81,6 +82,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         asked: HashMap::new(),
         statuses: Vec::new(),
         for_updates: HashMap::new(),
+        saved_marks: Members::default(),
         requests,
         reporter,
         config,
@@ -130,6 +132,8 @@ struct Driver {
     statuses: Vec<RequestId>,
     /// The slots that clients want to see in the views that acknowledge their updates.
     for_updates: HashMap<RequestId, Option<Members>>,
+    /// The slots against whose present keys the folder has a proof of equivocation.
+    saved_marks: Members,
     requests: RequestMetrics,
     reporter: Reporter,
     config: GuestConfig,
@@ -139,6 +143,7 @@ struct Driver {
 
 impl Driver {
     async fn run(&mut self, mut arrived: mpsc::Receiver<(LinkId, Arrival)>) -> Result<()> {
+        self.recall_marks();
         loop {
             let status_at = self.report();
             self.core.advance(self.clock.now());
@@ -238,11 +243,26 @@ impl Driver {
             GuestOutput::Advanced(snapshot) => self.inbox.advanced(snapshot),
             GuestOutput::Rejoined(round) => self.inbox.rejoined(round),
             GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate),
-            GuestOutput::Marks(proofs) => self.inbox.set_evidence(proofs),
+            GuestOutput::Marks(proofs) => self.show_marks(proofs),
             GuestOutput::Halt(_) if self.mischief.is_some() => {}
             GuestOutput::Halt(cause) => return Err(cause.into()),
         }
         Ok(())
+    }
+
+    fn recall_marks(&mut self) {
+        self.core.recall(evidence::read(&self.config.folder.0));
+    }
+
+    /// They are saved first, since the gateway of the next start may be a liar that withholds them.
+    /// A failure is no reason to stop, or any liar could stop every guest whose folder is read-only.
+    fn show_marks(&mut self, proofs: Vec<Equivocation>) {
+        let new = proofs.iter().filter(|it| !self.saved_marks.contains(it.0.entry.slot));
+        match evidence::add(&self.config.folder.0, new) {
+            Ok(()) => self.saved_marks = proofs.iter().map(|it| it.0.entry.slot).collect(),
+            Err(error) => tracing::warn!("cannot save the proof that a member lied: {error:#}"),
+        }
+        self.inbox.set_evidence(proofs);
     }
 
     /// It goes on links that the core knows nothing of.
@@ -280,5 +300,6 @@ impl Driver {
             self.reporter.retire();
         }
         self.inbox.set_roster(roster);
+        self.recall_marks();
     }
 }

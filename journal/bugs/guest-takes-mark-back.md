@@ -1,0 +1,14 @@
+# A guest took a liar's mark back when it restarted
+
+**Found by** a model tester.
+
+**How it showed.** An observer that had shown a slot as `equivocated` showed it unmarked after a restart, if its first gateway withheld the proof.
+
+**Cause.** Only voters saved their proofs.
+
+**Fix.** A guest saves each proof in the file `evidence` of its folder before it shows the mark, with the voters' code. It checks that file at each start and under each new roster.
+If the folder takes no file, the guest warns, shows the mark all the same, and tries again at the next mark or roster. Stopping, as a voter does, would let any liar stop it.
+
+**Test.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`.
+
+**Cost.** One synced write for each answer that brings a new proof.
