@@ -15,6 +15,7 @@ impl Kernel {
             owner: self.owner.clone(),
             shards: self.shards.clone(),
             equivocations: self.equivocations.clone(),
+            barred: self.barred.clone(),
             acceptor: self.acceptor.clone(),
             recovery: self.recovery.clone(),
             dating: self.dating.clone(),

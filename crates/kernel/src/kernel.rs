@@ -11,6 +11,7 @@ use crate::doubt::Doubt;
 use crate::ending::Ending;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq};
 use crate::log::{self, Header, Log, Stored};
+use crate::members::Members;
 use crate::naming::Claims;
 use crate::overrun::Overrun;
 use crate::owner::Owner;
@@ -78,6 +79,8 @@ pub struct Kernel {
     pub(crate) owner: Owner,
     pub(crate) shards: Shards,
     pub(crate) equivocations: BTreeMap<NodeId, Equivocation>,
+    /// G5: those of them that it had at the first cut of that round.
+    pub(crate) barred: Option<(Round, Members)>,
     pub(crate) acceptor: Acceptor,
     pub(crate) recovery: Recovery,
     pub(crate) dating: Dating,
@@ -149,6 +152,7 @@ impl Kernel {
             witness: Arc::new(Witness::new(roster.clone(), me, &keys, nonce, snapshot.clone())),
             owner: Owner::default(),
             equivocations: BTreeMap::new(),
+            barred: None,
             shards: Shards::new(stored.shards),
             acceptor: Acceptor::new(snapshot, stored.voted, stored.closed_for),
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),

@@ -68,6 +68,7 @@ impl Kernel {
 
     /// R3. The share comes as an [`Effect`](crate::Effect).
     pub fn vouch(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
+        let has_barred_owner = self.has_barred_owner(cut, filled);
         let owners = self.roster.owners();
         let is_allowed = |slot, seq| owners.contains(slot) && may_cut(seq, cut.round);
         // The vouch stands in for this member's signature on its own entry (R4).
@@ -81,7 +82,7 @@ impl Kernel {
         if cut.round < self.roster.first_round()
             || cut.renewed
             // R5: a key that has equivocated writes no more.
-            || self.has_convicted_owner(filled)
+            || has_barred_owner
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
             // H10: so could a guess at an entry, which its owner may sign at any later time.

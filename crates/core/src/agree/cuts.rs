@@ -488,7 +488,7 @@ impl Cuts {
             cut.round < self.round && (is_stocked || !filled.raises(&base.kernel.joined_view()));
         let is_worthless = is_repeated || is_needless;
         // The kernel would refuse this cut (R5), so it gives up its place now.
-        let is_refused = !is_worthless && base.kernel.has_convicted_owner(&filled);
+        let is_refused = !is_worthless && base.kernel.has_barred_owner(&cut, &filled);
         if is_refused {
             Evidence::explain_refusal(base, cutter, &filled);
         }

@@ -95,10 +95,18 @@ fn must_be_bare(base: &mut Base, cuts: &Cuts) -> bool {
     first.is_some_and(|it| base.cx.is_due(it.admitted_at + wait))
 }
 
+/// G5: voters may yet vouch for a light site that has just been convicted, so its cut first gets the usual time.
+fn may_have_barred_owner(base: &mut Base, cuts: &Cuts, filled: &Filled) -> bool {
+    let convicted = Vec::from_iter(base.kernel.convicted_in(filled));
+    let due_at = cuts.first.map_or(Time::ZERO, |it| it.admitted_at + base.pace.step());
+    convicted.iter().any(|slot| base.cx.roster.voters().contains(*slot))
+        || !convicted.is_empty() && base.cx.is_due(due_at)
+}
+
 /// Whether voters may refuse the batch: for a plea that it lacks, for a proven liar's entry, or for being spent.
 fn is_objected_to(base: &mut Base, state: &RoundState, filled: &Filled) -> bool {
     state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
-        || base.kernel.has_convicted_owner(filled)
+        || may_have_barred_owner(base, state.cuts, filled)
         || (must_be_bare(base, state.cuts) && !is_bare(base, base.round(), filled))
 }
 

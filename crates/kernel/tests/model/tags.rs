@@ -79,6 +79,24 @@ fn a_tag_that_one_voter_has_checked_convinces_no_other() {
 }
 
 #[test]
+fn a_convicted_light_site_gets_no_vouch_except_in_a_round_that_was_under_way() {
+    let (mut hosts, mut guest) = serving();
+    let (entry, tags) = sign(&hosts, &mut guest, "value");
+    let other = sign(&hosts, &mut serving().1, "another").0;
+    let [first, second] = [entry.clone(), other].map(|it| Held::new(it).unwrap());
+    let (cut, filled) = batch_of(&hosts.kernels[0], entry.clone(), tags[0]);
+    assert!(!hosts.kernels[0].has_barred_owner(&cut, &filled));
+    for voter in 0..2 {
+        hosts.kernels[voter].convict_by(&first, &second).unwrap();
+    }
+    let vouchers = |hosts: &Hosts| {
+        [0, 1, 2].map(|id| vouches(hosts, id, entry.clone(), tags[usize::from(id)]))
+    };
+    assert_eq!(vouchers(&hosts), [true, false, true]);
+    assert_eq!(vouchers(&hosts.after_round(None, LIAR).unwrap()), [false, false, true]);
+}
+
+#[test]
 fn a_site_tags_only_what_it_has_signed() {
     let (hosts, mut guest) = serving();
     let (entry, _) = sign(&hosts, &mut guest, "value");
