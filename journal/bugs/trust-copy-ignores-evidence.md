@@ -9,8 +9,9 @@
 **Fix.** The command refuses, with no effect, if [a note of the log's length](restore-keeps-anchor.md), a later log's anchor or [the key's date](locked-folder-forgets-roster.md) shows a later run.
 A node that starts on such a copy erases those signs, so it first makes `data/outdated`, and removes that once it has caught up.
 
-Two second anchors are harmless. That of a crash in a checkpoint belongs to `log.next`. That of an older copy beneath the newest, as when a node is moved by two runs of `rsync`, has an earlier `reached.*`.
-A folder of release 0.4.0 has no such file, so it is refused in that second case, and must be copied into an empty folder.
+Some second anchors are harmless. That of a crash in a checkpoint belongs to `log.next`. That of an older copy beneath the newest, as when a node is moved by two runs of `rsync`, has an earlier `reached.*`.
+So has the log that `keygen` made on a new machine, which a first try took for a later run.
+A folder of release 0.4.0 has no such file, so it is refused in those two cases, and must be copied into an empty folder.
 
 **What is left.** A restore that deletes the later files and attributes leaves no evidence.
 

@@ -33,12 +33,16 @@ impl Cluster {
         self.start_all().await;
     }
 
-    /// Leaves the node nothing that is newer than its old log, except for `roster`. The operator's
-    /// word lets it vote from that log, as it would from a disk image.
-    fn restore(&mut self, node: usize, roster: &str) {
+    fn restore_log(&mut self, node: usize) {
         self.lose_data(node);
         fs::create_dir(self.folder(node).join("data")).unwrap();
         self.copy(&format!("log-{node}"), &format!("node-{node}/data/log"));
+    }
+
+    /// Leaves the node nothing that is newer than its old log, except for `roster`. The operator's
+    /// word lets it vote from that log, as it would from a disk image.
+    fn restore(&mut self, node: usize, roster: &str) {
+        self.restore_log(node);
         self.copy(roster, &format!("node-{node}/roster.toml"));
         fs::remove_file(self.folder(node).join("roster.proof")).ok();
         self.trust_copy(node);
@@ -129,7 +133,7 @@ async fn a_folder_remembers_that_a_roster_has_ended() {
         until("the proof is saved", async || proof.exists()).await;
     }
     cluster.blackout();
-    (0..3).for_each(|node| cluster.copy(&format!("log-{node}"), &format!("node-{node}/data/log")));
+    (0..3).for_each(|node| cluster.restore_log(node));
     (0..3).for_each(|node| cluster.trust_copy(node));
     (0..3).for_each(|node| cluster.start(node));
     cluster.assert_serves_nothing(1).await;

@@ -179,7 +179,7 @@ impl Locked {
         // A power cut must not leave the new log without its anchor or a receipt.
         self.handle.sync_all()?;
         let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
-        let mut options = OpenOptions::new();
+        let (is_first, mut options) = (!log.exists(), OpenOptions::new());
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
         let mut tail = Tail::new(file, header)?;
         tail.put(&tail.header.encode(), 0)?;
@@ -188,7 +188,7 @@ impl Locked {
         renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
             .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
-        Milestones::replace(&self.path, &header, tail.end);
+        Milestones::replace(&self.path, &header, tail.end, is_first);
         Anchor::remove_others(&self.path, &header)?;
         tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES) + Milestones::WEAR_BYTES;
         Ok(tail)

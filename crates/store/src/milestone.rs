@@ -26,7 +26,7 @@ struct Milestone {
     /// The [`label`] of its log.
     log: String,
     end: usize,
-    /// It is higher than that of any milestone which was in the folder before.
+    /// It is higher than that of any milestone which was in the folder before, and zero for the folder's first log.
     serial: u64,
     /// Zero if the file system gave no time of creation.
     born: u128,
@@ -50,9 +50,11 @@ impl Milestones {
     }
 
     /// Whether the log with the label `first` is known to have been in use before the one with `second`.
+    /// A folder's first log comes before any other, since a node replaces it at its first write.
     pub fn is_before(&self, first: &str, second: &str) -> bool {
         let serial = |log| self.0.iter().filter(|it| it.log == log).map(|it| it.serial).max();
-        serial(first).zip(serial(second)).is_some_and(|(first, second)| first < second)
+        serial(first)
+            .is_some_and(|first| serial(second).map_or(first == 0, |second| first < second))
     }
 
     /// Whether the folder has held more of `found`, or a later log.
@@ -71,13 +73,22 @@ impl Milestones {
     }
 
     /// Notes that the log with that header is the folder's, and is synced up to `end`.
-    pub fn replace(folder: &Path, header: &Header, end: u64) {
-        Self::read(folder).add(folder, header, end, |_| true).ok();
+    pub fn replace(folder: &Path, header: &Header, end: u64, is_first: bool) {
+        let all = Self::read(folder);
+        let serial = if is_first { 0 } else { all.next_serial() };
+        all.add(folder, serial, header, end, |_| true).ok();
     }
 
     /// The same as a node stops. A restore may be why, so the milestones of other logs stay.
     pub fn leave(folder: &Path, header: &Header, end: u64) {
-        Self::read(folder).add(folder, header, end, |it| it.log == label(header)).ok();
+        let all = Self::read(folder);
+        all.add(folder, all.next_serial(), header, end, |it| it.log == label(header)).ok();
+    }
+
+    /// The clock only helps to order the logs from before and after a lost disk.
+    fn next_serial(&self) -> u64 {
+        let now = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs());
+        self.0.iter().map(|it| it.serial).fold(now, u64::max).saturating_add(1)
     }
 
     /// Makes those of `folder` durable.
@@ -87,19 +98,17 @@ impl Milestones {
     }
 
     fn add(
-        self,
+        &self,
         folder: &Path,
+        serial: u64,
         header: &Header,
         end: u64,
-        is_replaced: impl FnMut(&Milestone) -> bool,
+        is_replaced: impl FnMut(&&Milestone) -> bool,
     ) -> io::Result<()> {
-        // The clock only helps to order the logs from before and after a lost disk.
-        let now = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs());
-        let serial = self.0.iter().map(|it| it.serial.saturating_add(1)).fold(now, u64::max);
         let unnamed = folder.join(UNNAMED);
         let born = birth::time(&File::create(&unnamed)?.metadata()?).unwrap_or(0);
         let name = format!("{PREFIX}{serial}.{}.{end}.{born}", label(header));
         fs::rename(unnamed, folder.join(name))?;
-        self.0.into_iter().filter(is_replaced).try_for_each(|it| fs::remove_file(it.path))
+        self.0.iter().filter(is_replaced).try_for_each(|it| fs::remove_file(&it.path))
     }
 }

@@ -132,3 +132,11 @@ fn the_newest_copy_is_not_outdated_by_an_older_one_beneath_it_or_by_a_crash_in_a
     shell(&top, "cp -a data/. backup; cp data/anchor.* before; cp data/log before/log.next");
     assert!(!is_outdated(&top, "backup") && !is_outdated(&top, "before"));
 }
+
+#[test]
+fn a_copy_is_not_outdated_by_the_first_log_of_its_new_folder() {
+    let (top, _) = backed_up();
+    Log::create(Locked::take(&top.path().join("new")).unwrap(), IDENTITY, &[b"born"]).unwrap();
+    shell(&top, "cp data/log data/receipt data/anchor.* new");
+    assert!(!is_outdated(&top, "new"));
+}
