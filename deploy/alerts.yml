@@ -29,11 +29,11 @@ groups:
         expr: quantile(0.5, min by (instance) (stillframe_margin > -Inf < Inf))
 
       - alert: StillframeNoQuorum
-        expr: stillframe:ready{instance=""} <= stillframe:half{instance=""}
+        expr: stillframe:ready{instance=""} < stillframe:half{instance=""} or stillframe:ready{instance=""} == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: Half of the nodes or more are down or not ready, so updates and scans fail
+          summary: Most of the nodes are down or not ready, so updates and scans fail
           runbook: No quorum
 
       - alert: StillframeMarginLow
@@ -93,7 +93,7 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeNodeNotReady
-        expr: topk by (instance) (1, stillframe_ready == 0 and on () stillframe:ready{instance=""} > stillframe:half{instance=""})
+        expr: topk by (instance) (1, stillframe_ready == 0 and on () stillframe:ready{instance=""} >= stillframe:half{instance=""})
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -33,7 +33,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              summary: Most of the nodes are down or not ready, so updates and scans fail
               runbook: No quorum
 
   - name: the margin is low once half of it is gone
@@ -96,14 +96,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              summary: Most of the nodes are down or not ready, so updates and scans fail
               runbook: No quorum
       - eval_time: 20m
         alertname: StillframeNoQuorum
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              summary: Most of the nodes are down or not ready, so updates and scans fail
               runbook: No quorum
 
   - name: a fleet whose targets have all been dropped has no quorum
@@ -118,7 +118,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: Half of the nodes or more are down or not ready, so updates and scans fail
+              summary: Most of the nodes are down or not ready, so updates and scans fail
               runbook: No quorum
 
   - name: one site raises no alert, by wild values, many series, recorded names or idle peers
@@ -273,3 +273,20 @@ tests:
       - { series: 'stillframe_update_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 20m, exp_samples: [] }
+
+  - name: half of the scraped sites are down, which is critical only once the rest lose their quorum
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stillframe",instance="a"}', values: 0x20 }
+      - { series: 'up{job="stillframe",instance="b"}', values: 0x20 }
+      - { series: 'stillframe_ready{instance="c"}', values: 1x9 0x10 }
+      - { series: 'stillframe_ready{instance="d"}', values: 1x9 0x10 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: StillframeNoQuorum }
+      - eval_time: 15m
+        alertname: StillframeNoQuorum
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Most of the nodes are down or not ready, so updates and scans fail
+              runbook: No quorum

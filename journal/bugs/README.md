@@ -11,21 +11,29 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [claim-sets-value-back](claim-sets-value-back.md) | A reservation after a lost disk made a slot show V1, V2 and V1 |
 | [client-accepts-earlier-round](client-accepts-earlier-round.md) | A client took a stale scan from a restored backup |
+| [client-accepts-slot-going-back](client-accepts-slot-going-back.md) | A client took a slot that had gone back |
 | [current-file-serves-earlier-roster](current-file-serves-earlier-roster.md) | A restored site with the current file served an earlier roster |
 | [earlier-roster-serves](earlier-roster-serves.md) | Restored backups served an earlier roster, and images of disks still can |
+| [early-head-gives-no-floor](early-head-gives-no-floor.md) | Values ahead and watches gave no floor |
 | [ended-roster-rejoins-in-silence](ended-roster-rejoins-in-silence.md) | A node that had served an ended roster rejoined in silence, and could sign a seq again |
 | [fence-serves-twice-after-restart](fence-serves-twice-after-restart.md) | After a node's restart, a lower fence replaced a value that scans had shown |
 | [first-log-believed-twice](first-log-believed-twice.md) | Where a mount failed, nodes served an empty view from the log that `keygen` had made |
 | [forgotten-hand-over](forgotten-hand-over.md) | A forgotten vote to hand over let a later liar begin the next roster on an old view |
 | [forgotten-vote](forgotten-vote.md) | A vote that a restored disk forgot stayed good for ever, and lost an acknowledged update |
+| [guest-takes-mark-back](guest-takes-mark-back.md) | A guest took a liar's mark back when it restarted |
+| [locked-folder-forgets-roster](locked-folder-forgets-roster.md) | A node that could write only to `data/` served an earlier roster |
 | [lost-sector-passes-for-torn](lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
 | [old-disks-from-before-a-change](old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
 | [older-log-drops-proof](older-log-drops-proof.md) | A start with an older log dropped the proof that a member lied |
 | [operators-file-after-restart](operators-file-after-restart.md) | After a restart the operator's file never became current, and let a restored site serve the old roster |
 | [proofs-forgotten-at-a-change](proofs-forgotten-at-a-change.md) | A proven liar wrote again after each change of roster |
 | [replaced-writer-returns](replaced-writer-returns.md) | A replaced writer's step was saved after a disaster |
+| [restart-forgets-conviction](restart-forgets-conviction.md) | A restart after a disaster forgot that a key had equivocated |
+| [restore-keeps-anchor](restore-keeps-anchor.md) | A restored or shortened log was believed |
+| [running-node-misses-replaced-log](running-node-misses-replaced-log.md) | A node acknowledged into a log that had been deleted |
 | [stamps-after-disaster](stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
 | [stamps-forgotten](stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |
+| [trust-copy-ignores-evidence](trust-copy-ignores-evidence.md) | `trust-copy` took a word that its folder disproved |
 | [watch-goes-back-after-blackout](watch-goes-back-after-blackout.md) | After a blackout a watch showed older values than before |
 
 ## A rule or a check left a case out
@@ -33,9 +41,12 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [agent-ends-at-rate-limit](agent-ends-at-rate-limit.md) | The example agent's `reserve` raised at a light site's rate limit |
+| [apply-ignores-the-fleet](apply-ignores-the-fleet.md) | `apply` planned with no regard to the fleet |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
+| [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
+| [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
 | [hidden-site-ignores-file](hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [mark-shed-at-roster-change](mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
@@ -44,9 +55,12 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-frozen-topic](mqtt-frozen-topic.md) | A full slot showed an old charge, and no error named it |
 | [mqtt-old-message-returns](mqtt-old-message-returns.md) | A reconnection set a topic back to an old retained message |
 | [mqtt-outage-erases-topic](mqtt-outage-erases-topic.md) | An outage of the broker erased a full slot's largest topic |
+| [new-key-frees-listed-grants](new-key-frees-listed-grants.md) | A new key freed what the last one had sold |
 | [old-fleet-serves-beside-restart](old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
+| [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
+| [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
 | [restarted-node-never-musters](restarted-node-never-musters.md) | A restarted node never mustered |
 | [rivals-leapfrog](rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [second-site-on-empty-volume](second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
@@ -65,13 +79,16 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [begin-drops-later-updates](begin-drops-later-updates.md) | `roster begin` dropped updates that its own disk held |
 | [damaged-log-gives-no-salvage](damaged-log-gives-no-salvage.md) | A backup of a running site gave no salvage |
 | [failed-start-loses-salvage](failed-start-loses-salvage.md) | A damaged log gave no salvage once the first start on it had failed |
 | [follower-keeps-no-old-log](follower-keeps-no-old-log.md) | A site that followed a restart by itself kept no copy of its old log |
 | [kept-log-overwritten](kept-log-overwritten.md) | A second `begin` overwrote the only copy of the old log |
+| [marked-value-ruins-upgrade](marked-value-ruins-upgrade.md) | One value from 0.3.0 ruined every log at the upgrade |
 | [one-batch-hides-the-log](one-batch-hides-the-log.md) | One batch that could not be decoded hid the rest of the log from a salvage |
 | [operator-key-lost](operator-key-lost.md) | The documented steps, or one file name, lost the operator's key for good |
 | [repeated-upgrade-loses-previous](repeated-upgrade-loses-previous.md) | A repeated upgrade overwrote the previous release |
+| [restart-hides-known-loss](restart-hides-known-loss.md) | A restart reported a known loss as a possible one |
 | [restart-loses-last-round](restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |
 | [restored-data-erased](restored-data-erased.md) | A node erased restored data as it started |
 | [salvage-drops-certified-values](salvage-drops-certified-values.md) | A restart dropped values that surviving disks held |
@@ -79,6 +96,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [salvage-omits-vouched-shard](salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |
 | [to-json-drops-evidence](to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
 | [unsaved-proof-replaces-later](unsaved-proof-replaces-later.md) | A proof that could not be saved later replaced a newer one |
+| [unsaved-roster-is-never-saved](unsaved-roster-is-never-saved.md) | A node whose disk was briefly full never saved the new roster |
 | [write-covers-synced-bytes](write-covers-synced-bytes.md) | A power cut in mid-write destroyed records that had been synced |
 | [wrong-dns-answer](wrong-dns-answer.md) | One wrong DNS answer erased the addresses that worked |
 
@@ -109,15 +127,30 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [earlier-twin-stops](earlier-twin-stops.md) | Of two processes with one key that started almost together, the earlier could stop |
 | [failed-fence-shuts-out](failed-fence-shuts-out.md) | A fenced update that timed out shut its writer out of a quiet fleet |
 | [fence-serves-twice](fence-serves-twice.md) | A late fenced update replaced a newer one that had timed out and was saved |
+| [given-back-claim-returns](given-back-claim-returns.md) | A claim that was given back was granted again |
 | [late-update-undoes-newer](late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
+| [late-update-undoes-standbys](late-update-undoes-standbys.md) | A late request undid a standby's update |
+| [light-site-started-twice](light-site-started-twice.md) | A light site that was started twice lost its key |
+| [merged-while-given-back](merged-while-given-back.md) | A give-back got 404, and had freed its claim |
+| [mqtt-deaf-while-opening](mqtt-deaf-while-opening.md) | A restarted bridge did not listen while it opened the slot |
+| [mqtt-goes-back-after-two-failures](mqtt-goes-back-after-two-failures.md) | A topic went back after two failed writes |
 | [mqtt-lost-acknowledgment](mqtt-lost-acknowledgment.md) | A topic went back after a lost acknowledgment |
 | [mqtt-restart-undoes-write](mqtt-restart-undoes-write.md) | A restarted bridge undid its last write |
+| [mqtt-running-bridge-signs-thiefs-topic](mqtt-running-bridge-signs-thiefs-topic.md) | A running bridge signed a thief's topic with the new key |
 | [opening-taken-for-step](opening-taken-for-step.md) | A second program's opening was taken for the first's late step, and dropped behind a 200 |
+| [opening-undoes-late-entry](opening-undoes-late-entry.md) | An opening with `keep` undid a write that scans had shown |
 | [overtaken-step-drops-update](overtaken-step-drops-update.md) | An overtaken step made a plain update give way to an older value |
+| [replaced-agent-goes-on](replaced-agent-goes-on.md) | Two agents with equal values both went on |
 | [replaced-writer-still-writes](replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
+| [reservation-undoes-standbys-update](reservation-undoes-standbys-update.md) | A reservation undid a standby's update |
+| [rival-of-a-step](rival-of-a-step.md) | The operator's key signed a rival of a step of `apply` |
+| [second-apply-keeps-early-period](second-apply-keeps-early-period.md) | A second `apply` kept the first one's period |
+| [second-copy-erases-grant](second-copy-erases-grant.md) | A light site's old copy erased its spare's grant |
 | [takeover-starves](takeover-starves.md) | A new agent 60 ms from its node never took over from a running one |
 | [takeover-undoes-sale](takeover-undoes-sale.md) | An agent that took over from a running one erased its last sale |
+| [update-signed-while-away](update-signed-while-away.md) | An update that was signed while away never ended |
 | [writers-shared](writers-shared.md) | A new writer's first value was dropped, and two agents got one writer |
+| [wrong-twin-stops](wrong-twin-stops.md) | Of two voters with one key, the wrong one stopped, or both |
 
 ## An agent trusted a claim or a clock that could be wrong
 
@@ -137,14 +170,27 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
+| [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
+| [mqtt-cleared-or-lost](mqtt-cleared-or-lost.md) | The bridge misjudged a broker that retained nothing any more |
+| [mqtt-cleared-while-off-stays](mqtt-cleared-while-off-stays.md) | A message that was cleared while the bridge restarted stayed |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
+| [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
+| [part-of-a-view-with-the-whole-count](part-of-a-view-with-the-whole-count.md) | A guest answered a scan of chosen slots with broken CBOR |
 | [pause-passes-for-a-queue](pause-passes-for-a-queue.md) | After a pause, small updates timed out at owners that had written large ones |
 | [pause-taken-for-full-link](pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
+| [proxy-limit-is-unknown-outcome](proxy-limit-is-unknown-outcome.md) | A proxy's 413 was taken for an unknown outcome |
+| [python-floor-ignores-path](python-floor-ignores-path.md) | Python's floors ignored a URL's path |
+| [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
+| [settling-moves-a-limit](settling-moves-a-limit.md) | Settling a doubt brought a future limit forward |
+| [settling-pins-a-lowered-limit](settling-pins-a-lowered-limit.md) | Settling pinned a lowered limit |
 | [since-keeps-mark](since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
+| [stale-key-file-retires-site](stale-key-file-retires-site.md) | A stale key file made `apply` retire a listed site |
+| [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 
@@ -152,21 +198,30 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [agent-frozen-at-slow-light-site](agent-frozen-at-slow-light-site.md) | A restarted agent never opened a slow light site |
+| [apply-passes-on-old-file](apply-passes-on-old-file.md) | `apply` reported success on an old file |
 | [armed-upgrade-switches-early](armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
+| [call-begins-from-an-old-view](call-begins-from-an-old-view.md) | A reservation began from an old view or roster |
 | [clock-stops-in-suspend](clock-stops-in-suspend.md) | R17's clock stopped while a machine was suspended |
 | [dead-connection-kept](dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
 | [forgotten-connection](forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
+| [gateway-teaches-guest-to-wait](gateway-teaches-guest-to-wait.md) | A lying gateway doubled a guest's wait with each scan |
 | [hand-over-waits-outlast-an-outage](hand-over-waits-outlast-an-outage.md) | After an outage, a late node sat out long waits for the hand-over, and one liar could have several |
+| [lagging-node-denies-slot](lagging-node-denies-slot.md) | A node that had missed a change said that a slot does not exist |
 | [large-owner-misses-rounds](large-owner-misses-rounds.md) | An owner of large values missed many rounds |
 | [large-salvage-times-out](large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [light-site-keeps-old-gap](light-site-keeps-old-gap.md) | A light site went on refusing by a gap that had been cut |
+| [opening-never-ends-at-slow-site](opening-never-ends-at-slow-site.md) | No program could open a slow light site's slot |
 | [owner-waits-ever-longer](owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
 | [queue-outlasts-full-links](queue-outlasts-full-links.md) | Updates stalled for seconds after full links had cleared |
 | [refused-cut-stands](refused-cut-stands.md) | Cutters repeated a refused cut for as long again as an outage had lasted |
 | [rivals-and-a-liars-term](rivals-and-a-liars-term.md) | On far links, a liar's term put a contested choice off for half a minute |
 | [slow-first-try](slow-first-try.md) | On a slow link, each dial of a name with two addresses gave up the good one |
 | [slow-quorum-stalls](slow-quorum-stalls.md) | A quorum that needed its slow members missed the timeout on a quarter of the seeds |
+| [slow-rivals-are-all-refused](slow-rivals-are-all-refused.md) | Rivals were told `limit` when nothing was granted |
 | [slow-rounds-stretch-later-waits](slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
+| [slower-mode-never-ends](slower-mode-never-ends.md) | A distant voter never voted again after a passing fault |
 | [staggered-boot-stalls](staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [vouches-slow-after-outage](vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
@@ -189,39 +244,69 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [claims-outgrow-their-room](claims-outgrow-their-room.md) | Claims outgrew their room, and aborted the node |
 | [crowd-resets-writer](crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
+| [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
 | [flood-delays-newcomers](flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
 | [floods-by-a-member](floods-by-a-member.md) | One member's flood of datagrams drowned the others', and bundles were read at any rate |
+| [full-list-refuses-a-burst](full-list-refuses-a-burst.md) | A full list refused most of a burst of bids |
+| [full-period-blocks-site](full-period-blocks-site.md) | One claim too many held up its whole site |
+| [grants-make-room-for-refusals](grants-make-room-for-refusals.md) | Grants dropped periods for claims that were being refused |
+| [guests-stay-out-after-an-outage](guests-stay-out-after-an-outage.md) | Light sites never returned after an outage |
 | [idle-memory-growth](idle-memory-growth.md) | One liar made an idle node's memory grow without bound |
+| [idle-pool-keeps-the-room](idle-pool-keeps-the-room.md) | An idle pool's past pushed another pool's open periods out |
 | [large-salvage-is-reset](large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
+| [mqtt-surveys-starve](mqtt-surveys-starve.md) | Busy topics kept later names from their survey |
+| [newest-update-times-out-in-queue](newest-update-times-out-in-queue.md) | The newest updates timed out in the Rust client's queue |
+| [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
 | [one-report-slows-every-agent](one-report-slows-every-agent.md) | One liar's report slowed every agent |
+| [open-periods-are-dropped](open-periods-are-dropped.md) | Sites dropped periods that were open for sale |
 | [python-calls-starve](python-calls-starve.md) | The Python client collapsed past 100 calls at once |
+| [reader-blocks-upgrade](reader-blocks-upgrade.md) | The read-only token could block `roster version` |
 | [refusals-starve-writer](refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [refused-entries-are-charged](refused-entries-are-charged.md) | One observer's refused entries stopped light sites' updates |
+| [retired-key-drains-gateway](retired-key-drains-gateway.md) | A retired guest's key drew megabytes from a voter |
+| [retirements-slow-reservations](retirements-slow-reservations.md) | Each reservation cost the slots times the retirements |
 | [send-queues-pass-memory-limit](send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
+| [since-forgets-view-just-sent](since-forgets-view-just-sent.md) | A node forgot a view that it had just sent |
+| [spans-fill-claims](spans-fill-claims.md) | Dropped periods filled a site's room for good |
+| [sponsor-starves-light-sites](sponsor-starves-light-sites.md) | One lying voter starved every light site |
 | [stocked-seals-split-ballots](stocked-seals-split-ballots.md) | A liar with a stock of seals held a round open for 100 round trips |
+| [stranger-shuts-guests-out](stranger-shuts-guests-out.md) | A stranger shut every guest out |
+| [unfinished-messages-fill-memory](unfinished-messages-fill-memory.md) | Guests' unfinished messages filled a voter's memory |
+| [unpolled-call-blocks-client](unpolled-call-blocks-client.md) | A Rust call that was not polled blocked its client |
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
 | [useless-vouches-crowd-out](useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
+| [wrong-day-stops-site](wrong-day-stops-site.md) | Bids for a wrong day stopped a site until that day |
 
 ## Progress rested on one peer, path or address
 
 | Entry | What went wrong |
 |---|---|
+| [admission-strands-thin-site](admission-strands-thin-site.md) | A light site on a thin line never got past a large change |
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
+| [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
+| [hidden-voters-not-called-back](hidden-voters-not-called-back.md) | Hidden voters that were away were not called back |
+| [idle-guests-miss-a-change](idle-guests-miss-a-change.md) | Idle guests were lost when the voters were replaced |
+| [joining-site-awaits-own-vote](joining-site-awaits-own-vote.md) | A joining site waited for a certificate that needed its vote |
 | [lossy-links-with-f-down](lossy-links-with-f-down.md) | With f sites down, links that lost a tenth stalled updates |
 | [lossy-udp](lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
+| [lost-return-stops-scans](lost-return-stops-scans.md) | Peers missed a voter's word that it was back |
 | [one-collector](one-collector.md) | With one public site left, lost messages stalled updates |
 | [one-path](one-path.md) | A message had one path, chosen by a guess, and a wrong guess stalled the fleet |
 | [owner-cut-off-from-cutter](owner-cut-off-from-cutter.md) | An owner that could not reach a standing cutter waited for its slot's turn |
 | [owner-left-out](owner-left-out.md) | Liars that cut first in every round left an owner out for up to 3n rounds |
 | [public-sites-die-together](public-sites-die-together.md) | Public sites that died together were waited for one by one |
 | [silent-liars-hold-up-a-hand-over](silent-liars-hold-up-a-hand-over.md) | Each liar that offered a hand-over and stayed silent cost a late node a second |
+| [version-leaves-relay-behind](version-leaves-relay-behind.md) | A new wire version left the only public site behind |
 | [withheld-certificates](withheld-certificates.md) | A scanner from which its whole region keeps certificates is slower by over half |
 
 ## A liar's word was believed
@@ -231,36 +316,55 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [captured-fleet](captured-fleet.md) | One liar made public sites take themselves for hidden, and itself for their only relay |
 | [forwarding](forwarding.md) | A relay could repeat or drop a hidden member's messages, and any member could flood a third through one |
 | [framed-relay](framed-relay.md) | A liar spoke ill of the correct relay, and won back the ways that had left it |
+| [liar-keeps-voter-away](liar-keeps-voter-away.md) | One liar kept a voter away |
+| [liars-keep-thin-voter-in](liars-keep-thin-voter-in.md) | Liars kept a thin voter in the rounds |
+| [marked-light-site-goes-on-writing](marked-light-site-goes-on-writing.md) | One liar let a light site that had equivocated go on writing |
+| [one-site-breaks-alert-rules](one-site-breaks-alert-rules.md) | One lying site silenced the alerts about others |
 | [one-site-moves-alerts](one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
+| [pass-outlives-member](pass-outlives-member.md) | The operator's pass let a retired site read |
 | [pilot-reveals-tracer](pilot-reveals-tracer.md) | A pilot gave away its tracer's number |
+| [self-granted-receipt](self-granted-receipt.md) | A liar's receipt for any amount verified |
 | [sitting-relay](sitting-relay.md) | A lying relay passed probes and sat on the real messages, and was never left |
+| [thiefs-claims-stop-the-new-key](thiefs-claims-stop-the-new-key.md) | A thief's claims kept the new key from reserving |
 
 ## A status claimed more than the node knew
 
 | Entry | What went wrong |
 |---|---|
+| [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
+| [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
+| [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
+| [guests-move-alerts](guests-move-alerts.md) | Guests silenced alerts, or raised a false one |
 | [hung-disk-not-shown](hung-disk-not-shown.md) | A hung disk stayed in the margin |
+| [light-site-ready-while-updates-fail](light-site-ready-while-updates-fail.md) | A light site was ready while all its updates failed |
 | [margin-counts-the-dead](margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
 | [margin-counts-the-laggard](margin-counts-the-laggard.md) | The margin counted a site that could not keep up, and status showed old waits |
 | [no-alert-in-blackout](no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [overview-says-never-written](overview-says-never-written.md) | The overview said that written slots never were |
+| [page-misleads](page-misleads.md) | The status page misled in small ways |
 | [page-own-age-unknown](page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
 | [page-stays-green](page-stays-green.md) | The page stayed green after its node went silent |
 | [readiness-outlasts-quorum](readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-while-timing-out](ready-while-timing-out.md) | A node said that it served while every operation there timed out |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
 | [submit-counts-dead-site](submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
+| [submit-counts-deaf-voter](submit-counts-deaf-voter.md) | `submit` counted a voter that heard nothing |
 
 ## Input or a result was checked too little, or wrongly
 
 | Entry | What went wrong |
 |---|---|
+| [admit-orders-by-length](admit-orders-by-length.md) | `admit` ordered keys by the length of their names |
+| [apply-erases-all-names](apply-erases-all-names.md) | One bad cell made `apply` erase every name |
 | [dotted-placeholder](dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [empty-file-is-staged](empty-file-is-staged.md) | An empty file was staged as the next release |
 | [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
+| [host-list-still-loses-rows](host-list-still-loses-rows.md) | Ditto marks and other errors still lost rows of a host list |
+| [large-period-cannot-be-used](large-period-cannot-be-used.md) | A large period was granted, but was of no use in a receipt or a command |
 | [lines-exit-status](lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [lost-output-passes-for-success](lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
+| [moves-to-dead-addresses](moves-to-dead-addresses.md) | `apply` moved every site to a dead port |
 | [mqtt-certificate-advice](mqtt-certificate-advice.md) | The bridge's advice on certificates misled |
 | [mqtt-signs-thiefs-topics](mqtt-signs-thiefs-topics.md) | After a new key, the bridge signed a thief's topics |
 | [old-file-called-forged](old-file-called-forged.md) | A genuine old roster file was called forged |
@@ -268,7 +372,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [real-hosts-refused](real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [salvage-ignores-unknown-keys](salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [stage-passes-exposed-api](stage-passes-exposed-api.md) | `upgrade stage` passed settings with which the node then refused to start |
+| [stranger-passes-for-second-site](stranger-passes-for-second-site.md) | Any listener passed for the second site of a pair |
 | [totals-row-becomes-members](totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
+| [true-old-receipt-is-refused](true-old-receipt-is-refused.md) | A true receipt of 0.4.0 was refused |
+| [verify-passes-false-update](verify-passes-false-update.md) | `verify` passed a false `update`, and a missing `restarted` |
 | [verify-passes-salvage-text](verify-passes-salvage-text.md) | `verify` passed a file with any text in `proof.beyond` |
 | [verify-unsigned-text](verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
 
@@ -282,6 +389,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-alignment-stops-node](large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
 | [memory-kept-after-a-restart](memory-kept-after-a-restart.md) | The allocator kept what reading the log had taken |
 | [mqtt-connections-mixed](mqtt-connections-mixed.md) | The bridge took one connection's packets for the next's |
+| [mqtt-drop-behind-large-messages](mqtt-drop-behind-large-messages.md) | A drop behind a few large messages went unnoticed |
 | [mqtt-dropped-message-ignored](mqtt-dropped-message-ignored.md) | The bridge ignored a retained message that the broker had dropped |
 | [mqtt-ipv6-tls](mqtt-ipv6-tls.md) | `mqtts://[::1]` never connected |
 | [mqtt-large-message-blocks](mqtt-large-message-blocks.md) | One large retained message on a slow link blocked the bridge |
@@ -290,8 +398,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [old-cbor2-spoils-values](old-cbor2-spoils-values.md) | The Python client returned bytes that nobody wrote |
 | [proxy-without-http2](proxy-without-http2.md) | Behind a default nginx the commands gave the wrong advice and the wrong status |
 | [refused-stream-fails-lines](refused-stream-fails-lines.md) | The Rust client failed requests that a proxy had no room for |
+| [reload-kills-joining-site](reload-kills-joining-site.md) | A reload killed a site that waited to join |
 | [root-locks-the-node-out](root-locks-the-node-out.md) | A command run as root locked the node out of its log |
 | [setting-turns-token-off](setting-turns-token-off.md) | Any `--set` turned the package's token off |
+| [upgrade-stops-at-prompt](upgrade-stops-at-prompt.md) | The token's fix stopped unattended upgrades |
 
 ## A test or a document was at fault
 

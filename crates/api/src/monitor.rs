@@ -158,7 +158,7 @@ pub(crate) async fn healthz() -> &'static str {
     "ok\n"
 }
 
-/// Whether the node can vote and has lately heard from a quorum
+/// Whether the node has caught up and settled, hears a quorum and finishes its operations
 #[utoipa::path(
     get,
     path = "/readyz",

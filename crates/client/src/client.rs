@@ -30,7 +30,7 @@ const EXPLANATION_MAX: Duration = Duration::from_millis(250);
 /// A connection to one node. Clones share it, and any number of calls may be in flight.
 ///
 /// Updates take effect in the order in which their futures were first polled, whatever happens to
-/// the connection or the node. One that was given up on cannot undo a later one, of any client.
+/// the connection or the node. One that was given up on cannot undo one that any client begins afterwards.
 /// Nothing that may have had an effect is sent again.
 ///
 /// It accepts no round, and no slot's seq, below one that it has seen: see [`FloorKeeping`].

@@ -1,7 +1,8 @@
 //! Stillframe's protocol, with no I/O, clock or threads of its own.
 //!
 //! The rules that answers depend on are in `stillframe-kernel`. This crate decides what to try and
-//! when, so a bug here can cost time but not a right answer. [`Node`] wires the components together
+//! when, so most bugs here cost only time: ARCHITECTURE.md lists the exceptions.
+//! [`Node`] wires the components together
 //! under one roster, and [`Site`] carries it from one roster to the next. The daemon and the
 //! simulator both drive that.
 //!

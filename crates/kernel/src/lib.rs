@@ -1,5 +1,5 @@
 //! The numbered rules of `docs/dev/spec.md`, and the keys. Every answer that a client gets depends on
-//! this crate, and on no other part of the protocol.
+//! this crate. ARCHITECTURE.md lists what else can change one.
 //!
 //! [`Kernel`] is one member under one roster. It sends nothing and reads no clock: its caller decides
 //! what to try and when, and may be wrong about that without harm to an answer. The caller is trusted

@@ -1,6 +1,6 @@
 //! A light site or an observer: which gateway to ask for what, and when to ask one more.
 //!
-//! The [`GuestKernel`] checks all that comes back, so nothing here can change an answer.
+//! The [`GuestKernel`] checks all that comes back. ARCHITECTURE.md says what is trusted here.
 
 mod job;
 mod links;
