@@ -8,10 +8,10 @@ or takes a ticket or a writer from before, or queues its last value again for an
 **Cause.** A process looked for another's entries only from its floor on, and takes a new floor under each roster.
 
 **Fix.** It remembers its first floor (R2). At another's entry from there on, a light site stops. A voter drops the values that wait, and its server begins a new run, as in a restart.
-Before its first floor a process can tell nothing. So once it has caught up, it refuses older tickets after 2 to 3 s, and keeps no value whose update had failed by then.
+Before its first floor a process can tell nothing. So once it has caught up, it saves no value on an earlier ticket that is over 2 to 3 s old, and keeps no value whose update had failed by then.
 
 **Not chosen.** To stop a voter too. One that served an ended roster from a restored disk sees just the same, and must go on (H12).
-Early tickets first lapsed even before the node had caught up, which failed a client's backlog of large values.
+Early tickets first lapsed even before the node had caught up, which failed a client's backlog of large values. They were then refused even where they could be superseded, which the audit caught.
 
 **Tests.** `two_processes_that_run_in_turn_undo_nothing_of_each_others`, `a_value_that_has_waited_since_before_a_standbys_is_dropped`, `nothing_from_before_a_standbys_update_is_queued_after_it`, `what_was_given_up_before_the_node_caught_up_is_not_queued_after_that`.
 

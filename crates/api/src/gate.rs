@@ -100,7 +100,7 @@ impl Drop for Unsaved<'_> {
 pub(crate) struct Admitted<'a> {
     gate: &'a Gate,
     position: Position,
-    has_ticket: bool,
+    ticket: Option<Ticket>,
     fence: Option<Round>,
     stamp: Option<(Stamp, MutexGuard<'a, Stamps>)>,
     keeps: bool,
@@ -160,8 +160,8 @@ impl Gate {
     }
 
     /// Where an update stands. No wait may come between its arrival and this.
-    pub fn date(&self, rank: Rank, turn: &Turn) -> Result<Position, Failure> {
-        match rank.ticket {
+    pub fn date(&self, rank: &mut Rank, turn: &Turn) -> Result<Position, Failure> {
+        match &mut rank.ticket {
             Some(ticket) => self.tickets.check(ticket),
             None => Ok(turn.date(&self.tickets)),
         }
@@ -233,14 +233,7 @@ impl Gate {
             self.save_again(position.run).await?;
         }
         let Rank { fence, keeps, .. } = rank;
-        Ok(Admitted {
-            gate: self,
-            position,
-            has_ticket: rank.ticket.is_some(),
-            fence,
-            stamp,
-            keeps,
-        })
+        Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,
@@ -315,7 +308,7 @@ impl<'a> Admitted<'a> {
     /// Queues the update. If a later one has overtaken it, the newest value is queued in its place,
     /// so that its answer too waits until that value is saved.
     pub async fn pass(self, value: Bytes) -> Result<Passed<'a>, Failure> {
-        let Self { gate, position, has_ticket, fence, mut stamp, keeps } = self;
+        let Self { gate, position, ticket, fence, mut stamp, keeps } = self;
         let (handle, run, mut queued) = (&gate.handle, position.run, gate.queued().await);
         if run != queued.run {
             return Err(stale());
@@ -358,6 +351,9 @@ impl<'a> Admitted<'a> {
             }
             None => position < queued.highest,
         };
+        if ticket.is_some_and(|it| it.has_lapsed) && !(is_overtaken && queued.has_value()) {
+            return Err(stale());
+        }
         let (pending, repeated) = if is_overtaken {
             (handle.during(run, queued.repeat(handle)).await?, None)
         } else {
@@ -372,7 +368,7 @@ impl<'a> Admitted<'a> {
             Some((stamp, stamps)) => {
                 stamps.take(*stamp);
                 // An overtaken step is known to be older than its arrival.
-                if has_ticket || keeps || !is_overtaken {
+                if ticket.is_some() || keeps || !is_overtaken {
                     queued.highest_stamped = queued.highest_stamped.max(position);
                 }
             }

@@ -308,7 +308,7 @@ async fn save(
     app: &App,
     upload: Upload,
     limit: Duration,
-    rank: Rank,
+    mut rank: Rank,
     demand: &mut Demand,
 ) -> Result<(Ack, Arc<Snapshot>), Failure> {
     let start = Instant::now();
@@ -316,7 +316,7 @@ async fn save(
     let account = upload.account.clone();
     let arrival = async {
         let (value, turn, charge) = upload.read().await?;
-        let position = app.gate.date(rank, &turn)?;
+        let position = app.gate.date(&mut rank, &turn)?;
         app.handle.check_limits(value.len(), rank.time_to_begin(limit)).await?;
         turn.wait().await;
         Ok::<_, Failure>((value, position, Some(turn), charge))

@@ -18,7 +18,8 @@ use crate::failure::Failure;
 use crate::handle::Run;
 
 /// A node that has yet to catch up cannot tell a standby's updates from those before its own start. So
-/// once it has, it takes those tickets only up to this age, or a second more. A standby waits longer.
+/// once it has, it saves values on those tickets only up to this age, or a second more.
+/// A standby waits longer before it writes.
 const EARLY_SECONDS: u64 = 2;
 
 /// No two runs have one name, even in different processes.
@@ -30,6 +31,8 @@ type Name = [u8; 16];
 pub(crate) struct Ticket {
     run: Name,
     position: Position,
+    /// It was past [`EARLY_SECONDS`] when it came, so its update can only be superseded.
+    pub has_lapsed: bool,
 }
 
 /// Where an update stands among those of this process.
@@ -48,7 +51,7 @@ impl TryFrom<String> for Ticket {
             let (number, step) = rest.split_once('.').unwrap_or((rest, "0"));
             let position =
                 Position { run: 0, number: number.parse().ok()?, step: step.parse().ok()? };
-            Some(Self { run: hex::FromHex::from_hex(run).ok()?, position })
+            Some(Self { run: hex::FromHex::from_hex(run).ok()?, position, has_lapsed: false })
         };
         let advice = "it must be a `ticket` from POST /v1/ticket, with or without .STEP after it";
         text.split_once('.').and_then(parse).ok_or(advice)
@@ -107,9 +110,11 @@ impl Tickets {
         Issued { ticket: format!("{}.{number}", hex::encode(self.name(run))) }
     }
 
-    pub fn check(&self, ticket: Ticket) -> Result<Position, Failure> {
-        let lapsed = self.early().lapsed * u64::from(self.handle.has_rejoined());
-        let (run, valid) = (self.handle.run(), lapsed + 1..=self.issued.load(Ordering::SeqCst));
+    /// Call this when the ticket's update arrives.
+    pub fn check(&self, ticket: &mut Ticket) -> Result<Position, Failure> {
+        ticket.has_lapsed =
+            self.handle.has_rejoined() && ticket.position.number <= self.early().lapsed;
+        let (run, valid) = (self.handle.run(), 1..=self.issued.load(Ordering::SeqCst));
         let is_valid = ticket.run == self.name(run) && valid.contains(&ticket.position.number);
         is_valid.then_some(Position { run, ..ticket.position }).ok_or_else(stale)
     }

@@ -133,6 +133,8 @@ async fn what_was_given_up_before_the_node_caught_up_is_not_queued_after_that() 
     assert_eq!(drive(&mut node, &mut 20, ask(address, &head, b"late")).await.0.0, 409);
     let opening = ask(address, "PUT /v1/slot?stamp=20.0&keep=true", b"new");
     assert_eq!(drive(&mut node, &mut 20, opening).await.1, ["new", "new"]);
+    // Now there is a value that it can give way to.
+    save(&mut node, &format!("ticket={early}"), "late", "new").await;
 }
 
 #[tokio::test]
