@@ -103,8 +103,12 @@ async fn a_burst_of_updates_arrives_whole_and_in_order() {
     let values: Vec<_> = (0..3000).map(|i| random(if i % 7 == 0 { 65_536 } else { 16 })).collect();
     let (client, snapshot) = (node.client.clone(), after(&node.genesis, []));
     client.metrics().await.unwrap();
-    // An update that also scans yields to no other.
-    let updates = join_all(values.iter().map(|value| client.update_then_scan(value.clone())));
+    // An update yields only to a plain one, so the two kinds take turns.
+    let updates =
+        join_all(values.iter().cloned().enumerate().map(async |(at, value)| match at % 2 {
+            0 => client.update(value).await,
+            _ => client.update_then_scan(value).await.map(|(ack, _)| ack),
+        }));
     let (acks, ()) = tokio::join!(updates, async {
         for (seq, sent) in (0..).zip(&values) {
             let (request, value) = node.next_update().await;
@@ -112,7 +116,7 @@ async fn a_burst_of_updates_arrives_whole_and_in_order() {
             node.inbox.updated(request, seq, false, snapshot.clone());
         }
     });
-    assert!(acks.into_iter().map(|ack| ack.unwrap().0.seq).eq(0..3000));
+    assert!(acks.into_iter().map(|ack| ack.unwrap().seq).eq(0..3000));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -122,7 +126,9 @@ async fn backlogs_of_large_values_wait_for_a_slow_driver_and_are_not_reset() {
         let client = stillframe_client::Client::new(&node.address.to_string()).unwrap();
         let client = client.with_floors(stillframe_client::FloorKeeping::InMemory);
         let (client, value) = (client.with_timeout(Duration::from_secs(120)), value.clone());
-        tokio::spawn(async move { join_all((0..500).map(|_| client.update(value.clone()))).await })
+        tokio::spawn(async move {
+            join_all((0..500).map(|_| client.update_then_scan(value.clone()))).await
+        })
     };
     let (feeds, snapshot) = (join_all((0..4).map(feed)), after(&node.genesis, []));
     let driver = async {
