@@ -62,13 +62,15 @@ fn nothing_is_committed_to_a_log_that_has_been_replaced() {
 
 #[test]
 fn new_owners_modes_and_dates_leave_a_log_as_it_was() {
-    let (top, mut log) = backed_up();
-    let meddle = || shell(&top, "chown -R $(id -u) data; chmod -R g+r data; touch data/*");
-    meddle();
-    log.commit(false, &[b"kept"]).unwrap();
-    log.close();
-    meddle();
-    assert!(!was_copy(&top.path().join("data")));
+    for end in [drop, Log::close] {
+        let (top, mut log) = backed_up();
+        let meddle = || shell(&top, "chown -R $(id -u) data; chmod -R g+r data; touch data/*");
+        meddle();
+        log.commit(false, &[b"kept"]).unwrap();
+        end(log);
+        meddle();
+        assert!(!was_copy(&top.path().join("data")));
+    }
 }
 
 fn is_outdated(top: &TempDir, folder: &str) -> bool {
