@@ -391,27 +391,43 @@ async fn no_site_begins_a_restart_that_lacks_an_update_on_its_disk() {
     assert_eq!(cluster.scan(3).await, ["before", "", "after", ""]);
 }
 
-#[tokio::test]
-async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() {
+/// A stopped fleet whose slot 2 got `large` after `old.json` was salvaged. `None` unless `0.json` and
+/// `1.json` have only fragments of it, for a node may also store it whole.
+async fn with_fragments_of(large: &str) -> Option<Cluster> {
     let mut cluster = Cluster::running(4).await;
     // The other three are then in every quorum.
     cluster.kill(3);
     cluster.update(0, "before").await;
     cluster.salvage(0, "old.json").unwrap();
-    let large = "large".repeat(4000);
-    cluster.update(2, &large).await;
+    cluster.update(2, large).await;
     (0..3).for_each(|node| cluster.kill(node));
+    for node in 0..2 {
+        cluster.salvage_disk(node).await;
+        let summary = cluster.operate(&format!("roster restart --dry-run {node}.json")).unwrap();
+        if summary.contains("with 2 written slot(s)") {
+            return None;
+        }
+    }
+    Some(cluster)
+}
+
+#[tokio::test]
+async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() {
+    let large = "large".repeat(4000);
+    let mut cluster = loop {
+        if let Some(cluster) = with_fragments_of(&large).await {
+            break cluster;
+        }
+    };
     cluster.operate("roster restart old.json").unwrap();
     assert_says(cluster.begin(0, " old.json").unwrap_err(), "the restart lacks, such as [2]");
 
-    cluster.salvage_disk(0).await;
     let summary = cluster.operate("roster restart 0.json").unwrap();
     assert_says(summary, "LOST: the newest update of slot(s) 2,");
     assert_says(cluster.begin(1, " 0.json").unwrap_err(), "the restart lacks, such as [2]");
     // This site's fragment is in the file.
     cluster.begin(0, " 0.json").unwrap();
 
-    cluster.salvage_disk(1).await;
     cluster.begin_from_first_two();
     cluster.start_all().await;
     assert_eq!(cluster.scan(3).await, ["before", "", &large, ""]);
