@@ -313,3 +313,17 @@ async fn an_added_site_that_is_down_holds_up_no_retirement_that_leaves_it_a_way_
     cluster.list((0..8).filter(|node| *node != 1), 7);
     assert_says(cluster.apply(" --retire --wait=60").unwrap(), "with 7 voters");
 }
+
+#[test]
+fn a_step_moves_at_most_half_of_f_sites() {
+    let cluster = Cluster::empty(0);
+    let list = |port: u16| {
+        let row = |it| format!("S{it},10.0.0.{it},{}\n", if it <= 4 { port } else { 11400 });
+        let text = format!("name,host,port\n{}", String::from_iter((1..=10).map(row)));
+        fs::write(cluster.dir.path().join("hosts.csv"), text).unwrap();
+    };
+    list(11400);
+    cluster.operate("init --hosts=hosts.csv --dir=.").unwrap();
+    list(11401);
+    assert_says(cluster.operate("roster apply hosts.csv --dry-run").unwrap(), "Step 4:");
+}

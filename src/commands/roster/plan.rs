@@ -123,6 +123,15 @@ pub fn steps(roster: &Roster, mut edits: &[Edit], operator: &SecretKeys) -> Resu
         let most = (first_new..edits.len()).find(|at| matches!(edits[*at], Edit::Retire(_)));
         let most =
             most.filter(|most| follow(*most).map_or(true, |it| check_addresses(&it).is_ok()));
+        // A step moves only as many sites as may be at a wrong address. Two that swap go together.
+        let is_move = |at: &usize| {
+            let old = |slot: &NodeId| &last.listing().members[usize::from(*slot)];
+            matches!(&edits[*at], Edit::Replace(slot, new) if old(slot).address != new.address)
+        };
+        let mut surplus = (0..edits.len()).filter(is_move).skip((last.faults() / 2).max(1));
+        let surplus =
+            surplus.find(|at| follow(*at).map_or(true, |it| check_addresses(&it).is_ok()));
+        let most = most.into_iter().chain(surplus).min();
         let counts = Vec::from_iter((1..=most.unwrap_or(edits.len())).take_while(|count| {
             bytes += encode(&edits[count - 1]).len();
             bytes <= VALUE_BYTES_MAX

@@ -1,12 +1,12 @@
 //! What a change needs of the voters besides their votes, asked when it is about to take effect.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures_util::future::join_all;
 use stillframe_core::members::Members;
-use stillframe_core::roster::{Challenge, Edit};
+use stillframe_core::roster::{Challenge, Edit, Member};
 use stillframe_core::{NodeId, Roster};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -66,29 +66,35 @@ pub(super) async fn check_speakers(
     }
 }
 
-/// The voters whose address a change may have replaced.
-fn moved(roster: &Roster) -> Members {
-    let Some(first) = roster.earlier(0) else { return Members::default() };
-    let mut addresses =
-        BTreeMap::from_iter((0..).zip(first.listing().members.iter().map(|it| &it.address)));
-    let edits = roster.changes().iter().flat_map(|it| &it.change.edits);
-    let moved = edits.filter_map(|edit| match edit {
-        Edit::Replace(slot, new) => {
-            (addresses.insert(*slot, &new.address) != Some(&new.address)).then_some(*slot)
+/// Each voter that has been moved, as it was before each of its moves.
+fn earlier_places(roster: &Roster) -> Vec<(NodeId, Member)> {
+    let mut places = Vec::new();
+    for signed in roster.changes() {
+        let before = LazyCell::new(|| roster.earlier(signed.change.number - 1));
+        for edit in &signed.change.edits {
+            if let Edit::Replace(slot, new) = edit
+                && let Some(keys) = roster.keys(*slot)
+                && let Some(before) = &*before
+                && let Some(old) = before.listing().members.get(usize::from(*slot))
+                && old.address != new.address
+            {
+                places.push((*slot, Member { keys: keys.clone(), ..old.clone() }));
+            }
         }
-        _ => None,
-    });
-    moved.filter(|slot| roster.voters().contains(*slot)).collect()
+    }
+    places
 }
 
-/// Those of `slots` whose key does not answer a call at its address in `roster`.
-async fn absent(app: &App, roster: &Roster, slots: &Members, deadline: Instant) -> Members {
-    let call = |slot: NodeId| {
-        let site = roster.listing().members[usize::from(slot)].clone();
-        timeout_at(deadline, app.handle.reaches(site))
-    };
-    let answers = join_all(Vec::from_iter(slots.iter().map(call))).await;
-    slots.iter().zip(answers).filter(|(_, answer)| *answer != Ok(true)).map(|it| it.0).collect()
+fn places(roster: &Roster, slots: &Members) -> Vec<(NodeId, Member)> {
+    slots.iter().map(|slot| (slot, roster.listing().members[usize::from(slot)].clone())).collect()
+}
+
+/// The slots whose key answers a call at one of their `places`.
+async fn present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> Members {
+    let calls =
+        places.iter().map(|(_, site)| timeout_at(deadline, app.handle.reaches(site.clone())));
+    let answers = join_all(Vec::from_iter(calls)).await;
+    places.iter().zip(answers).filter(|(_, answer)| *answer == Ok(true)).map(|it| it.0.0).collect()
 }
 
 /// H4: a site that has been moved, but still runs at its old place, goes on voting by dialling out. So
@@ -108,32 +114,37 @@ pub(super) async fn check_moves(
     let (status, roster) = (app.status().await?, current.clone());
     status.hidden.iter().for_each(|slot| moving.remove(*slot));
     let is_public = |slot: &NodeId| !status.hidden.contains(slot);
-    // A site at the wrong address soon passes for a hidden one, which needs public sites as its relays.
-    let relays = next.staying().iter().filter(|it| is_public(it) && status.has_vote_of(*it));
+    let relays = current.voters().iter().filter(|it| is_public(it) && status.has_vote_of(*it));
     let has_relays = relays.count() > next.faults();
     // Checking keys takes too long for the thread that serves scans.
-    let moved = tokio::task::spawn_blocking(move || moved(&roster)).await;
-    let awaited =
-        Members::from_iter(moved.expect("a panic ends the process").iter().filter(|it| {
-            // Just after a change, the status may not have heard a site that runs.
-            let may_run = status.has_vote_of(*it) || !current.staying().contains(*it);
-            next.staying().contains(*it) && may_run && (is_public(it) || !has_relays)
-        }));
+    let earlier = tokio::task::spawn_blocking(move || earlier_places(&roster)).await;
+    let mut earlier = earlier.expect("a panic ends the process");
+    earlier.retain(|(slot, _)| {
+        // Just after a change, the status may not have heard a site that runs.
+        let may_run = status.has_vote_of(*slot) || !current.staying().contains(*slot);
+        next.staying().contains(*slot) && may_run
+    });
+    let awaited = Members::from_iter(earlier.iter().map(|it| it.0));
+    earlier.retain(|(slot, _)| !is_public(slot));
     if awaited.is_empty() || moving.is_empty() {
         return Ok(());
     }
     // The other checks need time too.
     let now = Instant::now();
     let deadline = now + CALL_MAX.min(deadline.saturating_duration_since(now) / 2);
+    let new = [places(next, &awaited), places(next, &moving)].concat();
+    let old = [earlier, places(&current, &moving)].concat();
     loop {
-        let (stranded, not_there, not_here) = tokio::join!(
-            absent(app, next, &awaited, deadline),
-            absent(app, next, &moving, deadline),
-            absent(app, &current, &moving, deadline),
-        );
+        let (at_new, at_old) =
+            tokio::join!(present(app, &new, deadline), present(app, &old, deadline));
+        // A site that has stayed behind soon passes for a hidden one, but still takes calls there.
+        let is_hidden = |slot: &NodeId| !is_public(slot) && has_relays && !at_old.contains(*slot);
+        let is_absent = |slot: &NodeId| !at_new.contains(*slot);
+        let stranded =
+            Members::from_iter(awaited.iter().filter(|it| is_absent(it) && !is_hidden(it)));
         // It costs nothing to move a site that is dead.
-        let runs = |slot: &NodeId| status.has_vote_of(*slot) || !not_here.contains(*slot);
-        let further = not_there.iter().filter(runs).count();
+        let runs = |slot: &NodeId| status.has_vote_of(*slot) || at_old.contains(*slot);
+        let further = moving.iter().filter(is_absent).filter(runs).count();
         let is_too_many = further > 0 && stranded.len() + further > next.faults() / 2;
         let Some(slot) = stranded.iter().next().filter(|_| is_too_many) else { return Ok(()) };
         // A site may take its new port only as the change before this one reaches it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stillframe_api::Command;
-use stillframe_core::crypto::encode;
+use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::message::{Health, OWN_VERSIONS};
 use stillframe_core::roster::{Edit, Member};
 use stillframe_core::{NodeId, Roster};
@@ -15,8 +15,17 @@ impl Served {
     /// Submits `edit` to a fleet of four that looks healthy, and in which all but `deaf` answer surveys.
     /// Returns the refusal, unless the change passes the checks of the voters.
     async fn refusal_of(&mut self, edit: Edit, deaf: &[NodeId], wait: Duration) -> Option<String> {
+        self.refusal_of_last(&second_roster(4, edit), deaf, wait).await
+    }
+
+    async fn refusal_of_last(
+        &mut self,
+        next: &Roster,
+        deaf: &[NodeId],
+        wait: Duration,
+    ) -> Option<String> {
         let (change, (first, keys)) =
-            (encode(&second_roster(4, edit).changes()[0]), Roster::stand_in(4, 1));
+            (encode(next.changes().last().unwrap()), Roster::stand_in(4, 1));
         let (client, inbox) = (self.client.clone().with_timeout(wait), &mut self.inbox);
         let drive = async {
             loop {
@@ -65,4 +74,22 @@ async fn a_version_leaves_behind_neither_over_f_voters_nor_a_relay_that_is_neede
     let refusal = node.refusal_of(edit.clone(), &[3], SHORT).await.unwrap();
     assert!(refusal.contains("public site 3"), "{refusal}");
     assert_eq!(node.refusal_of(edit, &[2], LONG).await, None);
+}
+
+#[tokio::test]
+async fn a_moved_site_passes_for_hidden_only_if_it_has_left_its_old_address() {
+    let moved = |slot: NodeId| {
+        let old = roster(4).listing().members[usize::from(slot)].clone();
+        Edit::Replace(slot, Member { address: format!("new:{slot}"), ..old })
+    };
+    let second = second_roster(4, moved(3));
+    let change = second.propose(vec![moved(1)]).sign(&SecretKeys::from_seed(&[0; 32]));
+    let (third, mut node) = (second.follow(&[change]).unwrap(), Served::start(4).await);
+    node.inbox.set_roster(second);
+    node.inbox.set_hidden([2, 3].into_iter().collect());
+    node.inbox.set_probe(|site| Box::pin(async move { !site.address.starts_with("new") }));
+    let refusal = node.refusal_of_last(&third, &[], LONG).await.unwrap();
+    assert!(refusal.contains("slot 3 takes no call"), "{refusal}");
+    node.inbox.set_probe(|_| Box::pin(async { false }));
+    assert_eq!(node.refusal_of_last(&third, &[], LONG).await, None);
 }
