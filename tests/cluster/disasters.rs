@@ -391,46 +391,41 @@ async fn no_site_begins_a_restart_that_lacks_an_update_on_its_disk() {
     assert_eq!(cluster.scan(3).await, ["before", "", "after", ""]);
 }
 
-/// A stopped fleet whose slot 2 got `large` after `old.json` was salvaged. `None` unless `0.json` and
-/// `1.json` have only fragments of it, for a node may also store it whole.
-async fn with_fragments_of(large: &str) -> Option<Cluster> {
+#[tokio::test]
+async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() {
     let mut cluster = Cluster::running(4).await;
     // The other three are then in every quorum.
     cluster.kill(3);
-    cluster.update(0, "before").await;
-    cluster.salvage(0, "old.json").unwrap();
-    cluster.update(2, large).await;
-    (0..3).for_each(|node| cluster.kill(node));
-    for node in 0..2 {
-        cluster.salvage_disk(node).await;
-        let summary = cluster.operate(&format!("roster restart --dry-run {node}.json")).unwrap();
-        if summary.contains("with 2 written slot(s)") {
-            return None;
-        }
+    // Once every view has mostly large values, the next is coded however slow the disks are.
+    let [before, after] = ["before", "after"].map(|it| it.repeat(4000));
+    cluster.update(0, &before).await;
+    for node in 0..3 {
+        cluster.update(node, &before).await;
     }
-    Some(cluster)
-}
-
-#[tokio::test]
-async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() {
-    let large = "large".repeat(4000);
-    let mut cluster = loop {
-        if let Some(cluster) = with_fragments_of(&large).await {
-            break cluster;
-        }
-    };
+    cluster.salvage(2, "old.json").unwrap();
+    cluster.update(2, &after).await;
+    (0..3).for_each(|node| cluster.kill(node));
     cluster.operate("roster restart old.json").unwrap();
     assert_says(cluster.begin(0, " old.json").unwrap_err(), "the restart lacks, such as [2]");
 
-    let summary = cluster.operate("roster restart 0.json").unwrap();
-    assert_says(summary, "LOST: the newest update of slot(s) 2,");
-    assert_says(cluster.begin(1, " 0.json").unwrap_err(), "the restart lacks, such as [2]");
+    // Returns the summary, and leaves the file that it names in `all.json`.
+    let restart = |cluster: &Cluster, files: &str| {
+        let summary = cluster.operate(&format!("roster restart {files}")).unwrap();
+        let named = files.split(' ').find(|it| summary.contains(&format!("from {it}")));
+        cluster.copy(named.unwrap(), "all.json");
+        summary
+    };
+    cluster.salvage_disk(0).await;
+    assert_says(restart(&cluster, "old.json 0.json"), "LOST: the newest update of slot(s) 2,");
+    assert_says(cluster.begin(1, " all.json").unwrap_err(), "the restart lacks, such as [2]");
     // This site's fragment is in the file.
-    cluster.begin(0, " 0.json").unwrap();
+    cluster.begin(0, " all.json").unwrap();
 
-    cluster.begin_from_first_two();
+    cluster.salvage_disk(1).await;
+    restart(&cluster, "old.json 0.json 1.json");
+    (0..4).for_each(|node| drop(cluster.begin(node, " all.json").unwrap()));
     cluster.start_all().await;
-    assert_eq!(cluster.scan(3).await, ["before", "", &large, ""]);
+    assert_eq!(cluster.scan(3).await, [&before, &before, &after, ""]);
 }
 
 #[tokio::test]
