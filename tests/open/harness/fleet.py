@@ -29,12 +29,11 @@ class Site:
         self.number, self.host, self.dir = number, host, FOLDER / f"node-{number}"
         self.api_port, self.peer_port = API_PORT + number, PEER_PORT + number
         self.url = f"http://127.0.0.1:{self.api_port}"
-        self.flags = [f"--set=api.listen=127.0.0.1:{self.api_port}"]
 
-    def start(self, *prefix: object) -> None:
-        """`prefix` is a command that runs the node, such as `env`."""
-        node = PROGRAM, "node", "--dir", self.dir, *self.flags
-        self.process = spawn(self.dir.name, *self.host.enter, *prefix, *node)
+    def start(self) -> None:
+        listen = f"--set=api.listen=127.0.0.1:{self.api_port}"
+        node = PROGRAM, "node", "--dir", self.dir, listen
+        self.process = spawn(self.dir.name, *self.host.enter, *node)
 
     def kill(self) -> None:
         self.process.kill()
@@ -93,13 +92,6 @@ class Site:
         """A scan that the set-up needs, which is repeated until it is answered."""
         return reach(lambda: self.scan(query), f"site {self.number} answers a scan")
 
-    def copy(self, number: int) -> "Site":
-        """A second site with the same key and files."""
-        twin = Site(number, self.host)
-        shutil.copytree(self.dir, twin.dir)
-        twin.flags.append(f"--set=peers.listen=127.0.0.1:{twin.peer_port}")
-        return twin
-
 
 def value(view: Any, slot: int) -> bytes:
     return base64.b64decode(view["slots"][slot]["value"] or "")
@@ -134,10 +126,10 @@ def on_lines(
     return [Site(at, it.host) for at, it in enumerate([*voters, *light])]
 
 
-def start(sites: Sequence[Site], *prefix: object) -> Sequence[Site]:
+def start(sites: Sequence[Site]) -> Sequence[Site]:
     """Starts them, and waits until each is ready."""
     for site in sites:
-        site.start(*prefix)
+        site.start()
     reach(lambda: all(it.is_ready() for it in sites), "the sites are ready")
     return sites
 
@@ -190,11 +182,3 @@ def add_voters(*numbers: int, at: Site) -> list[Site]:
     submit(at)
     reach(lambda: all(it.is_ready() for it in sites), "the new voters are ready")
     return sites
-
-
-def start_guests(guests: Sequence[Site], hidden: Sequence[Site]) -> None:
-    """Starts guests on loopback that cannot dial those voters, as if the voters were behind NAT."""
-    # A group of their own tells the guests' packets from the voters'.
-    group = 4242
-    MIDDLE.drop(*(f"meta skgid {group} tcp dport {it.peer_port}" for it in hidden))
-    start(guests, "setpriv", f"--regid={group}", "--clear-groups")

@@ -1,0 +1,35 @@
+"""One old disk among four gives no stale scan, also where only `data/` is writable.
+
+Steps: a fleet of one moves its `data/` to a volume, and the rest of its folder is read-only.
+The fleet grows to four. After a blackout the volume is not mounted, and the founder starts first.
+Got: it serves its first roster from the `data/` beneath. See journal/bugs/locked-folder-forgets-roster.md.
+Control: the folder is writable.
+"""
+
+import shutil
+
+from harness.fleet import PROGRAM, add_voters, kill, on_loopback, start, value
+from harness.steps import CONTROL, SET_UP_SECONDS, Verdict, must, within
+
+
+def case() -> Verdict:
+    [founder] = start(on_loopback(1))
+    data = founder.dir / "data"
+    founder.save(b"old")
+    founder.kill()
+    if not CONTROL:
+        must("mount", "--bind", founder.dir, founder.dir)
+        must("mount", "--bind", data, data)
+        must("mount", "-o", "remount,bind,ro", founder.dir)
+    shutil.copytree(data, "volume")
+    must("mount", "--bind", "volume", data)
+    must(PROGRAM, "trust-copy", "--dir", founder.dir)
+    start([founder])
+    added = [add_voters(it, at=founder)[0] for it in (1, 2, 3)]
+    founder.save(b"new")
+    kill([founder, *added])
+    must("umount", data)
+    founder.start()
+    if view := within(SET_UP_SECONDS, founder.scan):
+        return value(view, 0) != b"new", f"a scan showed {value(view, 0)!r}"
+    return False, "the founder refused to scan"

@@ -1,0 +1,43 @@
+"""No scan shows an update without one that was acknowledged before it began.
+
+Steps: one of four sites saves 10,000 bytes, and then another a short value. Three lose their disks, which is beyond f.
+The fleet is restarted from the fourth, which has only one shard of the long value.
+Got: the view has only the later update. See journal/bugs/restart-hides-known-loss.md.
+Control: both values are short.
+"""
+
+import os
+import shutil
+import time
+
+from harness.fleet import FOLDER, kill, on_loopback, roster, sign, start, value
+from harness.steps import (
+    CONTROL,
+    Verdict,
+    reach,
+)
+
+
+def case() -> Verdict:
+    survivor, *lost = sites = start(on_loopback(4))
+    cause = os.urandom(10 if CONTROL else 10_000)
+    sites[1].save(cause)
+    sites[2].save(b"effect")
+    survivor.view()
+    time.sleep(0.5)  # The last round reaches its disk.
+    kill(sites)
+    for site in lost:
+        shutil.rmtree(site.dir / "data")
+    survivor.start()
+    salvage = reach(
+        lambda: roster("salvage", at=survivor).stdout, "the survivor gives its state"
+    )
+    (FOLDER / "salvage.json").write_text(salvage)
+    survivor.kill()
+    sign("restart", "salvage.json")
+    for site in sites:
+        site.give_roster()
+        sign("begin", "--dir", site.dir, "salvage.json")
+    view = start(sites)[0].view()
+    kept = value(view, 1) == cause, value(view, 2) == b"effect"
+    return kept == (False, True), f"the earlier and the later update were kept: {kept}"
