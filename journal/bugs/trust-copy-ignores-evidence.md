@@ -11,7 +11,8 @@ A node that starts on such a copy erases those signs, so it first makes `data/ou
 
 Some second anchors are harmless. That of a crash in a checkpoint belongs to `log.next`. That of an older copy beneath the newest, as when a node is moved by two runs of `rsync`, has an earlier `reached.*`.
 So has the log that `keygen` made on a new machine, which a first try took for a later run.
-A folder of release 0.4.0 has no such file, so it is refused in those two cases, and must be copied into an empty folder.
+Another try ordered all those files by the clock, and a model tester set that back after a lost disk. Now only a file of the same unbroken series counts as earlier.
+A folder of release 0.4.0 has no such file, so it is refused over an older copy or a first log of that release, and must be copied into an empty folder.
 
 **What is left.** A restore that deletes the later files and attributes leaves no evidence.
 

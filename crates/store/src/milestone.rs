@@ -12,6 +12,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use stillframe_config::keys::random;
+
 use crate::anchor::label;
 use crate::birth;
 use crate::folder::names_after;
@@ -30,6 +32,15 @@ struct Milestone {
     serial: u64,
     /// Zero if the file system gave no time of creation.
     born: u128,
+    /// Names the unbroken run of milestones that it belongs to. A lost disk or a restore begins another.
+    series: String,
+}
+
+impl Milestone {
+    fn is_copied(&self) -> bool {
+        let born = fs::metadata(&self.path).ok().and_then(|file| birth::time(&file));
+        self.born > 0 && born.is_some_and(|born| born != self.born)
+    }
 }
 
 /// All those of a folder.
@@ -41,10 +52,11 @@ impl Milestones {
 
     pub fn read(folder: &Path) -> Self {
         let parse = |name: String| {
-            let [serial, log, end, born] = Vec::from_iter(name.split('.')).try_into().ok()?;
+            let [serial, log, end, born, series] =
+                Vec::from_iter(name.split('.')).try_into().ok()?;
             let (serial, end, born) = (serial.parse().ok()?, end.parse().ok()?, born.parse().ok()?);
             let path = folder.join(format!("{PREFIX}{name}"));
-            Some(Milestone { path, log: log.into(), end, serial, born })
+            Some(Milestone { path, log: log.into(), end, serial, born, series: series.into() })
         };
         Self(names_after(folder, PREFIX).filter_map(parse).collect())
     }
@@ -52,24 +64,26 @@ impl Milestones {
     /// Whether the log with the label `first` is known to have been in use before the one with `second`.
     /// A folder's first log comes before any other, since a node replaces it at its first write.
     pub fn is_before(&self, first: &str, second: &str) -> bool {
-        let serial = |log| self.0.iter().filter(|it| it.log == log).map(|it| it.serial).max();
-        serial(first)
-            .is_some_and(|first| serial(second).map_or(first == 0, |second| first < second))
+        self.last_of(first).is_some_and(|first| {
+            let second = self.last_of(second).filter(|it| it.series == first.series);
+            first.serial == 0 || second.is_some_and(|it| first.serial < it.serial)
+        })
+    }
+
+    fn last_of(&self, log: &str) -> Option<&Milestone> {
+        self.0.iter().filter(|it| it.log == log).max_by_key(|it| it.serial)
     }
 
     /// Whether the folder has held more of `found`, or a later log.
     pub fn are_past(&self, found: &Recovered) -> bool {
-        let own = label(&found.header);
-        self.0.iter().any(|it| it.log == own && it.end > found.end || self.is_before(&own, &it.log))
+        let Some(own) = self.last_of(&label(&found.header)) else { return false };
+        self.0.iter().any(|it| it.log == own.log && it.end > found.end || it.serial > own.serial)
     }
 
     /// Whether a milestone of `found` has been made again, by copying.
     pub fn are_copied(&self, found: &Recovered) -> bool {
         let own = label(&found.header);
-        self.0.iter().filter(|it| it.log == own && it.born > 0).any(|it| {
-            let born = fs::metadata(&it.path).ok().and_then(|file| birth::time(&file));
-            born.is_some_and(|born| born != it.born)
-        })
+        self.0.iter().any(|it| it.log == own && it.is_copied())
     }
 
     /// Notes that the log with that header is the folder's, and is synced up to `end`.
@@ -85,7 +99,7 @@ impl Milestones {
         all.add(folder, all.next_serial(), header, end, |it| it.log == label(header)).ok();
     }
 
-    /// The clock only helps to order the logs from before and after a lost disk.
+    /// The clock can show that a log of another series is old, but never clears one.
     fn next_serial(&self) -> u64 {
         let now = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs());
         self.0.iter().map(|it| it.serial).fold(now, u64::max).saturating_add(1)
@@ -107,7 +121,11 @@ impl Milestones {
     ) -> io::Result<()> {
         let unnamed = folder.join(UNNAMED);
         let born = birth::time(&File::create(&unnamed)?.metadata()?).unwrap_or(0);
-        let name = format!("{PREFIX}{serial}.{}.{end}.{born}", label(header));
+        let series = match &self.0[..] {
+            [last] if serial > 0 && !last.is_copied() => last.series.clone(),
+            _ => hex::encode(random::<8>()),
+        };
+        let name = format!("{PREFIX}{serial}.{}.{end}.{born}.{series}", label(header));
         fs::rename(unnamed, folder.join(name))?;
         self.0.iter().filter(is_replaced).try_for_each(|it| fs::remove_file(&it.path))
     }

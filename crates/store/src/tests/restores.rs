@@ -142,3 +142,15 @@ fn a_copy_is_not_outdated_by_the_first_log_of_its_new_folder() {
     shell(&top, "cp data/log data/receipt data/anchor.* new");
     assert!(!is_outdated(&top, "new"));
 }
+
+#[test]
+fn a_backup_from_before_a_lost_disk_is_outdated_although_the_clock_has_gone_back() {
+    let (top, log) = backed_up();
+    // The stop then numbers its milestone as a clock would that is far ahead.
+    shell(&top, "cd data; name=$(echo reached.*); mv $name reached.9${name#reached.}");
+    log.close();
+    shell(&top, "rm -r backup; mv data backup");
+    open(&top.path().join("data"), IDENTITY).unwrap().0.commit(true, &[b"later"]).unwrap();
+    shell(&top, "cp -r backup/. data");
+    assert!(is_outdated(&top, "data"));
+}
