@@ -210,6 +210,13 @@ fn a_light_site_that_restarts_never_signs_a_seq_again() {
     assert_eq!(search(left), (2, 2));
 }
 
+/// Only its first two entries each need a poll.
+#[test]
+fn a_light_site_goes_on_to_sign_with_no_fresh_poll() {
+    let left = Left { rounds: 3, polls: 2, updates: 3, ..Left::default() };
+    assert_eq!(search(left).0, 3);
+}
+
 #[test]
 fn a_late_certificate_acknowledges_only_with_a_poll() {
     let left = Left { rounds: 2, polls: 2, updates: 1, sleeps: 1, ..Left::default() };

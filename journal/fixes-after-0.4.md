@@ -1,0 +1,38 @@
+# What the fixes after 0.4.0 cost, and what has yet to be checked
+
+## The main job
+
+`scripts/bench/local target/release/stillframe 100` ran on an otherwise idle machine with 32 cores, in turn on 0.4.0 (a0f60aef) and on a5b9f1e4, which has most of the fixes. No call failed, and every history passed. Waits are in ms.
+
+| Run | Scan p50 / p99 | Acknowledgment p50 / p99 | Cores a node |
+|---|---|---|---|
+| 0.4.0 | 5.8 / 14.8 | 94.5 / 145.0 | 0.178 |
+| Fixed | 5.2 / 13.8 | 94.7 / 139.8 | 0.178 |
+| 0.4.0 | 4.8 / 11.8 | 87.2 / 130.2 | 0.173 |
+| Fixed | 4.7 / 12.5 | 91.9 / 133.9 | 0.174 |
+| 0.4.0 | 4.7 / 12.1 | 88.1 / 131.0 | 0.174 |
+| Fixed | 4.8 / 12.3 | 91.2 / 133.5 | 0.172 |
+
+The host was busier during the first pair. In the other two, acknowledgments take 3 to 5 ms longer, mostly in the stages that sync. The log's new checks for a restore are the likely cause, but that was not traced.
+
+## Checks that second readers found weaker
+
+Model testers read most of the changed tests. What they found weaker was restored, and nobody has read the restored tests. These gaps remain:
+
+- `Owner::shown_in` asks whether an entry is the slot's newest. The models of twins now pass without that clause, so `scripts/weaken` no longer has a line for it. It is either needless or untested.
+- The simulator ignores `Output::Displaced`.
+- The exhaustive model of doubts never weighs answers, so that rule rests on single cases.
+- The model of a light site that signs with no fresh poll has no restart. With one it did not end in three minutes.
+
+## Leads, from reading only
+
+- If a broker refuses subscriptions to single topics, the bridge may never empty a cleared one.
+- The example agent's give-back after `unsure` raises on 404 or 409.
+- In a host list, `Err:502` becomes a host and a port, and a heading of `# host,port` turns ports into regions. A line that only gets a note does not stop `apply --retire`.
+- `roster begin` tells a refused site to start its node. If a quorum has begun, that node follows the restart and drops its later updates.
+- If removing an old anchor fails during a checkpoint, an intact log may count as a copy.
+- A refusal that waits for a fresh roster can take three quarters of a timeout, and the operation then gets a whole one.
+- A demoted voter does not read its evidence once it runs as a guest.
+- A displaced original that signs before it meets its standby may make both exit.
+- Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
+- A repeat with a short timeout may make a patient call for the same claim end as `contested`.
