@@ -9,7 +9,7 @@ Control: the attributes are not restored.
 import time
 
 from harness.fleet import on_loopback, start, value
-from harness.steps import CONTROL, Verdict, must, reach, within
+from harness.steps import CONTROL, SET_UP_SECONDS, Verdict, must, reach, within
 
 
 def case() -> Verdict:
@@ -22,6 +22,6 @@ def case() -> Verdict:
     must("rsync", "-a" if CONTROL else "-aX", "--inplace", "backup/", site.dir)
     site.start()
     reach(site.status, "the node answers")
-    if view := within(15, site.scan):
+    if view := within(SET_UP_SECONDS, site.scan):
         return value(view, 0) != b"new", f"a scan showed {value(view, 0)!r}"
     return False, "the node refused to scan"

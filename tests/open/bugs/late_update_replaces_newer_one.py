@@ -10,7 +10,7 @@ import time
 
 from harness.fleet import on_loopback, start, value
 from harness.network import MIDDLE
-from harness.steps import CONTROL, Verdict, within
+from harness.steps import CONTROL, SET_UP_SECONDS, Verdict, within
 
 
 def case() -> Verdict:
@@ -24,5 +24,5 @@ def case() -> Verdict:
         site.save(b"new")
         if not CONTROL:
             MIDDLE.drop()
-        is_undone = within(15, lambda: value(site.view(), 0) == b"old")
+        is_undone = within(SET_UP_SECONDS, lambda: value(site.view(), 0) == b"old")
     return is_undone, f"the older value replaced the newer: {is_undone}"
