@@ -27,18 +27,8 @@ def start_broker(*settings: str) -> subprocess.Popen[bytes]:
 
 
 def publish(topic: str, payload: str, retain: bool = False) -> None:
-    must(
-        "mosquitto_pub",
-        "-h",
-        "127.0.0.1",
-        "-q",
-        1,
-        "-t",
-        topic,
-        "-m",
-        payload,
-        *["-r"] * retain,
-    )
+    options = "-h", "127.0.0.1", "-q", 1, "-t", topic, "--stdin-file"
+    must("mosquitto_pub", *options, *["--retain"] * retain, input=payload)
 
 
 class Bridge:
