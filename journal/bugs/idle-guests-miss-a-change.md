@@ -6,8 +6,8 @@
 
 **Fix.** A gateway sends each change to every seat unasked, and a retired voter's does too. A guest then leaves a gateway that is no voter, and polls, so that it is connected for the next change. One that has lost its link dials again within 5 s. Guests of 0.4.0 take the news too.
 
-**Still open.** A second tester froze an idle guest's one gateway, replaced all voters within the minute before its next poll, and so stranded it. Polling more often would cost metered links their bytes, and a second link for each guest would halve the seats. Neither has been tried.
+A second tester froze an idle guest's one gateway, replaced all voters within the minute before its next poll, and so stranded it. Polling more often would cost metered links their bytes, and a second link for each guest would halve the seats. So `apply` waits 75 s after it has retired nearly all voters. `submit` does not, since it cannot tell how long ago the earlier steps were.
 
 **Cost.** Every guest polls once after a change. Where there are more guests than seats, idle ones keep displacing each other.
 
-**Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`
+**Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`, `apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know`

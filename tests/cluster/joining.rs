@@ -1,7 +1,9 @@
 //! Sites join with one visit, and the operator applies a host list that names them.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 
@@ -326,4 +328,29 @@ fn a_step_moves_at_most_half_of_f_sites() {
     cluster.operate("init --hosts=hosts.csv --dir=.").unwrap();
     list(11401);
     assert_says(cluster.operate("roster apply hosts.csv --dry-run").unwrap(), "Step 4:");
+}
+
+#[tokio::test]
+async fn apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know() {
+    let mut cluster = named_cluster().await;
+    let [voters @ .., observer] = [(); 5].map(|()| cluster.visit());
+    cluster.operate(&format!("roster admit --observer node-{observer}/public.key")).unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    voters.iter().for_each(|node| cluster.start(*node));
+    cluster.list(voters, 7);
+    let mut apply = crate::common::program(cluster.dir.path());
+    apply.args([
+        "roster",
+        "apply",
+        "hosts.csv",
+        "--keys=keys",
+        "--retire",
+        "--node",
+        &cluster.url(0),
+    ]);
+    let mut apply = apply.stdout(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(apply.stdout.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("Keep the retired sites running")));
+    apply.kill().unwrap();
+    assert_eq!(apply.wait().unwrap().code(), None, "it had already returned");
 }

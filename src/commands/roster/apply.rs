@@ -18,6 +18,8 @@ use super::{Operator, names, submit};
 use crate::commands::port;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// An idle guest whose gateway has died silently polls within a minute, and must then find another voter.
+const GUESTS_FOLLOW_WITHIN: Duration = Duration::from_secs(75);
 
 #[derive(clap::Args)]
 #[group(id = "apply")]
@@ -94,8 +96,21 @@ impl Apply {
                 next.voters().len()
             );
         }
+        if roster.earlier(first - 1).is_some_and(|before| may_strand_guests(&before, &roster)) {
+            say!(
+                "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running.",
+                GUESTS_FOLLOW_WITHIN.as_secs()
+            );
+            tokio::time::sleep(GUESTS_FOLLOW_WITHIN).await;
+        }
         Ok(())
     }
+}
+
+/// Whether a guest that is still under `before` may know no correct voter that stays.
+fn may_strand_guests(before: &Roster, after: &Roster) -> bool {
+    let staying = before.voters().iter().filter(|id| after.voters().contains(*id));
+    before.guests().next().is_some() && staying.count() <= before.faults()
 }
 
 /// Puts `next` in force, or says what may yet pass and keeps it out. The plan ends at `last`.
