@@ -1,63 +1,41 @@
 """A guest follows the roster, also while no client calls it.
 
-Steps: an idle light site's gateway freezes. `roster apply --retire` replaces all four voters, and the old ones are stopped.
-Got: if that takes under a minute, the light site never learns of the new voters.
+Steps: an idle light site's gateway freezes. The operator replaces all four voters by plain `submit`, and stops the old ones.
+Got: if that takes under a minute, the light site never learns of the new voter.
 Control: the gateway does not freeze.
 """
 
-import os
-import shutil
 import signal
 import time
-from pathlib import Path
 
 from harness.fleet import (
-    join,
+    add_voters,
     kill,
     need_running,
     on_loopback,
-    roster,
+    sign,
     start,
+    submit,
 )
-from harness.steps import (
-    CONTROL,
-    SET_UP_SECONDS,
-    Verdict,
-    reach,
-    within,
-)
+from harness.steps import CONTROL, Verdict, reach, within
 
 
 def case() -> Verdict:
     *old, light = start(on_loopback(4, light=1))
-    new = [join(it) for it in range(5, 9)]
-    os.mkdir("keys")
-    for site in new:
-        shutil.copy(site.dir / "public.key", f"keys/127.0.0.1-{site.peer_port}.key")
-    Path("new.csv").write_text(
-        "host\n" + "".join(f"127.0.0.1:{it.peer_port}\n" for it in new)
-    )
     for _ in range(20):
         light.view()
     time.sleep(2)  # It closes its other connections.
-    gateway = light.status()["lead"]
+    gateway = old.pop(light.status()["lead"])
     if not CONTROL:
-        old[gateway].process.send_signal(signal.SIGSTOP)
-    words = (
-        "apply",
-        "../new.csv",
-        "--keys=../keys",
-        "--retire",
-        "--wait",
-        SET_UP_SECONDS,
-    )
-    reach(
-        lambda: roster(*words, at=old[gateway - 1]).returncode == 0,
-        "the voters are replaced",
-    )
-    reach(lambda: all(it.is_ready() for it in new), "the new voters are ready")
-    kill(old)
-    reach(new[0].serves, "the new voters serve")
+        gateway.process.send_signal(signal.SIGSTOP)
+    sign("retire", gateway.number)
+    submit(old[0])
+    [new] = add_voters(5, at=old[0])
+    for site in old:
+        sign("retire", site.number)
+        submit(new)
+    kill([gateway, *old])
+    reach(new.serves, "the new voter serves")
     serves = within(20, light.serves)
     need_running([light])
     return not serves, f"the light site served within 20 s: {serves}"
