@@ -34,7 +34,8 @@ def case() -> Verdict:
     for site in old:
         sign("retire", site.number)
         submit(new)
-    kill([gateway, *old])
+    # The gateway goes last, since its end would send the light site to another.
+    kill([*old, gateway])
     reach(new.serves, "the new voter serves")
     serves = within(20, light.serves)
     need_running([light])
