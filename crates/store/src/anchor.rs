@@ -65,6 +65,11 @@ impl Anchor {
             && generations(&path).is_none_or(|(noted, found)| noted == found)
     }
 
+    /// Whether nothing has been done to its file in `folder` since that was made, not even a `chown`.
+    pub(crate) fn is_untouched(&self, folder: &Path, header: &Header) -> bool {
+        fs::metadata(folder.join(name(header))).is_ok_and(|it| Self::of(it).changed == self.changed)
+    }
+
     /// A mount may renumber inodes, as on exFAT, and a container's start may change their owner.
     /// Neither alone makes a file another.
     pub(crate) fn is_same(&self, found: &Self) -> bool {

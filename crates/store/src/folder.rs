@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +13,7 @@ use stillframe_config::keys::random;
 use crate::anchor::{Anchor, label};
 use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
 use crate::milestone::Milestones;
-use crate::receipt::Receipt;
+use crate::receipt::{self, Receipt};
 use crate::tail::Tail;
 use crate::watermark::Watermarks;
 
@@ -122,6 +122,17 @@ impl Locked {
             || self.is_past(found)
             || self.watermarks.name_another_file(&self.handle, &self.log(), found)
             || Milestones::read(&self.path).are_copied(found)
+            || self.is_backdated(found)
+    }
+
+    /// Whether the log and its receipt have been given earlier dates, and the anchor was passed over.
+    /// `rsync --inplace` does just that. `chown -R` and its like change the anchor's inode too.
+    fn is_backdated(&self, found: &Recovered) -> bool {
+        // A write sets both times, though a file system may round them differently.
+        let is_backdated =
+            |name| fs::metadata(self.path.join(name)).is_ok_and(|it| it.ctime() - 1 > it.mtime());
+        [LOG, receipt::NAME].into_iter().all(is_backdated)
+            && found.anchor.is_some_and(|it| it.is_untouched(&self.path, &found.header))
     }
 
     /// Whether a node has noted here that it had synced more than `found`.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use crate::direct::{Direct, aligned};
 use crate::format::{BLOCK_BYTES, Header, RECEIPT_BYTES};
 
-const NAME: &str = "receipt";
+pub(crate) const NAME: &str = "receipt";
 
 pub struct Receipt {
     path: PathBuf,

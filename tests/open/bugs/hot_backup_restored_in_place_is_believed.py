@@ -1,7 +1,7 @@
 """A node can tell that its `data/` was restored, and a restored fleet waits for `trust-copy`.
 
 Steps: a running fleet of one is backed up, saves a value, and crashes.
-The backup is written into the same files, with its extended attributes.
+The backup is written into the same files, with its extended attributes, and `chown -R` follows.
 Got: the node serves the old value, unless a checkpoint came between. See journal/bugs/restore-keeps-anchor.md.
 Control: the attributes are not restored.
 """
@@ -20,6 +20,7 @@ def case() -> Verdict:
     site.save(b"new")
     site.kill()
     must("rsync", "-a" if CONTROL else "-aX", "--inplace", "backup/", site.dir)
+    must("chown", "-R", "root", site.dir)
     site.start()
     reach(site.status, "the node answers")
     if view := within(SET_UP_SECONDS, site.scan):

@@ -154,3 +154,13 @@ fn a_backup_from_before_a_lost_disk_is_outdated_although_the_clock_has_gone_back
     shell(&top, "cp -r backup/. data");
     assert!(is_outdated(&top, "data"));
 }
+
+#[test]
+fn after_a_crash_a_restore_of_what_differs_shows_without_extended_attributes() {
+    let (top, _) = backed_up();
+    // As `rsync -aX --inplace` does it, a minute later.
+    shell(&top, "cd backup; touch -d '1 minute ago' log receipt; cp -a log receipt ../data");
+    drop_attributes(&top);
+    let data = top.path().join("data");
+    assert!(was_copy(&data) && was_copy(&data));
+}
