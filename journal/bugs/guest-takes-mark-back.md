@@ -7,8 +7,9 @@
 **Cause.** Only voters saved their proofs.
 
 **Fix.** A guest saves each proof in the file `evidence` of its folder before it shows the mark, with the voters' code. It checks that file at each start and under each new roster.
-If the folder takes no file, the guest warns, shows the mark all the same, and tries again at the next mark or roster. Stopping, as a voter does, would let any liar stop it.
+If the folder takes no file, the proof goes to `data/`, or to a private folder in `/var/tmp`. Voters and guests read all three, so a change of role loses no mark either.
+If none takes it, the guest warns, shows the mark all the same, and tries again at the next mark or roster. Stopping, as a voter does, would let any liar stop it.
 
-**Test.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`.
+**Tests.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`, and the three that follow it.
 
 **Cost.** One synced write for each answer that brings a new proof.

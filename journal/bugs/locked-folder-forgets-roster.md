@@ -9,8 +9,11 @@
 **Fix.** Such a node already notes a first use in the date of `secret.key`. That date now gives a roster's number, and a log of an earlier one counts as a copy. The date is set once a sound state under that roster is durable, and before any vote rests on it.
 Set any earlier, as when the proof fails to save, it would make a copy of an intact disk whose power then failed.
 
-**What is left.** A key that is read-only or another user's takes no date, and the node then has nowhere to write that lasts.
+A key that is read-only or another user's takes no date. An empty file in a private folder of `/var/tmp` then gets it. If a cleaner removes that, the next checkpoint makes it again.
 
-**Test.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`.
+**What is left.** A node with nothing lasting but `data/`. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
+Only refusing every change at such a node would help, and the manual promises that it follows them. `read_only_folder_serves_earlier_roster` shows this, and is expected to fail.
+
+**Tests.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`, `a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only`.
 
 **Cost.** In such a folder, one more sync for each roster, and each checkpoint is decoded once.

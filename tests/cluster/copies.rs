@@ -7,7 +7,7 @@ use crate::formats::restore;
 use crate::rosters::assert_says;
 
 impl Cluster {
-    fn shell(&self, script: &str) {
+    pub fn shell(&self, script: &str) {
         succeed(Command::new("sh").current_dir(&self.dir).args(["-ec", script]));
     }
 
@@ -153,9 +153,24 @@ async fn an_idle_node_stops_when_its_log_is_replaced_and_then_catches_up() {
 
 #[tokio::test]
 async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
+    let key = "mount --bind node-0/secret.key node-0/secret.key";
+    locked_folder_serves_no_earlier_roster(key, |cluster| {
+        assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "has run since");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only() {
+    locked_folder_serves_no_earlier_roster("mkdir -p var && mount --bind var /var/tmp", |_| {})
+        .await;
+}
+
+/// `mount` makes one more place writable. `check` runs once the old data has been refused.
+async fn locked_folder_serves_no_earlier_roster(mount: &str, check: impl FnOnce(&Cluster)) {
     let locked_with = |data: &str| {
         format!(
-            "mount --bind node-0 node-0 && mount --bind node-0/secret.key node-0/secret.key && \
+            "mount --bind node-0 node-0 && {mount} && \
              mount --bind {data} node-0/data && mount -o remount,bind,ro node-0"
         )
     };
@@ -173,7 +188,7 @@ async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
     cluster.start_after(&locked_with("node-0/data"));
     cluster.assert_waits_as_a_copy(0).await;
     cluster.kill(0);
-    assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "has run since");
+    check(&cluster);
     cluster.start_after(&locked_with("volume"));
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[0], "saved");

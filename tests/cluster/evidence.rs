@@ -198,18 +198,45 @@ async fn a_restart_after_a_disaster_keeps_the_evidence_of_any_of_its_files() {
 
 #[tokio::test]
 async fn a_guest_keeps_a_mark_that_no_gateway_shows_it_again() {
+    guest_keeps_a_mark("true", "true").await;
+}
+
+#[tokio::test]
+async fn a_guest_keeps_a_mark_although_its_folder_is_read_only() {
+    let mounts = "mkdir -p var && mount --bind var /var/tmp && mount -o bind,ro node-4 node-4";
+    guest_keeps_a_mark(mounts, "true").await;
+}
+
+#[tokio::test]
+async fn a_guest_keeps_a_mark_that_it_saved_as_a_voter() {
+    guest_keeps_a_mark("true", "cd node-4; mkdir -p data; mv evidence data").await;
+}
+
+/// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.
+async fn guest_keeps_a_mark(mounts: &str, meddling: &str) {
     const OBSERVER: usize = 4;
     let mut cluster = Cluster::empty(5);
     let mut init = stillframe("init", cluster.dir.path());
     succeed(init.args(["--nodes=4", "--observers=1"]).args(cluster.ports.args()));
     let files = [0, 1, 2, 3].map(|node| cluster.folder(node).join("data/evidence"));
     let proof = hex::encode(two_values(&cluster, LIAR, ["a", "b"]));
-    files.iter().for_each(|file| fs::write(file, &proof).unwrap());
-    for _ in 0..2 {
+    for (script, evidence) in [("true", &proof[..]), (meddling, "")] {
+        cluster.shell(script);
+        files.iter().for_each(|file| fs::write(file, evidence).unwrap());
+        cluster.nodes[OBSERVER] = Some(cluster.spawn_after(mounts, "node --dir node-4"));
         cluster.start_all().await;
         let client = cluster.client(OBSERVER);
         until("it shows the mark", async || marked(&client.scan().await.unwrap()) == [LIAR]).await;
         cluster.blackout();
-        files.iter().for_each(|file| fs::write(file, "").unwrap());
     }
+}
+
+#[tokio::test]
+async fn a_voter_keeps_a_mark_that_it_saved_as_a_guest() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.kill(0);
+    let proof = hex::encode(two_values(&cluster, LIAR, ["a", "b"]));
+    fs::write(cluster.folder(0).join("evidence"), proof).unwrap();
+    cluster.start_all().await;
+    assert_eq!(marked(&cluster.client(0).scan().await.unwrap()), [LIAR]);
 }

@@ -112,10 +112,14 @@ impl Cluster {
     }
 
     fn run_after(&mut self, mounts: &str, command: &str) {
+        self.nodes[0] = Some(self.spawn_after(mounts, command));
+    }
+
+    pub fn spawn_after(&self, mounts: &str, command: &str) -> Process {
         let mut unshare = Command::new("unshare");
         unshare.current_dir(&self.dir).args(["--map-root-user", "--mount", "sh", "-c"]);
         unshare.args([&format!("{mounts} && exec \"$0\" {command}"), PROGRAM]);
-        self.nodes[0] = Some(Process::spawn(&mut unshare));
+        Process::spawn(&mut unshare)
     }
 
     /// The commands that make it seem that the machine has booted again.

@@ -158,7 +158,8 @@ fn serve<P: Machine + Send>(
     handle.set_secret_keys(config.keys.clone());
     inbox.set_volatile(volatile);
     inbox.set_probe(crate::transport::probe(&config)?);
-    let evidence = Evidence::open(&config.folder.data(), site.roster(), wakes_rounds.clone())?;
+    let evidence =
+        Evidence::open(&config.folder, &config.keys, site.roster(), wakes_rounds.clone())?;
     inbox.set_evidence(evidence.saved().to_vec());
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),

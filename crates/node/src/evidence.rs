@@ -1,23 +1,25 @@
 //! Keeps proofs of equivocation through restarts, which the core does not.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::task::Waker;
 
 use anyhow::{Context, Result};
-use stillframe_config::replace_text;
-use stillframe_core::crypto::encode;
+use stillframe_config::{Folder, replace_text};
+use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::members::Members;
 use stillframe_core::message::Proof;
 use stillframe_core::{Message, NodeId, Roster};
 
+use crate::refuge::Refuge;
+
 /// One proof a line, in hex, so that damage costs only the lines that it hits.
 const FILE: &str = "evidence";
 
 /// The proofs in the file in `folder`. None has been checked.
-pub fn read(folder: &Path) -> Vec<Equivocation> {
+fn read(folder: &Path) -> Vec<Equivocation> {
     let text = std::fs::read(folder.join(FILE)).unwrap_or_default();
     let parse = |line: &[u8]| borsh::from_slice(&hex::decode(line.trim_ascii()).ok()?).ok();
     text.split(|byte| *byte == b'\n').filter_map(parse).collect()
@@ -35,6 +37,25 @@ pub fn add<'a>(folder: &Path, proofs: impl IntoIterator<Item = &'a Equivocation>
     if new.is_empty() { Ok(()) } else { write(folder, &[known, new].concat()) }
 }
 
+/// All that a node has saved, as a voter or as a guest. None has been checked.
+pub fn recall(folder: &Folder, keys: &SecretKeys) -> Vec<Equivocation> {
+    let refuge = Refuge::of(keys).find().map(PathBuf::from);
+    let mut all = read(&folder.data());
+    for proof in [folder.0.clone()].into_iter().chain(refuge).flat_map(|place| read(&place)) {
+        if !all.contains(&proof) {
+            all.push(proof);
+        }
+    }
+    all
+}
+
+/// Saves a guest's proofs in the first place that takes them.
+pub fn add_anywhere(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation]) -> Result<()> {
+    add(&folder.0, proofs).or_else(|error| {
+        add(&folder.data(), proofs).or_else(|_| add(Refuge::of(keys).make().ok_or(error)?, proofs))
+    })
+}
+
 /// One proof for each slot whose present key has signed two values for one seq.
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,
@@ -47,10 +68,10 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Reads the file in the folder `data`, and gives out what holds under `roster`. `waker` is woken
+    /// Reads what the node has saved, and gives out what holds under `roster`. `waker` is woken
     /// whenever [`Evidence::poll_saved`] has news.
-    pub fn open(data: &Path, roster: &Roster, waker: Waker) -> Result<Self> {
-        let (later, data) = (read(data), data.to_owned());
+    pub fn open(folder: &Folder, keys: &SecretKeys, roster: &Roster, waker: Waker) -> Result<Self> {
+        let (later, data) = (recall(folder, keys), folder.data());
         let ((saves, batches), (tell, outcomes)) = (mpsc::channel::<Vec<_>>(), mpsc::channel());
         let save_all = move || {
             for batch in &batches {

@@ -22,6 +22,7 @@ mod notify;
 mod post;
 pub mod provision;
 mod reads;
+mod refuge;
 mod report;
 mod requests;
 mod roster_file;

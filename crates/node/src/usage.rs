@@ -26,6 +26,8 @@ use stillframe_kernel::Kernel;
 use stillframe_store::format::{GAPLESS_VERSION, Identity, Recovered};
 use stillframe_store::{Found, Locked, Log};
 
+use crate::refuge::Refuge;
+
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
 /// Ends a line whose node kept a log with an anchor, as release 0.3.0 did not.
@@ -42,6 +44,7 @@ const WITNESS: &[u8] = b"permit";
 pub struct Usage {
     folder: Folder,
     keys: SecretKeys,
+    refuge: Refuge,
 }
 
 /// The record of a log that says that its key has signed nothing under the restart with that
@@ -92,7 +95,11 @@ impl Unused {
 
 impl Usage {
     pub fn of(folder: &Folder, keys: &SecretKeys) -> Self {
-        Self { folder: folder.clone(), keys: keys.clone() }
+        Self { folder: folder.clone(), keys: keys.clone(), refuge: Refuge::of(keys) }
+    }
+
+    fn dated_roster(&self) -> std::io::Result<Option<u32>> {
+        key_date::read(&self.folder, &self.refuge)
     }
 
     /// Opens the log. One in a released format has no anchor, so it is known for a copy only if the
@@ -185,13 +192,13 @@ impl Usage {
     /// Whether any note shows that the key has been in use since that log was made.
     pub fn has_outlived(&self, unused: &Unused) -> Result<bool> {
         Ok(self.has_noted(&unused.roster)?
-            || (unused.roster.is_empty() && key_date::read(&self.folder)?.is_some())
+            || (unused.roster.is_empty() && self.dated_roster()?.is_some())
             || self.in_memory(&unused.roster).exists())
     }
 
     /// Whether the key's date shows that it has been in use under a later roster than a log with these records.
     pub fn has_left_roster_of(&self, records: &[Vec<u8>]) -> Result<bool> {
-        let both = key_date::read(&self.folder)?.zip(records.first());
+        let both = self.dated_roster()?.zip(records.first());
         Ok(both.is_some_and(|(dated, checkpoint)| dated > Kernel::roster_number_in(checkpoint)))
     }
 
@@ -220,7 +227,8 @@ impl Usage {
         }
         let text = format!("{noted}{line}\n");
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
-        key_date::write(&self.folder, key_date::read(&self.folder)?.unwrap_or(0)).map_err(|_| error)
+        key_date::write(&self.folder, &self.refuge, self.dated_roster()?.unwrap_or(0))
+            .map_err(|_| error)
     }
 
     /// What to call with each group of writes once it is durable, at a node that starts under `roster`.
@@ -230,14 +238,14 @@ impl Usage {
             first.take().map_or(Ok(()), |roster| self.note(&roster))?;
             for write in group {
                 if write.checkpoint {
-                    let dated = key_date::read(&self.folder).unwrap_or(None);
+                    let dated = self.dated_roster().unwrap_or(None);
                     let is_needed = dated.is_some() || !is_writable(&self.folder.0);
                     let number = is_needed.then(|| Kernel::roster_number_in(&write.record));
                     undated = number.filter(|it| Some(*it) != dated);
                 }
                 // Any other store may be under a roster that never comes into force.
                 if let Some(number) = undated.take_if(|_| Kernel::is_sound_in(&write.record)) {
-                    key_date::write(&self.folder, number)
+                    key_date::write(&self.folder, &self.refuge, number)
                         .context("cannot note the roster in the date of secret.key")?;
                 }
             }

@@ -1,6 +1,6 @@
 """One old disk among four gives no stale scan, also where only `data/` is writable.
 
-Steps: a fleet of one moves its `data/` to a volume, and the rest of its folder is read-only.
+Steps: a fleet of one moves its `data/` to a volume, and the rest of its folder and `/var/tmp` are read-only.
 The fleet grows to four. After a blackout the volume is not mounted, and the founder starts first.
 Got: it serves its first roster from the `data/` beneath. See journal/bugs/locked-folder-forgets-roster.md.
 Control: the folder is writable.
@@ -21,6 +21,7 @@ def case() -> Verdict:
         must("mount", "--bind", founder.dir, founder.dir)
         must("mount", "--bind", data, data)
         must("mount", "-o", "remount,bind,ro", founder.dir)
+        must("mount", "-o", "remount,ro", "/var/tmp")
     shutil.copytree(data, "volume")
     must("mount", "--bind", "volume", data)
     must(PROGRAM, "trust-copy", "--dir", founder.dir)

@@ -39,6 +39,7 @@ def judge(script: str) -> int:
     try:
         must("ip", "link", "set", "lo", "up")
         must("mount", "-t", "tmpfs", "none", "/run")
+        must("mount", "-t", "tmpfs", "none", "/var/tmp")
         has_shown, seen = runpy.run_path(script)["case"]()
     except MissedRace as reason:
         print(reason)

@@ -251,14 +251,15 @@ impl Driver {
     }
 
     fn recall_marks(&mut self) {
-        self.core.recall(evidence::read(&self.config.folder.0));
+        self.core.recall(evidence::recall(&self.config.folder, &self.config.keys));
     }
 
     /// They are saved first, since the gateway of the next start may be a liar that withholds them.
     /// A failure is no reason to stop, or any liar could stop every guest whose folder is read-only.
     fn show_marks(&mut self, proofs: Vec<Equivocation>) {
         let new = proofs.iter().filter(|it| !self.saved_marks.contains(it.0.entry.slot));
-        match evidence::add(&self.config.folder.0, new) {
+        let GuestConfig { folder, keys, .. } = &self.config;
+        match evidence::add_anywhere(folder, keys, &Vec::from_iter(new.copied())) {
             Ok(()) => self.saved_marks = proofs.iter().map(|it| it.0.entry.slot).collect(),
             Err(error) => tracing::warn!("cannot save the proof that a member lied: {error:#}"),
         }
