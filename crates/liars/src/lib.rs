@@ -13,6 +13,7 @@ mod floods;
 pub mod guests;
 mod kind;
 mod liar;
+mod mutant;
 mod mutate;
 mod owners;
 mod plot;
@@ -24,6 +25,7 @@ mod voters;
 
 pub use kind::{Choice, Kind};
 pub use liar::{Liar, Told};
+pub use mutant::Mutator;
 pub use mutate::mutate;
 pub use plot::Plot;
 pub use seat::Seat;

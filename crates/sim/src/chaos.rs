@@ -40,6 +40,8 @@ pub struct Plan {
     pub lies: Option<Choice>,
     /// How long the load goes on after the healed members have first served everyone.
     pub aftermath: Duration,
+    /// It is a run of [`Plan::with_mutants`].
+    pub has_mutants: bool,
     pub changes: Option<Changes>,
     pub guests: Option<crate::guests::Crowd>,
 }
@@ -130,6 +132,7 @@ impl Plan {
                 Choice(rng.choose_multiple(Kind::ALL.iter().copied(), count))
             }),
             aftermath: any_ms(rng, 50.0, if members > 16 { 1000.0 } else { 30_000.0 }),
+            has_mutants: false,
             changes: None,
             guests: None,
         };
@@ -146,6 +149,9 @@ impl Plan {
     }
 
     pub fn run(&self, trace: Option<Trace>) -> Result<Ending, Violation> {
+        if self.has_mutants {
+            return self.run_mutants(trace);
+        }
         if let Some(changes) = &self.changes {
             return changes.run(self, trace);
         }

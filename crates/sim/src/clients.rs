@@ -193,7 +193,7 @@ impl World {
     }
 
     /// An update comes after the digest of the entry that it is to make.
-    fn request(&mut self, pid: Pid, update: Option<(Digest, Bytes)>) -> RequestId {
+    pub(crate) fn request(&mut self, pid: Pid, update: Option<(Digest, Bytes)>) -> RequestId {
         let (request, node) = (self.clients.operations.len() as RequestId, self.processes[pid].id);
         let ((digest, value), tick) = (update.unzip(), self.clients.tick());
         match digest {

@@ -17,6 +17,7 @@ pub mod load;
 pub mod measure;
 mod meetings;
 mod meter;
+mod mutants;
 mod nemesis;
 pub mod network;
 pub mod process;

@@ -81,6 +81,9 @@ struct Overrides {
     /// Submit rival changes at once during the run
     #[arg(long, conflicts_with_all = ["n", "changes"])]
     rivals: bool,
+    /// Have liars change the fields of any message and sign it, among changes of the roster and reservations
+    #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests"])]
+    mutants: bool,
     /// Add light sites and observers, with faults and lies of their own
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals"])]
     guests: bool,
@@ -92,6 +95,7 @@ impl Overrides {
             Self { growth: true, .. } => Plan::with_growth(seed),
             Self { changes: true, .. } => Plan::with_changes(seed),
             Self { rivals: true, .. } => Plan::with_rivals(seed),
+            Self { mutants: true, .. } => Plan::with_mutants(seed),
             Self { guests: true, .. } => Plan::with_guests(seed),
             _ => Plan::new(seed, self.n),
         };

@@ -2,6 +2,8 @@
 
 mod keys;
 mod multi;
+#[cfg(feature = "lies")]
+mod preimages;
 #[cfg(feature = "stand-in")]
 mod stand_in;
 mod statement;
@@ -13,6 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use keys::{KeyFault, PublicKeys, SecretKeys};
 pub use multi::MultiSignature;
+#[cfg(feature = "lies")]
+pub use preimages::{Preimage, preimages_in};
 pub use statement::{Rank, Statement};
 pub(crate) use verifier::Verifier;
 #[cfg(feature = "stand-in")]
@@ -78,5 +82,8 @@ pub fn encode(item: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 
 /// Hashes `item` so that it cannot be mistaken for an item of another `kind`.
 pub fn hash_of(kind: &str, item: &(impl BorshSerialize + ?Sized)) -> Digest {
-    Digest::plain(&encode(&(kind, item)))
+    let digest = Digest::plain(&encode(&(kind, item)));
+    #[cfg(feature = "lies")]
+    preimages::note(digest, item);
+    digest
 }

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stillframe_core::NodeId;
-use stillframe_core::crypto::Digest;
+use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::message::guest::{Errand, Runs, ToGateway, ToGuest};
+
+use crate::Mutator;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GatewayLie {
@@ -27,6 +29,8 @@ pub enum GatewayLie {
     /// Says that it does not know the guest.
     Disown,
     Garble,
+    /// Changes the fields of some messages. Seeds do not deal this one.
+    Mutate,
 }
 
 impl GatewayLie {
@@ -50,6 +54,7 @@ type AskId = (NodeId, u32);
 pub struct LyingGateway {
     lie: GatewayLie,
     rng: fastrand::Rng,
+    mutator: Option<Mutator>,
     /// The slots of each guest's asks, by number, and the first answer for each choice of slots.
     asked: BTreeMap<AskId, Option<Runs>>,
     first_views: Vec<(Option<Runs>, AskId, Vec<ToGuest>)>,
@@ -60,6 +65,7 @@ impl LyingGateway {
         Self {
             lie,
             rng: fastrand::Rng::with_seed(0),
+            mutator: None,
             asked: BTreeMap::new(),
             first_views: Vec::new(),
         }
@@ -90,6 +96,7 @@ impl LyingGateway {
         match (self.lie, &mut message) {
             (GatewayLie::Silent, _) => return Vec::new(),
             (GatewayLie::Garble, _) => message = super::garbled(&mut self.rng, message),
+            (GatewayLie::Mutate, _) => return self.mutate(message),
             (GatewayLie::Disown, _) => message = ToGuest::Unlisted(0),
             (GatewayLie::Stale, ToGuest::View { number, .. } | ToGuest::Slots { number, .. }) => {
                 return self.replay((guest, *number), message);
@@ -111,6 +118,23 @@ impl LyingGateway {
             _ => {}
         }
         vec![message]
+    }
+
+    fn mutate(&mut self, message: ToGuest) -> Vec<ToGuest> {
+        // Its first message differs from run to run, and so makes a seed.
+        let mutator = self.mutator.get_or_insert_with(|| {
+            let hash = hash_of("seed", &message).0;
+            Mutator::new(fastrand::Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|at| {
+                hash[at]
+            }))))
+        });
+        mutator.learn(&message);
+        match mutator.rng.u8(..12) {
+            0 | 1 => vec![mutator.mutate(message)],
+            2 => vec![mutator.mutate(message.clone()), message],
+            3 => mutator.make_up().into_iter().chain([message]).collect(),
+            _ => vec![message],
+        }
     }
 
     fn replay(&mut self, ask: AskId, message: ToGuest) -> Vec<ToGuest> {

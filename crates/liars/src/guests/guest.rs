@@ -1,11 +1,16 @@
 //! What a hostile light site sends to every voter, whenever a correct one would ask its gateway.
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use stillframe_core::Roster;
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::kernel::GuestKernel;
 use stillframe_core::lattice::Published;
 use stillframe_core::message::Nonce;
 use stillframe_core::message::guest::{Ask, Errand, Runs, Tagged};
+
+use crate::Mutator;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuestLie {
@@ -22,6 +27,8 @@ pub enum GuestLie {
     Garble,
     /// Entries for many coming rounds, and for one that is far off, to write faster than its rate.
     Hurry,
+    /// Changes the fields of its asks, and then signs and tags them. Seeds do not deal this one.
+    Mutate,
 }
 
 impl GuestLie {
@@ -67,9 +74,28 @@ impl GuestLie {
                 let rounds = if rng.u8(..8) == 0 { 1 << 20 } else { rng.u64(..4) };
                 *errand = Errand::Publish(sign(slot, newest + 2 * rounds, vec![0]));
             }
+            (Self::Mutate, _) => ask = mutated(ask, roster, keys, rng),
             (Self::Garble, _) => ask = super::garbled(rng, ask),
             _ => {}
         }
         ask
     }
+}
+
+fn mutated(ask: Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
+    let mut mutator = Mutator::new(rng.fork());
+    let mut ask = mutator.mutate(ask);
+    if let Errand::Publish(Tagged { entry, tags }) = &mut ask.errand
+        && let Some(me) = roster.guest_id(&keys.public().signing)
+        && let Some(copy) = roster.earlier(roster.number())
+    {
+        if rng.u8(..4) == 0 {
+            (entry.seq, entry.value) = (entry.seq.wrapping_add(2), mutator.body(&[]));
+        }
+        *entry = Published::sign(roster, keys, entry.slot, entry.seq, entry.value.clone());
+        let kernel = GuestKernel::new(Arc::new(copy), me, keys.clone(), Nonce::default());
+        let good = kernel.forge_tags(&entry.signed_entry().entry);
+        tags.iter_mut().zip(good).filter(|_| rng.u8(..8) > 0).for_each(|(tag, good)| *tag = good);
+    }
+    ask
 }

@@ -1,6 +1,7 @@
 //! Checks each of a guest's answers against what the voters have really certified.
 
 use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::annex_of;
 use stillframe_core::{GuestOutput, RequestId, Snapshot};
 
 use super::visitor::{Request, Visitor, Wish};
@@ -83,9 +84,15 @@ impl Visitor {
         for (slot, _, value) in
             snapshot.slots().filter(|it| shown.is_none_or(|all| all.contains(it.0)))
         {
-            let (own, true_one) = (snapshot.view.0[usize::from(slot)], whole.0[usize::from(slot)]);
-            let has_value = value.is_none_or(|value| Digest::of(value) == true_one.digest);
-            ensure(own == true_one && has_value, "a slot differs from the certified view's")?;
+            let is_true = |cell| snapshot.view.version(cell) == whole.version(cell);
+            let digest = whole.version(whole.newest_cell(slot)).digest;
+            let has_newest = value.is_none_or(|value| Digest::of(value) == digest);
+            let has_value = snapshot.value(slot).is_none()
+                || Digest::of(snapshot.body(slot)) == whole.version(slot).digest;
+            ensure(
+                is_true(slot) && is_true(annex_of(slot)) && has_newest && has_value,
+                "a slot differs from the certified view's",
+            )?;
         }
         Ok(())
     }

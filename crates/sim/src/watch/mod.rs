@@ -137,12 +137,17 @@ impl Watch {
         }
     }
 
-    fn fail(&mut self, kind: &'static str, detail: String) {
+    pub(crate) fn fail(&mut self, kind: &'static str, detail: String) {
         self.violation.get_or_insert(Violation { kind, at: self.now, detail });
     }
 
     pub(crate) fn updated(&mut self, id: NodeId, value: Digest) {
         self.entries.note_update(id, value);
+    }
+
+    /// Whether a client has handed the entry's owner its value.
+    pub(crate) fn is_owners(&self, entry: &Entry) -> bool {
+        self.entries.is_an_update(entry)
     }
 
     /// The last snapshot that an honest member gave out.
@@ -255,7 +260,10 @@ impl Watch {
             if entry.is_void() && value.is_empty() && !is_honest {
                 continue;
             }
-            if self.roster.limits(entry.slot).is_some_and(|it| value.len() > it.value_bytes.into())
+            let body = Body::of(value);
+            if let Some(limits) = self.roster.limits(entry.slot)
+                && (body.value.unwrap_or_default().len() > limits.value_bytes.into()
+                    || body.claims.len() > self.roster.claims_bytes(entry.slot))
             {
                 return self.fail("limit", format!("{entry:?} is certified, and is too long"));
             }

@@ -1,0 +1,25 @@
+//! Lets a liar see what its own node hashes, so that it can offer one thing in the place of another.
+
+use std::cell::RefCell;
+
+use borsh::BorshSerialize;
+
+use super::{Digest, encode};
+
+/// A hash, and the encoding of the item that was hashed.
+pub type Preimage = (Digest, Vec<u8>);
+
+thread_local! {
+    static NOTED: RefCell<Option<Vec<Preimage>>> = const { RefCell::new(None) };
+}
+
+/// Runs `task`, and returns all that it gave to [`hash_of`](super::hash_of) on this thread.
+pub fn preimages_in(task: impl FnOnce()) -> Vec<Preimage> {
+    NOTED.set(Some(Vec::new()));
+    task();
+    NOTED.take().unwrap_or_default()
+}
+
+pub(super) fn note(digest: Digest, item: &(impl BorshSerialize + ?Sized)) {
+    NOTED.with_borrow_mut(|noted| noted.iter_mut().for_each(|it| it.push((digest, encode(item)))));
+}
