@@ -8,7 +8,7 @@ Model testers left these untried. Real nodes ran in network namespaces on one bu
 | A NAT forgets its flows, at a site without UDP, and drops stale packets in silence | Real, and [fixed](bugs/forgotten-connection.md) |
 | Two public members that cannot reach each other never use a relay | Real, and [fixed](bugs/one-path.md). `.ci/checks/networks cut_pair` fails on the old program |
 | A tester that promises and cannot dial out, or lies, counts against the node | Still so, by the code. The verdict no longer decides a path, and one dial that arrives has it tested again within 15 s. Meanwhile the margin is too low |
-| A node that restarts as public is listed as hidden for 60 s | Still so, by the code, and it only lowers the margin. Telling every member at each start would take a message to all, and without UDP a connection |
+| A node that restarts as public is listed as hidden for 60 s | Real, and [fixed](bugs/restarted-site-stays-hidden.md) |
 | A poll block with no public member, at its real size | Held in the simulator: among 150 members, 75 in a row hidden, an update and a scan at every site took 0.15 s |
 | A site whose line passes only UDP | Its operations still cannot finish, and no relay helps, since each hop of bulk is TCP. Values of any size by UDP would take a second reliable transport, with congestion control. Not built |
 | Updates stall when f of f+1 public sites die together | Real, with two causes: [one collector](bugs/one-collector.md), and [dead sources](bugs/dead-public-sites-asked-first.md) |

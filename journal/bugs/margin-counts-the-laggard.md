@@ -18,4 +18,12 @@ With real processes and `tc`, the margin fell to 4 within 9 s, and stayed there 
 
 **Wrong guess.** The first version ended the verdict 10 s after the last certificate. So a fleet that was waiting for that very site began to count it again.
 
-**Left.** A member that votes in a few rounds and misses most still counts. It is listed as slow.
+## A member that votes now and then
+
+One vote in every 5 s kept a member in the margin, though it missed all other rounds. That was found by reading, and then simulated.
+
+About once a second, a member's answer is now judged stale if it had not voted while five looks, before the poll was sent, each found a new round. Five stale answers in several spells take it out of the margin, until five on end are not. A single spell, as after a restart, still ends with the next vote.
+
+**Test.** `a_member_that_misses_most_rounds_leaves_the_margin`, which failed before.
+
+**Cost.** Such a member counts again some 5 s after its repair.

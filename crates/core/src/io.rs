@@ -155,7 +155,7 @@ pub struct Status {
     pub disk_hangs: bool,
     /// The number of a roster that had ended when the node served under it (H12).
     pub served_past_end: Option<u32>,
-    /// Members of whom there has been no recent sign: no vote, entry or message.
+    /// Members of whom there has been no recent sign. What one sends counts only while it also answers polls.
     pub unheard: Vec<NodeId>,
     /// How long ago the last sign of each other member came.
     pub silences: Vec<(NodeId, Duration)>,

@@ -154,3 +154,37 @@ fn a_member_that_is_too_far_off_to_be_in_any_certificate_stays_in_the_margin() {
         assert!(watch(&mut world, 0, ms(15_000)).iter().all(|it| it.not_voting.is_empty()));
     }
 }
+
+/// Its update waits, so it keeps sending.
+#[test]
+fn a_member_that_sends_and_hears_nothing_leaves_the_margin() {
+    for (members, updates_per_second) in [(4, 0.0), (4, 0.2), (16, 0.0), (16, 0.2)] {
+        let mut world = fleet(members, 0);
+        world.filter(|_, to| if to == 3 { Verdict::Drop } else { Verdict::Pass });
+        (0..members).for_each(|pid| load(&mut world, pid, updates_per_second, 0.0));
+        world.update(3);
+        world.run_for(ms(5000)).unwrap();
+        for status in (0..3).flat_map(|pid| watch(&mut world, pid, ms(6000))) {
+            assert_eq!(status.unheard, [3], "among {members}");
+        }
+        world.filter(|_, _| Verdict::Pass);
+        assert!(world.run_until(ms(5000), |it| it.status(0).unwrap().unheard.is_empty()).unwrap());
+    }
+}
+
+#[test]
+fn a_member_that_misses_most_rounds_leaves_the_margin() {
+    let mut world = fleet(7, 0);
+    (0..6).for_each(|pid| load(&mut world, pid, 5.0, 0.0));
+    for spell in 0..8 {
+        world.filter(|parcel, to| match parcel.message.kind() {
+            "cut" | "seal" | "share" | "recap" if to == 6 => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let mut seen = watch(&mut world, 0, ms(3900));
+        world.filter(|_, _| Verdict::Pass);
+        seen.extend(watch(&mut world, 0, ms(200)));
+        assert!(spell < 3 || seen.iter().all(|it| it.not_voting == [6]), "in spell {spell}");
+    }
+    assert!(world.run_until(ms(10_000), |it| it.status(0).unwrap().not_voting.is_empty()).unwrap());
+}

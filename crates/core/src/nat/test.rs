@@ -30,6 +30,9 @@ const SCOUT_GAP: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Test {
     met: Members,
+    /// Those of them that have had no verdict from this process, and may still hold that of the last one.
+    untold: Members,
+    has_verdict: bool,
     dialled_at: BTreeMap<NodeId, Time>,
     began_at: Option<Time>,
     /// The testers that have yet to answer, how many have, and when the first did.
@@ -58,7 +61,10 @@ impl Test {
     }
 
     pub fn note_met(&mut self, cx: &Context, peer: NodeId) {
-        self.met.extend(is_elsewhere(cx, peer).then_some(peer));
+        if is_elsewhere(cx, peer) && !self.met.contains(peer) {
+            self.met.insert(peer);
+            self.untold.insert(peer);
+        }
     }
 
     pub fn note_dialled(&mut self, cx: &Context, peer: NodeId) {
@@ -107,6 +113,13 @@ impl Test {
             if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
                 self.count = 0;
             }
+            self.has_verdict = true;
+        }
+        // A hidden node tells them by its knocks.
+        if self.has_verdict && !self.is_hidden {
+            let untold = std::mem::take(&mut self.untold);
+            let peers = untold.iter().filter(|id| cx.roster.peers().contains(*id)).collect();
+            cx.send_all(peers, Nat::Open(None));
         }
         let gap = doubled(GAP_MIN, self.count * 3, GAP_MAX);
         let is_in_doubt = self.is_in_doubt || self.promises == 0;

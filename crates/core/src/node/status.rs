@@ -139,7 +139,11 @@ impl Node {
     fn silence_of(&self, notices: &Notices, id: NodeId, now: Time) -> Duration {
         // Just after a change of roster, its first certificate is all that there is to go by.
         let has_signed = self.views.best(&self.base).votes.signers.contains(id);
-        let heard_at = (notices.heard_at[usize::from(id)].max(self.base.peers.heard_at(id)))
+        // One that hears nothing may still send. So its messages count only while it leaves no polls unanswered.
+        let answered_at = notices.asked_at[usize::from(id)].unwrap_or(self.restart.started_at);
+        let answers = notices.polled_at < answered_at + HEARD_WITHIN;
+        let spoke_at = self.base.peers.heard_at(id).filter(|_| answers);
+        let heard_at = (notices.heard_at[usize::from(id)].max(spoke_at))
             .filter(|at| self.vitals.dates_message(now, *at))
             .max(notices.asked_at[usize::from(id)])
             .max(self.lately_certified_at(now).filter(|_| has_signed));

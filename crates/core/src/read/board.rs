@@ -51,6 +51,8 @@ pub(crate) struct Notices {
     pub abstaining: Members,
     /// When the newest poll that each answered was sent. It was alive after that.
     pub asked_at: Vec<Option<Time>>,
+    /// When the newest poll that asks for every voter's answer was sent.
+    pub polled_at: Time,
     /// Until when each counts as able to vote, whatever a hub says.
     able_until: Vec<Time>,
     /// When the last poll that a quorum answered was sent.
@@ -83,7 +85,7 @@ impl Notices {
         abstaining: &[NodeId],
     ) {
         for &(id, round) in heard {
-            self.turnout.note_vote(id, round);
+            self.turnout.note_answer(id, round, sent_at);
             self.note_heard(id, sent_at, cx.now);
             if !abstaining.contains(&id) {
                 self.able_until[usize::from(id)] = cx.now + ABLE_FOR;
@@ -111,6 +113,7 @@ impl Notices {
         late: &Members,
     ) {
         let wait = gap(cx, trips, request.idle) + (trips.far + trips.near * 2) * 2 + CENSUS_SLACK;
+        self.polled_at = cx.now;
         let Self { census, heard_at, abstaining, .. } = self;
         census.note_poll(cx, (request.nonce, wait), late, |id| {
             let is_up = heard_at[usize::from(id)].is_some_and(|at| cx.now < at + DOWN_AFTER);

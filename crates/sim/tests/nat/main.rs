@@ -150,3 +150,14 @@ fn a_hand_over_is_asked_of_hidden_members_once_a_public_one_has_failed() {
     world.filter(|_, _| Verdict::Pass);
     assert!(serves(&mut world, 1..4, ms(10_000)));
 }
+
+#[test]
+fn a_site_that_restarts_with_its_port_open_soon_counts_as_public() {
+    let (mut world, net) = fleet(Setup::new(7), &(2..7).collect());
+    assert!(net.hidden_at(0).contains(2));
+    world.crash(2);
+    net.put(2, None);
+    world.start(2);
+    world.run_for(ms(5000)).unwrap();
+    assert!((0..7).all(|pid| !net.hidden_at(pid).contains(2)));
+}
