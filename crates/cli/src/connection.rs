@@ -13,7 +13,7 @@ pub struct Connection {
     /// The node's client address
     #[arg(long, value_name = "URL", env = "STILLFRAME_NODE")]
     #[arg(default_value = "http://127.0.0.1:7400")]
-    node: String,
+    pub node: String,
     /// Print JSON, one object a line
     #[arg(long)]
     pub json: bool,

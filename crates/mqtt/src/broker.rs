@@ -4,17 +4,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use rumqttc::Connect;
 use rumqttc::tokio_rustls::rustls;
-use rumqttc::{Connect, ConnectReturnCode, Packet};
 use stillframe_cli::note;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use url::Url;
 
-use crate::link::{Endpoint, Link, SILENCE_MAX};
+use crate::diary::Diary;
+use crate::link::{BAD_LOGIN, Endpoint, Link, Login, SILENCE_MAX, client_id};
 use crate::mailbox::Mailbox;
+use crate::memory::Memory;
 use crate::session::{Output, Session};
 use crate::value::{Topics, now_ms};
-use crate::{Trouble, filter};
+use crate::{Trouble, errands, filter};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Broker {
@@ -35,42 +37,29 @@ pub(crate) struct Broker {
     broker_ca_file: Option<PathBuf>,
 }
 
-pub(crate) struct Login {
-    endpoint: Endpoint,
-    hello: Connect,
-}
-
-const BAD_LOGIN: &str = "it refuses the login";
-
-impl Login {
-    async fn connect(&self) -> Result<Link> {
-        let mut link = Link::dial(&self.endpoint).await?;
-        link.send(&[Packet::Connect(self.hello.clone())]).await?;
-        let Packet::ConnAck(answer) = link.receive().await? else { bail!("it is no broker") };
-        match answer.code {
-            ConnectReturnCode::Success => Ok(link),
-            ConnectReturnCode::BadUserNamePassword | ConnectReturnCode::NotAuthorized => {
-                bail!(BAD_LOGIN)
-            }
-            code => bail!("it refuses the connection: {code:?}"),
-        }
-    }
-}
-
 impl Broker {
     pub fn wants(&self, topic: &str) -> bool {
         self.filters.iter().any(|it| filter::matches(it, topic))
     }
 
     /// Passes on all that the broker sends, and connects again whenever it must.
-    pub async fn listen(&self, login: &Login, mailbox: &Mailbox, saved: &Topics) -> Result<()> {
+    pub async fn listen(
+        &self,
+        login: &Login,
+        node: &str,
+        mailbox: &Mailbox,
+        saved: &Topics,
+    ) -> Result<()> {
         let (url, mut trouble, mut has_connected) = (&self.url, Trouble::default(), false);
-        let mut session = Session::new(self.filters.clone(), saved);
+        let (mut diary, notes) = Diary::open(&self.url, node);
+        let mut session = Session::new(self.filters.clone(), saved, Memory::new(&notes));
+        drop(notes);
         loop {
-            let error = match login.connect().await {
+            let error = match login.connect(login.hello.clone()).await {
                 Ok(link) => {
                     has_connected = true;
-                    self.converse(link, &mut session, mailbox, &mut trouble).await?
+                    self.converse(link, login, &mut session, &mut diary, mailbox, &mut trouble)
+                        .await?
                 }
                 Err(error) => error,
             };
@@ -87,19 +76,25 @@ impl Broker {
     async fn converse(
         &self,
         mut link: Link,
+        login: &Login,
         session: &mut Session,
+        diary: &mut Diary,
         mailbox: &Mailbox,
         trouble: &mut Trouble,
     ) -> Result<Error> {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut can_send = true;
+        let (mut can_send, mut errand) = (true, None);
         session.begin();
         loop {
+            // The notes go first, so that a later run knows the past of whatever is in the slot.
+            diary.append(&std::mem::take(&mut session.memory.unsaved));
+            session.memory.shrink().inspect(|kept| diary.replace(kept));
             let mut packets = Vec::new();
             for output in session.outputs.drain(..) {
                 match output {
                     Output::Send(packet) => packets.push(packet),
+                    Output::Run(it) => errand = Some(Box::pin(errands::run(it, login, diary.name))),
                     Output::Subscribed => {
                         note!("Subscribed at {}.", self.url);
                         trouble.end();
@@ -109,6 +104,8 @@ impl Broker {
                     Output::Retains(topic, is_retained) => mailbox.mark(topic, is_retained),
                     Output::TooLarge(topic, bytes) => mailbox.report_left_out(&topic, bytes, None),
                     Output::Doubt(topic) => mailbox.report_doubt(&topic),
+                    Output::Repeat(topic) => mailbox.report_repeat(&topic),
+                    Output::Unlisted => mailbox.report_unlisted(),
                     Output::Unfollowed(topic) => mailbox.report_unfollowed(&topic),
                 }
             }
@@ -117,7 +114,14 @@ impl Broker {
             // A flood must not starve the slot's writer, which shares this task.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
-                _ = ticks.tick() => session.tick(),
+                _ = ticks.tick() => {
+                    diary.sync();
+                    session.tick();
+                }
+                Some(outcome) = async { Some(errand.as_mut()?.await) } => {
+                    errand = None;
+                    session.handle_outcome(outcome, now_ms());
+                }
                 packet = link.receive() => match packet {
                     Ok(packet) => session.handle(packet, now_ms())?,
                     Err(error) => return Ok(error),
@@ -128,8 +132,7 @@ impl Broker {
 
     pub fn login(&self) -> Result<Login> {
         let (host, port, has_tls) = address(&self.url)?;
-        // A broker drops a client when another comes with its name.
-        let mut hello = Connect::new(format!("stillframe{:012x}", fastrand::u64(..1 << 48)));
+        let mut hello = Connect::new(client_id(fastrand::u64(..)));
         hello.keep_alive = SILENCE_MAX.as_secs() as u16;
         if let Some(username) = &self.username {
             let file = self.password_file.as_deref().map(read).transpose()?.unwrap_or_default();

@@ -8,9 +8,12 @@
 
 mod backlog;
 mod broker;
+mod diary;
+mod errands;
 mod filter;
 mod link;
 mod mailbox;
+mod memory;
 mod packing;
 mod retained;
 mod session;
@@ -63,7 +66,7 @@ impl Bridge {
                 slot.keep(&mailbox, if is_first_key { saved } else { Topics::new() }, key).await
             };
             tokio::select! {
-                ended = self.broker.listen(&login, &mailbox, &seen) => return ended,
+                ended = self.broker.listen(&login, &self.connection.node, &mailbox, &seen) => return ended,
                 ended = write => ended?,
             }
             // The site has a new key, and the last may have been a thief's.

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::BytesMut;
-use rumqttc::Packet;
 use rumqttc::tokio_rustls::TlsConnector;
 use rumqttc::tokio_rustls::rustls::ClientConfig;
 use rumqttc::tokio_rustls::rustls::pki_types::ServerName;
+use rumqttc::{Connect, ConnectReturnCode, Packet};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -26,6 +26,33 @@ pub(crate) struct Endpoint {
     pub host: String,
     pub port: u16,
     pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+}
+
+pub(crate) struct Login {
+    pub endpoint: Endpoint,
+    pub hello: Connect,
+}
+
+pub(crate) const BAD_LOGIN: &str = "it refuses the login";
+
+/// A broker drops a client when another comes with its name. It need take no more than 23 letters.
+pub(crate) fn client_id(random: u64) -> String {
+    format!("stillframe{:012x}", random % (1 << 48))
+}
+
+impl Login {
+    pub async fn connect(&self, hello: Connect) -> Result<Link> {
+        let mut link = Link::dial(&self.endpoint).await?;
+        link.send(&[Packet::Connect(hello)]).await?;
+        let Packet::ConnAck(answer) = link.receive().await? else { bail!("it is no broker") };
+        match answer.code {
+            ConnectReturnCode::Success => Ok(link),
+            ConnectReturnCode::BadUserNamePassword | ConnectReturnCode::NotAuthorized => {
+                bail!(BAD_LOGIN)
+            }
+            code => bail!("it refuses the connection: {code:?}"),
+        }
+    }
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -56,8 +83,12 @@ impl Link {
         for packet in packets {
             packet.write(&mut bytes, PACKET_BYTES_MAX)?;
         }
+        self.send_bytes(&bytes).await
+    }
+
+    pub async fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let write = async {
-            self.stream.write_all(&bytes).await?;
+            self.stream.write_all(bytes).await?;
             self.stream.flush().await
         };
         Ok(timeout_at(self.heard_at + SILENCE_MAX, write).await.context(SILENT)??)
@@ -65,11 +96,23 @@ impl Link {
 
     /// Gives every whole packet before it reports the end. It loses nothing if it is cancelled.
     pub async fn receive(&mut self) -> Result<Packet> {
+        self.receive_with(|bytes| match Packet::read(bytes, PACKET_BYTES_MAX) {
+            Err(rumqttc::Error::InsufficientBytes(_)) => Ok(None),
+            packet => Ok(Some(packet?)),
+        })
+        .await
+    }
+
+    /// `decode` takes a packet from the bytes, once it is whole.
+    pub async fn receive_with<T>(
+        &mut self,
+        decode: impl Fn(&mut BytesMut) -> Result<Option<T>>,
+    ) -> Result<T> {
         loop {
-            match Packet::read(&mut self.unread, PACKET_BYTES_MAX) {
-                Err(rumqttc::Error::InsufficientBytes(_)) => self.unread.reserve(16 << 10),
-                outcome => return Ok(outcome?),
+            if let Some(packet) = decode(&mut self.unread)? {
+                return Ok(packet);
             }
+            self.unread.reserve(16 << 10);
             let deadline = self.heard_at + SILENCE_MAX;
             let read = timeout_at(deadline, self.stream.read_buf(&mut self.unread));
             ensure!(read.await.context(SILENT)?? > 0, "the broker has closed the connection");

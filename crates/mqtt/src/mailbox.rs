@@ -96,6 +96,21 @@ impl Mailbox {
         }
     }
 
+    pub fn report_repeat(&self, topic: &str) {
+        note!(
+            "error: the broker retains an earlier message of {topic:?} again, and does not tell its uptime. \
+             The slot takes that message, which is wrong if the broker has crashed. Let this user read \
+             $SYS/broker/uptime."
+        );
+    }
+
+    pub fn report_unlisted(&self) {
+        note!(
+            "error: the broker may have dropped retained messages behind one that is too large, and did not \
+             list them over MQTT 5. Narrow --topic to leave that one out."
+        );
+    }
+
     pub fn report_unfollowed(&self, topic: &str) {
         if !std::mem::replace(&mut self.state().has_too_many_topics, true) {
             note!(

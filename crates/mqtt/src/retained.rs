@@ -6,22 +6,24 @@
 
 use std::collections::HashSet;
 
+use crate::memory::Arrival;
+
 /// Stands for a payload.
 pub(crate) type Fingerprint = u64;
 /// That of an empty payload. It also stands for no retained message, since an empty one clears it.
 pub(crate) const EMPTY: Fingerprint = 0;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     News,
     Known,
-    /// It came before the newest message. Whether it has been sent once more, nothing can tell.
+    /// It came before the newest message. It may also have been sent once more.
     Earlier,
 }
 
 #[derive(Default)]
 pub(crate) struct Retained {
-    newest: Fingerprint,
+    newest: Arrival,
     /// What the broker last said that it retains.
     held: Fingerprint,
     /// That was the newest message then, so the topic's device has its messages retained.
@@ -33,33 +35,45 @@ pub(crate) struct Retained {
 
 impl Retained {
     /// For a message that an earlier run has left in the slot.
-    pub fn inherited(newest: Fingerprint, was_retained: bool) -> Self {
-        let held = if was_retained { newest } else { EMPTY };
+    pub fn inherited(newest: Arrival, was_retained: bool) -> Self {
+        let held = if was_retained { newest.0 } else { EMPTY };
         Self { newest, held, is_kept: was_retained, ..Self::default() }
     }
 
-    pub fn note_live(&mut self, payload: Fingerprint) {
-        self.newest = payload;
+    pub fn note_live(&mut self, payload: Fingerprint, now_ms: u64) {
+        self.newest = (payload, Some(now_ms));
         self.live.insert(payload);
     }
 
-    /// Takes what the broker retains now. That is no news unless a message `may_be_missed`.
-    pub fn judge(&mut self, payload: Fingerprint, may_be_missed: bool) -> Verdict {
+    /// Judges what the broker retains now. That is no news unless a message `may_be_missed`.
+    pub fn judge(&self, payload: Fingerprint, may_be_missed: bool) -> Verdict {
         let may_have_come =
             payload == self.held || self.live.contains(&payload) || self.has_forgotten;
-        let verdict = match payload {
-            _ if payload == self.newest => Verdict::Known,
+        match payload {
+            _ if payload == self.newest.0 => Verdict::Known,
             EMPTY if may_be_missed && self.is_kept => Verdict::News,
             // The broker may only have lost an older message than the newest.
             EMPTY if may_be_missed && self.is_held() => Verdict::Earlier,
             _ if may_be_missed && !may_have_come => Verdict::News,
             EMPTY => Verdict::Known,
             _ => Verdict::Earlier,
-        };
-        let newest = if verdict == Verdict::News { payload } else { self.newest };
-        let is_kept = payload == newest && payload != EMPTY;
+        }
+    }
+
+    /// Takes what the broker retains now.
+    pub fn settle(&mut self, payload: Fingerprint, verdict: Verdict) {
+        let newest = if verdict == Verdict::News { (payload, None) } else { self.newest };
+        let is_kept = payload == newest.0 && payload != EMPTY;
         *self = Self { newest, held: payload, is_kept, ..Self::default() };
-        verdict
+    }
+
+    pub fn newest(&self) -> Arrival {
+        self.newest
+    }
+
+    /// The broker is known to retain an earlier message than the newest.
+    pub fn lags(&self) -> bool {
+        self.is_held() && !self.is_kept && self.live.is_empty()
     }
 
     pub fn is_held(&self) -> bool {
@@ -72,6 +86,11 @@ impl Retained {
 
     pub fn remembered(&self) -> usize {
         self.live.len()
+    }
+
+    /// The topic's past is not known, so any retained message may be an earlier one.
+    pub fn distrust(&mut self) {
+        self.has_forgotten = true;
     }
 
     /// Frees memory. The next retained message could then be any that has come.
@@ -92,8 +111,11 @@ mod tests {
         for (retained_at_last, verdict) in [(OFF, Verdict::Earlier), (ON, Verdict::News)] {
             let mut retained = Retained::default();
             assert_eq!(retained.judge(OFF, true), Verdict::News);
-            retained.note_live(ON);
-            assert_ne!(retained.judge(retained_at_last, true), Verdict::News);
+            retained.settle(OFF, Verdict::News);
+            retained.note_live(ON, 1);
+            let last = retained.judge(retained_at_last, true);
+            assert_ne!(last, Verdict::News);
+            retained.settle(retained_at_last, last);
             assert_eq!(retained.judge(OFF, true), verdict);
         }
     }
@@ -101,8 +123,8 @@ mod tests {
     #[test]
     fn a_forgotten_payload_does_not_come_back() {
         let mut retained = Retained::default();
-        retained.note_live(OFF);
-        retained.note_live(ON);
+        retained.note_live(OFF, 1);
+        retained.note_live(ON, 2);
         retained.forget();
         assert_eq!(retained.judge(OFF, true), Verdict::Earlier);
     }

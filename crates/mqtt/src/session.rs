@@ -7,10 +7,12 @@
 //! - A narrow one takes a few topics by name. It follows their live messages, so that little is
 //!   [in doubt](crate::retained) when a connection ends. Unchanged topics are not fetched again.
 //!
-//! Call [`Session::begin`] for each connection, and then `handle` and `tick`. Empty `outputs` after each.
+//! What a survey cannot tell, an [`Errand`] finds out.
+//!
+//! Call [`Session::begin`] for each connection, and then `handle`, `handle_outcome` and `tick`. Empty
+//! `outputs` after each.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, RandomState};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use anyhow::{Result, ensure};
@@ -18,15 +20,20 @@ use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonC
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::backlog::Backlog;
+use crate::memory::{Arrival, Fact, Memory, hash, hash_json};
 use crate::retained::{EMPTY, Fingerprint, Retained, Verdict};
 use crate::value::{Message, Topics};
 
 /// For the topics that are followed, each of which takes its name and [`TOPIC_BYTES`].
 const FOLLOWED_BYTES_MAX: usize = 16 << 20;
 const TOPIC_BYTES: usize = 200;
+pub(crate) const TOPICS_MAX: usize = FOLLOWED_BYTES_MAX / TOPIC_BYTES;
 const REMEMBERED_MESSAGES_MAX: usize = 1 << 20;
 /// Some brokers take no more filters in one subscription. So few answers also make no backlog.
 const NARROW_TOPICS_MAX: usize = 8;
+/// So many of a topic's messages in a tick are each surveyed at once, if they have at most so many bytes.
+const PROMPT_MESSAGES_MAX: usize = 4;
+const PROMPT_BYTES_MAX: usize = 1 << 10;
 /// What full surveys may cost in a tick, beyond as many bytes as the live messages take.
 const SURVEY_BYTES_A_TICK: usize = 64 << 10;
 /// A survey ends by unsubscribing, which needs a filter even if there is none to give up.
@@ -34,6 +41,8 @@ const NO_FILTER: &str = "stillframe/survey";
 
 pub(crate) enum Output {
     Send(Packet),
+    /// One runs at a time. It ends with its [`Outcome`], or with the connection.
+    Run(Errand),
     Subscribed,
     /// A topic's newest message.
     News(String, Message),
@@ -45,13 +54,41 @@ pub(crate) enum Output {
     Doubt(String),
     /// This topic is one too many to follow.
     Unfollowed(String),
+    /// This topic has gone back to an earlier payload, at a broker that may have crashed.
+    Repeat(String),
+    /// Topics may be missing, and their names are not known.
+    Unlisted,
+}
+
+pub(crate) enum Errand {
+    /// Have the broker queue the messages of these topics from now on, in a session that it keeps. What it
+    /// retains of them is old, so a survey would not show that the same has been sent again.
+    Watch(Vec<String>),
+    /// Ask whether the broker has run since this time, and what it has queued.
+    Inquire { since_ms: u64, has_queue: bool },
+    /// Name the retained topics of these filters, without the huge messages that make the broker drop others.
+    List(Vec<String>),
+}
+
+pub(crate) enum Outcome {
+    Watched(bool),
+    Inquired(Outage),
+    Listed(Option<Vec<String>>),
+}
+
+/// What happened while the bridge was away.
+pub(crate) struct Outage {
+    pub started_by_ms: Option<u64>,
+    pub queued: Vec<Publish>,
 }
 
 #[derive(Default)]
 pub(crate) struct Session {
     pub outputs: Vec<Output>,
+    pub memory: Memory,
     filters: Vec<String>,
-    hasher: RandomState,
+    /// When the last packet came.
+    heard_ms: u64,
     topics: BTreeMap<String, Topic>,
     followed_bytes: usize,
     link: Link,
@@ -66,6 +103,11 @@ struct Topic {
     is_heard: bool,
     /// It has had none since the last full survey began, so its retained message may have been cleared.
     is_missing: bool,
+    /// If it has not been surveyed on this connection: when the broker last had what `retained` says.
+    unseen_since_ms: Option<u64>,
+    /// An earlier run did not learn that its newest message was retained, so any earlier one may still be.
+    is_unconfirmed: bool,
+    live_this_tick: usize,
 }
 
 /// All that ends with a connection.
@@ -84,10 +126,23 @@ struct Link {
     last_asked: String,
     /// Those that must wait for the next tick, each with whether it is due then.
     resting: BTreeMap<String, bool>,
+    /// Those that the broker would not let it ask about by name. The next full survey does that instead.
+    refused: BTreeSet<String>,
+    refuses_names: bool,
+    has_errand: bool,
+    /// The topics of the [`Errand::Watch`] that runs, each with its newest message.
+    watching: Vec<(String, Arrival)>,
+    /// The topics that cannot be judged until the `outage` is known.
+    undecided: BTreeSet<String>,
+    outage: Option<Outage>,
+    has_had_oversized: bool,
+    /// Once a backlog has followed an oversized message: whether an [`Errand::List`] has yet to begin.
+    needs_list: Option<bool>,
 }
 
 struct Survey {
-    /// A full one has none.
+    is_full: bool,
+    /// Those for which no answer means that nothing is retained.
     topics: Vec<String>,
     /// A tick's ping has followed it, whose answer cannot overtake its end.
     is_chased: bool,
@@ -95,25 +150,35 @@ struct Survey {
 }
 
 impl Session {
-    /// `saved` is what an earlier run has left in the slot.
-    pub fn new(filters: Vec<String>, saved: &Topics) -> Self {
-        let mut session = Self { filters, ..Self::default() };
-        for (name, message) in saved {
-            let retained = Retained::inherited(session.fingerprint(message), message.is_retained);
-            session.topics.insert(name.clone(), Topic { retained, ..Topic::default() });
-        }
-        session
+    /// `saved` is what an earlier run has left in the slot, and `memory` what it had learnt.
+    pub fn new(filters: Vec<String>, saved: &Topics, memory: Memory) -> Self {
+        let inherit = |(name, message): (&String, &Message)| {
+            let newest = (fingerprint(message), message.at_ms);
+            let recall = |fact: fn(Arrival) -> Fact| memory.recall(name, fact(newest));
+            let mut retained = Retained::inherited(newest, message.is_retained);
+            if !message.is_retained && recall(Fact::Came).is_none() {
+                retained.distrust();
+            }
+            let is_unconfirmed = recall(Fact::Retained).is_none();
+            let unseen_since_ms = recall(Fact::Retained).or(recall(Fact::Watched));
+            (name.clone(), Topic { retained, is_unconfirmed, unseen_since_ms, ..Topic::default() })
+        };
+        Self { filters, topics: saved.iter().map(inherit).collect(), memory, ..Self::default() }
     }
 
     /// The broker has accepted a new connection.
     pub fn begin(&mut self) {
         self.link = Link { needs_full_survey: true, ..Link::default() };
-        self.topics.values_mut().for_each(|topic| topic.is_heard = false);
+        for topic in self.topics.values_mut() {
+            topic.is_heard = false;
+            topic.unseen_since_ms.get_or_insert(self.heard_ms);
+        }
         self.survey();
     }
 
     /// Fails if the broker refuses one of the filters.
     pub fn handle(&mut self, packet: Packet, now_ms: u64) -> Result<()> {
+        self.heard_ms = now_ms;
         match packet {
             Packet::Publish(message) => {
                 self.measure(&message);
@@ -125,7 +190,7 @@ impl Session {
                 self.link.backlog.note_answer();
                 let is_drained = !self.link.backlog.is_measuring();
                 if let Some(lost) = self.link.survey.take_if(|it| it.is_chased && is_drained) {
-                    self.link.needs_full_survey |= lost.topics.is_empty();
+                    self.link.needs_full_survey |= lost.is_full;
                     lost.topics.iter().for_each(|topic| self.link.ask_about(topic));
                 }
             }
@@ -133,6 +198,29 @@ impl Session {
         }
         self.survey();
         Ok(())
+    }
+
+    pub fn handle_outcome(&mut self, outcome: Outcome, now_ms: u64) {
+        let link = &mut self.link;
+        link.has_errand = false;
+        match outcome {
+            Outcome::Watched(true) => {
+                for (name, newest) in link.watching.drain(..) {
+                    self.memory.note(&name, Fact::Watched(newest), now_ms);
+                }
+            }
+            // `watching` stays, so the same is not tried again on this connection.
+            Outcome::Watched(false) => {}
+            Outcome::Inquired(outage) => {
+                link.outage = Some(outage);
+                link.due.append(&mut link.undecided);
+            }
+            Outcome::Listed(Some(names)) => {
+                link.due.extend(names.into_iter().filter(|it| !self.topics.contains_key(it)));
+            }
+            Outcome::Listed(None) => self.outputs.push(Output::Unlisted),
+        }
+        self.survey();
     }
 
     /// Call it every few seconds. Its ping keeps the connection alive.
@@ -149,6 +237,31 @@ impl Session {
         }
         self.ping();
         self.survey();
+        self.watch();
+        self.topics.values_mut().for_each(|topic| topic.live_this_tick = 0);
+    }
+
+    /// Has the broker watch the quiet topics whose retained messages are old. Busy ones soon speak again.
+    fn watch(&mut self) {
+        let lagging = || self.topics.iter().filter(|(_, topic)| topic.retained.lags());
+        // A new watch empties the queue, which a topic may yet need.
+        let is_awaited = lagging().any(|(_, topic)| topic.unseen_since_ms.is_some());
+        let quiet = lagging().filter(|(_, topic)| topic.live_this_tick <= 1 && !topic.is_oversized);
+        let quiet = Vec::from_iter(quiet.map(|(name, it)| (name.clone(), it.retained.newest())));
+        let is_done = quiet == self.link.watching || quiet.iter().all(|it| self.is_watched(&it.0));
+        if !(is_awaited || is_done || self.link.has_errand) {
+            self.run(Errand::Watch(quiet.iter().map(|(name, _)| name.clone()).collect()));
+            self.link.watching = quiet;
+        }
+    }
+
+    fn is_watched(&self, name: &str) -> bool {
+        self.memory.recall(name, Fact::Watched(self.topics[name].retained.newest())).is_some()
+    }
+
+    fn run(&mut self, errand: Errand) {
+        self.link.has_errand = true;
+        self.outputs.push(Output::Run(errand));
     }
 
     fn ping(&mut self) {
@@ -165,7 +278,8 @@ impl Session {
             self.outputs.push(Output::Subscribed);
         } else if codes.contains(&SubscribeReasonCode::Failure) {
             // Its rules allow the filters, but not a topic's own name.
-            (self.link.survey, self.link.needs_full_survey) = (None, true);
+            self.link.refused.extend(self.link.survey.take().into_iter().flat_map(|it| it.topics));
+            (self.link.refuses_names, self.link.needs_full_survey) = (true, true);
         }
         Ok(())
     }
@@ -175,13 +289,15 @@ impl Session {
         let (link, bytes) = (&mut self.link, message.size());
         if !message.retain {
             link.owed_bytes = link.owed_bytes.saturating_sub(bytes);
-        } else if link.survey.as_ref().is_none_or(|survey| survey.topics.is_empty()) {
+        } else if link.survey.as_ref().is_none_or(|survey| survey.is_full) {
             link.owed_bytes += bytes;
         }
+        link.has_had_oversized |= message.retain && message.payload.len() > VALUE_BYTES_MAX;
         if let Some(is_live) = link.backlog.note_message(bytes, !message.retain) {
             link.has_had_backlog = true;
             // A full survey that is a backlog by itself would only be one again.
             link.needs_full_survey |= is_live;
+            link.needs_list = link.needs_list.or(link.has_had_oversized.then_some(true));
             link.survey.iter_mut().for_each(|survey| survey.may_lack_answers = true);
         }
         if link.backlog.needs_ping() {
@@ -199,42 +315,117 @@ impl Session {
             self.followed_bytes += name.len() + TOPIC_BYTES;
         }
         let fits = payload.len() <= VALUE_BYTES_MAX;
-        let mut message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
-        let fingerprint = match &message {
-            Some(message) => self.fingerprint(message),
-            None => self.hasher.hash_one(&payload),
-        };
+        let message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
+        let fingerprint = message.as_ref().map_or_else(|| hash(&payload), fingerprint);
         let topic = self.topics.entry(name.clone()).or_default();
-        let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
-        (topic.is_heard, topic.is_missing) = (true, false);
-        let was_kept = topic.retained.is_kept();
-        let verdict = if retain {
+        topic.is_missing = false;
+        let is_news = if retain {
             topic.is_oversized = !fits;
-            topic.retained.judge(fingerprint, may_be_missed)
+            let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
+            self.handle_retained(&name, fingerprint, may_be_missed)
         } else {
-            topic.retained.note_live(fingerprint);
+            let before = topic.retained.newest();
+            topic.retained.note_live(fingerprint, now_ms);
+            topic.is_heard = true;
+            topic.live_this_tick += 1;
+            let is_cheap =
+                topic.live_this_tick <= PROMPT_MESSAGES_MAX && payload.len() <= PROMPT_BYTES_MAX;
             if fits && !topic.is_oversized {
+                if is_cheap && topic.retained.is_held() {
+                    self.link.resting.remove(&name);
+                }
                 self.link.ask_about(&name);
             }
-            Verdict::News
+            self.remember_news(&name, before);
+            true
         };
-        let is_kept = topic.retained.is_kept();
-        message.iter_mut().for_each(|it| it.is_retained |= is_kept);
-        self.outputs.extend((is_kept != was_kept).then(|| Output::Retains(name.clone(), is_kept)));
-        self.outputs.extend(match (verdict, message) {
-            (Verdict::Known, _) => None,
-            (Verdict::Earlier, _) => Some(Output::Doubt(name)),
-            (Verdict::News, Some(message)) => Some(Output::News(name, message)),
-            (Verdict::News, None) => Some(Output::TooLarge(name, payload.len())),
-        });
+        let is_kept = self.topics[&name].retained.is_kept();
+        self.outputs.extend(is_news.then(|| match message {
+            Some(mut message) => {
+                message.is_retained |= is_kept;
+                Output::News(name, message)
+            }
+            None => Output::TooLarge(name, payload.len()),
+        }));
     }
 
-    fn fingerprint(&self, message: &Message) -> Fingerprint {
-        if message.is_empty() { EMPTY } else { self.hasher.hash_one(message.payload()) }
+    /// Takes what the broker retains of a topic now, and says whether that is news.
+    fn handle_retained(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> bool {
+        let Some(verdict) = self.judge(name, payload, may_be_missed) else {
+            self.link.undecided.insert(name.into());
+            return false;
+        };
+        let topic = self.topics.entry(name.into()).or_default();
+        let (before, was_kept) = (topic.retained.newest(), topic.retained.is_kept());
+        topic.retained.settle(payload, verdict);
+        (topic.unseen_since_ms, topic.is_unconfirmed) = (None, false);
+        topic.is_heard |= payload != EMPTY;
+        let (newest, is_kept) = (topic.retained.newest(), topic.retained.is_kept());
+        self.outputs.extend((is_kept != was_kept).then(|| Output::Retains(name.into(), is_kept)));
+        match verdict {
+            Verdict::News => self.remember_news(name, before),
+            Verdict::Earlier => self.outputs.push(Output::Doubt(name.into())),
+            Verdict::Known => {}
+        }
+        if payload != EMPTY {
+            let fact = if is_kept { Fact::Retained(newest) } else { Fact::Replaced(payload) };
+            self.memory.note(name, fact, self.heard_ms);
+        }
+        verdict == Verdict::News
     }
 
-    /// Begins the next survey, if one is due.
+    /// There is no verdict while it rests on an outage that is not yet known.
+    fn judge(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> Option<Verdict> {
+        let topic = &self.topics[name];
+        let verdict = topic.retained.judge(payload, may_be_missed);
+        let is_repeat = || self.memory.recall(name, Fact::Replaced(payload)).is_some();
+        let is_open = verdict != Verdict::Known && payload != EMPTY && may_be_missed;
+        let Some(since_ms) = topic.unseen_since_ms.filter(|_| is_open && is_repeat()) else {
+            return Some(verdict);
+        };
+        // An earlier payload is back. If the broker had replaced it, only a crash or a device brings it back.
+        let was_replaced = verdict == Verdict::News && !topic.is_unconfirmed;
+        if !was_replaced && !self.is_watched(name) {
+            return Some(Verdict::Earlier);
+        }
+        let outage = self.link.outage.as_ref()?;
+        // A clock that has gone back dates nothing.
+        let has_restarted =
+            outage.started_by_ms.map(|it| it >= since_ms || self.heard_ms < since_ms);
+        let is_resent = (outage.queued.iter())
+            .any(|it| it.topic == name && fingerprint(&Message::new(&it.payload, None)) == payload);
+        if has_restarted == Some(true) || !(was_replaced || is_resent) {
+            return Some(Verdict::Earlier);
+        }
+        self.outputs
+            .extend((has_restarted.is_none() && was_replaced).then(|| Output::Repeat(name.into())));
+        Some(Verdict::News)
+    }
+
+    fn remember_news(&mut self, name: &str, (before, _): Arrival) {
+        let newest = self.topics[name].retained.newest();
+        if ![EMPTY, newest.0].contains(&before) {
+            self.memory.note(name, Fact::Replaced(before), self.heard_ms);
+        }
+        self.memory.note(name, Fact::Came(newest), self.heard_ms);
+    }
+
+    fn begin_errand(&mut self) {
+        if !self.link.undecided.is_empty() {
+            let unseen = self.topics.values().filter_map(|topic| topic.unseen_since_ms);
+            let since_ms = unseen.filter(|&it| it > 0).min().unwrap_or_default();
+            let has_queue = self.topics.keys().any(|name| self.is_watched(name));
+            self.run(Errand::Inquire { since_ms, has_queue });
+        } else if self.link.needs_list.as_mut().is_some_and(std::mem::take) {
+            self.run(Errand::List(self.filters.clone()));
+        }
+    }
+
+    /// Begins the next errand and the next survey, if any are due.
     fn survey(&mut self) {
+        if !self.link.has_errand {
+            self.begin_errand();
+        }
         let link = &mut self.link;
         let is_full = link.needs_full_survey && link.owed_bytes == 0;
         if link.survey.is_some() || !is_full && link.due.is_empty() {
@@ -243,6 +434,10 @@ impl Session {
         let mut topics = Vec::new();
         if is_full {
             link.needs_full_survey = false;
+            // A retained message counts as cleared only when a second survey lacks it.
+            let is_clear = |it: &Topic| it.is_missing || !it.retained.is_held();
+            let refused = std::mem::take(&mut link.refused).into_iter();
+            topics.extend(refused.filter(|name| self.topics.get(name).is_some_and(is_clear)));
             self.topics.values_mut().for_each(|topic| topic.is_missing = true);
         } else {
             topics.extend(std::iter::from_fn(|| link.take_due()).take(NARROW_TOPICS_MAX));
@@ -252,42 +447,52 @@ impl Session {
         let wish = |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
         let filters = if is_full { &self.filters } else { &topics }.iter().map(wish).collect();
         let subscribe = Subscribe { pkid: link.next_id(), filters };
-        let borrowed = topics.iter().cloned().chain([NO_FILTER.into()]);
-        let borrowed = borrowed.filter(|it| !self.filters.contains(it)).take(topics.len().max(1));
+        let names = if is_full { &[][..] } else { &topics };
+        let borrowed = names.iter().cloned().chain([NO_FILTER.into()]);
+        let borrowed = borrowed.filter(|it| !self.filters.contains(it)).take(names.len().max(1));
         let unsubscribe = Unsubscribe { pkid: link.next_id(), topics: borrowed.collect() };
         let packets = [Packet::Subscribe(subscribe), Packet::Unsubscribe(unsubscribe)];
         self.outputs.extend(packets.map(Output::Send));
-        link.survey = Some(Survey { topics, is_chased: false, may_lack_answers: false });
+        link.survey = Some(Survey { is_full, topics, is_chased: false, may_lack_answers: false });
     }
 
     fn end_survey(&mut self) {
         let Some(survey) = self.link.survey.take() else { return };
-        if survey.topics.is_empty() {
-            // A broker may send what it retains a little late, so the second look waits for a tick.
-            let is_unclear = |topic: &Topic| {
-                topic.is_missing && topic.retained.is_held()
-                    || survey.may_lack_answers && !topic.is_oversized
-            };
-            let unclear = self.topics.iter().filter(|(_, topic)| is_unclear(topic));
-            return self.link.resting.extend(unclear.map(|(name, _)| (name.clone(), true)));
-        }
-        for name in survey.topics {
+        for name in &survey.topics {
             let topic = self.topics.entry(name.clone()).or_default();
-            if survey.may_lack_answers {
-                self.link.ask_about(&name);
+            let is_held = topic.retained.is_held();
+            if survey.may_lack_answers && survey.is_full {
+                // Another would be no better.
+                self.outputs
+                    .extend((topic.is_missing && is_held).then(|| Output::Doubt(name.clone())));
+            } else if survey.may_lack_answers {
+                self.link.ask_about(name);
             } else if std::mem::take(&mut topic.is_missing) {
-                self.outputs.push(Output::Retains(name.clone(), false));
-                self.outputs.extend(match topic.retained.judge(EMPTY, true) {
-                    Verdict::News => Some(Output::News(name, Message::new(b"", None))),
-                    Verdict::Earlier => Some(Output::Doubt(name)),
-                    Verdict::Known => None,
-                });
-            } else if !topic.retained.is_held() && !self.link.will_ask_about(&name) {
+                if self.handle_retained(name, EMPTY, true) {
+                    self.outputs.push(Output::News(name.clone(), Message::new(b"", None)));
+                }
+            } else if !is_held && !self.link.will_ask_about(name) {
                 // None of its live messages was retained.
-                topic.retained.judge(EMPTY, false);
+                self.handle_retained(name, EMPTY, false);
             }
         }
+        if survey.is_full {
+            // A broker may send what it retains a little late, so the second look waits for a tick.
+            let looks_at_all = survey.may_lack_answers && !self.link.refuses_names;
+            let is_unclear = |(name, topic): &(&String, &Topic)| {
+                topic.is_missing
+                    && topic.retained.is_held()
+                    && survey.topics.binary_search(name).is_err()
+                    || looks_at_all && !topic.is_oversized
+            };
+            let unclear = self.topics.iter().filter(is_unclear);
+            self.link.resting.extend(unclear.map(|(name, _)| (name.clone(), true)));
+        }
     }
+}
+
+fn fingerprint(message: &Message) -> Fingerprint {
+    if message.is_empty() { EMPTY } else { hash_json(&message.payload()) }
 }
 
 impl Link {
@@ -311,7 +516,9 @@ impl Link {
     }
 
     fn will_ask_about(&self, topic: &str) -> bool {
-        self.due.contains(topic) || self.resting.get(topic) == Some(&true)
+        self.due.contains(topic)
+            || self.undecided.contains(topic)
+            || self.resting.get(topic) == Some(&true)
     }
 }
 

@@ -44,7 +44,7 @@ pub(crate) fn empty_bytes() -> usize {
 #[derive(Clone, Default)]
 pub(crate) struct Message {
     /// When it came. One that the broker had retained can be of any age, so it has no time.
-    at_ms: Option<u64>,
+    pub at_ms: Option<u64>,
     json: Option<Box<RawValue>>,
     text: Option<String>,
     base64: Option<String>,

@@ -1,4 +1,4 @@
-//! A session against a model of a broker, with seeded cuts, backlogs, restarts and cleared messages.
+//! A session against a model of a broker, with seeded cuts, backlogs, crashes, restarts and cleared messages.
 
 use std::collections::VecDeque;
 
@@ -6,6 +6,7 @@ use rumqttc::{SubAck, UnsubAck};
 
 use super::*;
 use crate::filter::matches;
+use crate::memory::Note;
 use crate::value::{decode, encode_now};
 
 /// Like Mosquitto, the model drops any packet that finds its queue full.
@@ -24,6 +25,17 @@ struct World {
     queue_shortfall: usize,
     dropped: usize,
     fetched: BTreeMap<String, usize>,
+    now_ms: u64,
+    diary: Vec<Note>,
+    errand: Option<Errand>,
+    started_ms: u64,
+    /// The topics and the queue of the session that the broker keeps.
+    watched: (Vec<String>, Vec<Publish>),
+    /// What a crash brings back.
+    saved: (BTreeMap<String, String>, (Vec<String>, Vec<Publish>)),
+    refuses_names: bool,
+    /// It has no uptime, no lasting sessions and no MQTT 5.
+    is_plain: bool,
 }
 
 impl World {
@@ -35,8 +47,39 @@ impl World {
     }
 
     fn restart_bridge(&mut self) {
-        self.session = Session::new(vec!["#".into()], &decode(&encode_now(&self.slot, true)));
+        let saved = decode(&encode_now(&self.slot, true));
+        self.session = Session::new(vec!["#".into()], &saved, Memory::new(&self.diary));
         self.cut();
+    }
+
+    fn save_broker(&mut self) {
+        self.saved = (self.retained.clone(), self.watched.clone());
+    }
+
+    fn crash_broker(&mut self) {
+        (self.retained, self.watched) = self.saved.clone();
+        self.started_ms = self.now_ms;
+        self.cut();
+    }
+
+    fn run_errand(&mut self) {
+        let outcome = match self.errand.take() {
+            None => return,
+            Some(Errand::Watch(topics)) => {
+                self.watched = (if self.is_plain { Vec::new() } else { topics }, Vec::new());
+                Outcome::Watched(!self.is_plain)
+            }
+            Some(Errand::Inquire { .. }) => {
+                let started_by_ms = (!self.is_plain).then_some(self.started_ms);
+                Outcome::Inquired(Outage { started_by_ms, queued: self.watched.1.split_off(0) })
+            }
+            Some(Errand::List(_)) => {
+                let small = self.retained.iter().filter(|(_, it)| it.len() <= VALUE_BYTES_MAX);
+                Outcome::Listed((!self.is_plain).then(|| small.map(|it| it.0.clone()).collect()))
+            }
+        };
+        self.session.handle_outcome(outcome, self.now_ms);
+        self.collect();
     }
 
     /// Loses all that is on its way. The next connection subscribes when the broker next reads.
@@ -44,6 +87,7 @@ impl World {
         self.to_broker.clear();
         self.to_bridge.clear();
         self.subscriptions.clear();
+        self.errand = None;
         self.session.begin();
         self.collect();
     }
@@ -65,6 +109,10 @@ impl World {
             self.retained.insert(topic.into(), payload.into());
             self.retained.retain(|_, payload| !payload.is_empty());
         }
+        if self.watched.0.iter().any(|it| it == topic) {
+            self.watched.1.retain(|it| it.topic != topic);
+            self.watched.1.push(Publish::new(topic, QoS::AtLeastOnce, payload));
+        }
         if self.subscriptions.iter().any(|filter| matches(filter, topic)) {
             self.queue_message(topic, payload, false);
         }
@@ -76,6 +124,10 @@ impl World {
 
     fn broker_reads(&mut self) {
         match self.to_broker.pop_front() {
+            Some(Packet::Subscribe(wish)) if self.refuses_names && wish.filters[0].path != "#" => {
+                let codes = vec![SubscribeReasonCode::Failure; wish.filters.len()];
+                self.queue(Packet::SubAck(SubAck::new(wish.pkid, codes)));
+            }
             Some(Packet::Subscribe(wish)) => {
                 let codes = vec![SubscribeReasonCode::Success(QoS::AtMostOnce); wish.filters.len()];
                 self.queue(Packet::SubAck(SubAck::new(wish.pkid, codes)));
@@ -101,7 +153,8 @@ impl World {
 
     fn bridge_reads(&mut self) {
         if let Some(packet) = self.to_bridge.pop_front() {
-            self.session.handle(packet, 1).unwrap();
+            self.now_ms += 1;
+            self.session.handle(packet, self.now_ms).unwrap();
             self.collect();
         }
     }
@@ -112,6 +165,7 @@ impl World {
     }
 
     fn collect(&mut self) {
+        self.diary.append(&mut self.session.memory.unsaved);
         for output in std::mem::take(&mut self.session.outputs) {
             match output {
                 Output::Send(packet) => self.to_broker.push_back(packet),
@@ -119,7 +173,9 @@ impl World {
                 Output::Retains(topic, is_retained) => {
                     self.slot.entry(topic).and_modify(|it| it.is_retained = is_retained);
                 }
-                Output::Doubt(topic) => drop(self.doubts.insert(topic)),
+                Output::Doubt(topic) | Output::Repeat(topic) => drop(self.doubts.insert(topic)),
+                Output::Unlisted => drop(self.doubts.insert("#".into())),
+                Output::Run(errand) => assert!(self.errand.replace(errand).is_none()),
                 _ => {}
             }
         }
@@ -127,9 +183,10 @@ impl World {
 
     fn drain(&mut self) {
         for _ in 0..100_000 {
-            if self.to_broker.is_empty() && self.to_bridge.is_empty() {
+            if self.to_broker.is_empty() && self.to_bridge.is_empty() && self.errand.is_none() {
                 return;
             }
+            self.run_errand();
             self.broker_reads();
             self.bridge_reads();
         }
@@ -154,8 +211,9 @@ impl World {
 #[test]
 fn each_topic_ends_at_its_newest_message_and_never_goes_back() {
     let (mut dropped, mut cleared) = (0, 0);
-    for seed in 0..1500 {
+    for seed in 0..1800 {
         let (mut dice, mut world) = (fastrand::Rng::with_seed(seed), World::connected());
+        world.refuses_names = seed >= 1500;
         let mut highest = BTreeMap::<_, String>::new();
         for step in 0..dice.usize(..300) {
             let payload = format!("m{step:03}");
@@ -167,15 +225,8 @@ fn each_topic_ends_at_its_newest_message_and_never_goes_back() {
                 5..9 => world.publish("kept", &payload, true),
                 9..15 => world.publish("mixed", &payload, dice.bool()),
                 15..19 => world.publish("switch", ["on", "off"][dice.usize(..2)], true),
-                // A new process knows only the slot, which does not say what was retained before.
-                19 if world
-                    .retained
-                    .get("mixed")
-                    .is_none_or(|it| **it >= *world.shown("mixed")) =>
-                {
-                    world.restart_bridge();
-                }
-                19..40 => world.broker_reads(),
+                19 => world.restart_bridge(),
+                20..40 => world.broker_reads(),
                 _ => world.bridge_reads(),
             }
             for topic in ["kept", "mixed"] {
@@ -322,4 +373,146 @@ fn a_broker_that_loses_an_older_message_does_not_empty_the_topic() {
     world.cut();
     world.settle();
     assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("fault", true));
+}
+
+/// Both topics are retained by chance, and `state` has few payloads. A payload that a topic has never
+/// shown may come from any time, since nothing dates it.
+#[test]
+fn no_crash_of_the_broker_or_the_bridge_brings_back_what_a_topic_has_shown() {
+    let (mut set_back, mut followed) = (0, 0);
+    let payloads = Vec::from_iter((0..300).map(|step| format!("m{step}")));
+    for seed in 0..1500 {
+        let (mut dice, mut world) = (fastrand::Rng::with_seed(seed), World::connected());
+        // Each topic's messages, how many of them the slot has passed, and what it has shown.
+        let mut pasts = ["rising", "state"].map(|it| (it, vec!["", "first"], 0, BTreeSet::new()));
+        pasts.iter().for_each(|(topic, ..)| world.publish(topic, "first", true));
+        world.save_broker();
+        for rising in &payloads[..dice.usize(..300)] {
+            match dice.u8(..40) {
+                0 => world.cut(),
+                1 => world.restart_bridge(),
+                2 => world.save_broker(),
+                3 => world.crash_broker(),
+                4 | 5 => world.settle(),
+                6 | 7 => world.tick(),
+                8 | 9 => world.run_errand(),
+                10..16 => {
+                    let (which, state) =
+                        (dice.usize(..2), ["on", "off", "asleep"][dice.usize(..3)]);
+                    let ((topic, sent, ..), payload) = (&mut pasts[which], [rising, state][which]);
+                    sent.push(payload);
+                    world.publish(topic, payload, dice.bool());
+                }
+                16..28 => world.broker_reads(),
+                _ => world.bridge_reads(),
+            }
+            for (topic, sent, passed, known) in &mut pasts {
+                let shown = world.shown(topic);
+                let from = if known.insert(shown.to_owned()) { 0 } else { *passed };
+                let ahead = sent[from..].iter().position(|it| *it == shown);
+                *passed = from + ahead.unwrap_or_else(|| panic!("seed {seed}: {topic} went back"));
+            }
+        }
+        world.settle();
+        for (topic, retained) in &world.retained {
+            let is_followed = world.shown(topic) == retained;
+            assert!(is_followed || world.doubts.contains(topic), "seed {seed}: {topic}");
+            *if is_followed { &mut followed } else { &mut set_back } += 1;
+        }
+    }
+    assert!(set_back > 500 && followed > 500, "{set_back} set back, {followed} followed");
+}
+
+/// Publishes each message to `mode`, and lets all settle after it.
+fn after(messages: &[(&str, bool)]) -> World {
+    let mut world = World::connected();
+    for (payload, retain) in messages {
+        world.save_broker();
+        world.publish("mode", payload, *retain);
+        world.settle();
+    }
+    world
+}
+
+#[test]
+fn a_message_that_is_retained_again_in_an_outage_is_followed() {
+    for outage in [World::cut, World::restart_bridge] {
+        for was_replaced in [false, true] {
+            let mut world = after(&[("online", true), ("offline", was_replaced)]);
+            outage(&mut world);
+            world.publish("mode", "online", true);
+            world.settle();
+            assert_eq!(world.shown("mode"), "online");
+        }
+    }
+}
+
+#[test]
+fn a_broker_that_returns_with_an_older_message_is_named_and_believed_only_if_it_hides_its_uptime() {
+    for (is_plain, shown) in [(false, "0 kW"), (true, "500 kW")] {
+        let mut world = World { is_plain, ..after(&[("500 kW", true), ("0 kW", true)]) };
+        world.crash_broker();
+        for outage in [World::cut, World::restart_bridge, World::cut] {
+            outage(&mut world);
+            world.settle();
+            assert_eq!((world.shown("mode"), world.doubts.contains("mode")), (shown, true));
+        }
+    }
+}
+
+#[test]
+fn a_restart_takes_a_retained_message_only_if_it_is_new() {
+    let mut world = after(&[("idle", true)]);
+    world.publish("mode", "fault", false);
+    world.bridge_reads();
+    world.restart_bridge();
+    world.settle();
+    assert_eq!(world.shown("mode"), "fault");
+    world.restart_bridge();
+    world.publish("mode", "mended", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), "mended");
+}
+
+#[test]
+fn a_restart_with_no_diary_keeps_a_message_that_was_not_retained() {
+    let mut world = World { diary: Vec::new(), ..after(&[("idle", true), ("fault", false)]) };
+    world.restart_bridge();
+    world.settle();
+    assert_eq!(world.shown("mode"), "fault");
+}
+
+#[test]
+fn a_switch_that_changed_twice_in_the_last_tick_is_followed_through_an_outage() {
+    let mut world = World::connected();
+    for payload in ["off", "on"] {
+        world.publish("switch", payload, true);
+        world.drain();
+    }
+    world.cut();
+    world.publish("switch", "off", true);
+    world.drain();
+    assert_eq!(world.shown("switch"), "off");
+}
+
+#[test]
+fn topics_that_the_first_survey_loses_behind_a_huge_message_are_fetched_or_reported() {
+    for is_plain in [false, true] {
+        let mut world = World { is_plain, ..World::default() };
+        world.publish("image", &"x".repeat(2 * VALUE_BYTES_MAX), true);
+        (0..2 * QUEUE_PACKETS_MAX).for_each(|it| world.publish(&format!("setting{it}"), "x", true));
+        world.restart_bridge();
+        world.settle();
+        let has_all = world.slot.len() == 2 * QUEUE_PACKETS_MAX;
+        assert_eq!((has_all, world.doubts.contains("#")), (!is_plain, is_plain));
+    }
+}
+
+#[test]
+fn a_cleared_message_is_emptied_at_a_broker_that_refuses_single_topics() {
+    let mut world = World { refuses_names: true, ..after(&[("40 kW", true)]) };
+    world.cut();
+    world.publish("mode", "", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), "");
 }

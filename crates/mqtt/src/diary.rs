@@ -1,0 +1,96 @@
+//! The file that keeps the bridge's [memory](crate::memory) for its next run.
+//!
+//! It is a list of notes, of which the first holds only the bridge's name. Each stands alone, so a torn
+//! end loses only itself.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use stillframe_cli::note;
+
+use crate::memory::{Note, hash_json};
+
+pub(crate) struct Diary {
+    /// Random, and the same in every run that finds the file.
+    pub name: u64,
+    path: Option<PathBuf>,
+    /// There is none once a write has failed.
+    file: Option<Arc<File>>,
+    is_synced: bool,
+}
+
+impl Diary {
+    /// Opens the diary of the bridge between these two addresses, and returns its notes too.
+    pub fn open(broker: &str, node: &str) -> (Self, Vec<Note>) {
+        let folder = stillframe_client::floor_folder().map(|it| it.with_file_name("mqtt"));
+        Self::open_at(folder.map(|it| it.join(format!("{:016x}", hash_json(&(broker, node))))))
+    }
+
+    fn open_at(path: Option<PathBuf>) -> (Self, Vec<Note>) {
+        let bytes = path.as_ref().and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        let (name, notes) = match words.as_chunks::<3>().0 {
+            [[name, ..], notes @ ..] => (*name, notes.to_vec()),
+            [] => (fastrand::u64(..1 << 48), Vec::new()),
+        };
+        let mut diary = Self { name, path, file: None, is_synced: true };
+        diary.replace(&notes);
+        (diary, notes)
+    }
+
+    pub fn replace(&mut self, notes: &[Note]) {
+        let write = || {
+            let path = self.path.as_ref().ok_or(io::Error::other("this user has no home"))?;
+            path.parent().map(fs::create_dir_all).transpose()?;
+            let mut file = File::create(path.with_extension("new"))?;
+            file.write_all(&[encode(&[[self.name, 0, 0]]), encode(notes)].concat())?;
+            file.sync_data()?;
+            fs::rename(path.with_extension("new"), path)?;
+            Ok(Arc::new(file))
+        };
+        self.file = write().inspect_err(complain).ok();
+    }
+
+    pub fn append(&mut self, notes: &[Note]) {
+        self.is_synced &= notes.is_empty();
+        self.file.take_if(|file| file.write_all(&encode(notes)).inspect_err(complain).is_err());
+    }
+
+    /// Begins to put new notes out of a power cut's reach, unless the last sync still runs.
+    pub fn sync(&mut self) {
+        let idle = self.file.as_ref().filter(|it| !self.is_synced && Arc::strong_count(it) == 1);
+        if let Some(file) = idle.cloned() {
+            self.is_synced = true;
+            tokio::task::spawn_blocking(move || file.sync_data().inspect_err(complain));
+        }
+    }
+}
+
+fn encode(notes: &[Note]) -> Vec<u8> {
+    notes.as_flattened().iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+fn complain(error: &io::Error) {
+    note!(
+        "warning: cannot save which messages have come ({error}). The next run may not tell old retained \
+         messages from new ones. Set XDG_STATE_HOME to a folder that can be written."
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_note_spoils_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Diary::open_at(Some(folder.path().join("diary")));
+        let mut first = open().0;
+        first.append(&[[1, 2, 3]]);
+        first.file.unwrap().write_all(&[9; 11]).unwrap();
+        open().0.append(&[[4, 5, 6]]);
+        assert_eq!((open().0.name, open().1), (first.name, vec![[1, 2, 3], [4, 5, 6]]));
+    }
+}
