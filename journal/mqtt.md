@@ -29,4 +29,4 @@ Twelve bugs came mostly from guesses about what is retained, and from the librar
 
 **Three drafts were wrong.** The model found that a stale answer to a ping could end each survey and begin the next for ever, so a lost survey now waits for a tick. Reckoning with the longer `false` did not save a full light site, since the bridge learns its limit only from a refusal, so `true` is now padded. A ping after every message was needless.
 
-**What stays open.** A device that retains `online`, sends `offline` unretained, and retains `online` again in an outage looks exactly like one that sent nothing. The slot keeps `offline`, and an error names the topic. A session that the broker keeps, with QoS 1, might tell them apart, and has not been tried. Only Mosquitto was tried as a real broker. The unit tests of the new modules cannot run on the old code, so for their bugs only the testers' scripts were seen to fail.
+**What stays open.** A device that retains `online`, sends `offline` unretained, and retains `online` again in an outage looks exactly like one that sent nothing. The slot keeps `offline`, and an error names the topic. [A session that the broker keeps](bugs/mqtt-retained-again.md) was tried, and lost. Only Mosquitto was tried as a real broker. The unit tests of the new modules cannot run on the old code, so for their bugs only the testers' scripts were seen to fail.

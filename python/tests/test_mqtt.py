@@ -261,9 +261,15 @@ def test_nor_does_a_bridge_that_runs_on_through_the_change_of_key(one_of_four: S
     site.connect(BROKER, BRIDGE)
     site.publish("site/offer", b"9000")
     site.topics_with("site/offer")
+    site.kill(BRIDGE)
+    # No write fails meanwhile, and no heartbeat comes.
+    site.heartbeat = "--heartbeat-ms=600000"
+    site.connect(BRIDGE)
+    site.publish("site/mode", b"heard by this run")
+    site.topics_with("site/mode")
     site.cluster.rekey(3)
     site.publish("site/charge", b"21", "-s", "--retain")
-    assert list(site.topics_with("site/charge")) == ["site/charge"]
+    assert list(site.topics_with("site/charge")) == ["site/charge", "site/mode"]
 
 
 @pytest.mark.parametrize("site", [1], indirect=True)

@@ -6,6 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Error, Result, bail, ensure};
 use rumqttc::Connect;
 use rumqttc::tokio_rustls::rustls;
+use rumqttc::tokio_rustls::rustls::CertificateError::{
+    Expired, ExpiredContext, NotValidYet, NotValidYetContext,
+};
 use stillframe_cli::note;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use url::Url;
@@ -16,7 +19,7 @@ use crate::mailbox::Mailbox;
 use crate::memory::Memory;
 use crate::session::{Output, Session};
 use crate::value::{Topics, now_ms};
-use crate::{Trouble, errands, filter};
+use crate::{Trouble, filter, listing};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Broker {
@@ -55,7 +58,7 @@ impl Broker {
         let mut session = Session::new(self.filters.clone(), saved, Memory::new(&notes));
         drop(notes);
         loop {
-            let error = match login.connect(login.hello.clone()).await {
+            let error = match login.connect().await {
                 Ok(link) => {
                     has_connected = true;
                     self.converse(link, login, &mut session, &mut diary, mailbox, &mut trouble)
@@ -84,7 +87,7 @@ impl Broker {
     ) -> Result<Error> {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut can_send, mut errand) = (true, None);
+        let (mut can_send, mut list) = (true, None);
         session.begin();
         loop {
             // The notes go first, so that a later run knows the past of whatever is in the slot.
@@ -94,7 +97,7 @@ impl Broker {
             for output in session.outputs.drain(..) {
                 match output {
                     Output::Send(packet) => packets.push(packet),
-                    Output::Run(it) => errand = Some(Box::pin(errands::run(it, login, diary.name))),
+                    Output::List => list = Some(Box::pin(listing::list(login, &self.filters))),
                     Output::Subscribed => {
                         note!("Subscribed at {}.", self.url);
                         trouble.end();
@@ -118,13 +121,20 @@ impl Broker {
                     diary.sync();
                     session.tick();
                 }
-                Some(outcome) = async { Some(errand.as_mut()?.await) } => {
-                    errand = None;
-                    session.handle_outcome(outcome, now_ms());
+                Some(names) = async { Some(list.as_mut()?.await) } => {
+                    list = None;
+                    session.handle_list(names.ok());
                 }
+                saved = mailbox.opened() => session.handle_opening(&saved),
                 packet = link.receive() => match packet {
                     Ok(packet) => session.handle(packet, now_ms())?,
-                    Err(error) => return Ok(error),
+                    Err(error) => {
+                        // The listing may be the cause, if the broker gives a user only one connection.
+                        if let Some(list) = list {
+                            session.handle_late_list(list.await.ok());
+                        }
+                        return Ok(error);
+                    }
                 },
             }
         }
@@ -132,7 +142,7 @@ impl Broker {
 
     pub fn login(&self) -> Result<Login> {
         let (host, port, has_tls) = address(&self.url)?;
-        let mut hello = Connect::new(client_id(fastrand::u64(..)));
+        let mut hello = Connect::new(client_id());
         hello.keep_alive = SILENCE_MAX.as_secs() as u16;
         if let Some(username) = &self.username {
             let file = self.password_file.as_deref().map(read).transpose()?.unwrap_or_default();
@@ -179,6 +189,13 @@ fn advice_on_settings(error: &Error) -> Option<&'static str> {
         return Some("check --username and --password-file");
     }
     let cause = error.downcast_ref::<std::io::Error>()?.get_ref()?;
+    // A site can boot before its clock is set.
+    if let Some(rustls::Error::InvalidCertificate(
+        Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
+    )) = cause.downcast_ref()
+    {
+        return None;
+    }
     let usual = "its port must use TLS, with a certificate that --broker-ca-file trusts, and whose \
                  subjectAltName has this host";
     let remedy = stillframe_client::certificate_remedy(&cause.to_string());
@@ -197,6 +214,12 @@ mod tests {
             let error = std::io::Error::other(rustls::Error::General(fault.into()));
             assert!(advice_on_settings(&error.into()).unwrap().contains(remedy));
         }
+    }
+
+    #[test]
+    fn a_certificate_that_is_not_yet_valid_is_tried_again() {
+        let error = std::io::Error::other(rustls::Error::InvalidCertificate(NotValidYet));
+        assert_eq!(advice_on_settings(&error.into()), None);
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! The file that keeps the bridge's [memory](crate::memory) for its next run.
 //!
-//! It is a list of notes, of which the first holds only the bridge's name. Each stands alone, so a torn
-//! end loses only itself.
+//! It is a list of notes. Each stands alone, so a torn end loses only itself.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,8 +12,6 @@ use stillframe_cli::note;
 use crate::memory::{Note, hash_json};
 
 pub(crate) struct Diary {
-    /// Random, and the same in every run that finds the file.
-    pub name: u64,
     path: Option<PathBuf>,
     /// There is none once a write has failed.
     file: Option<Arc<File>>,
@@ -31,11 +28,8 @@ impl Diary {
     fn open_at(path: Option<PathBuf>) -> (Self, Vec<Note>) {
         let bytes = path.as_ref().and_then(|it| fs::read(it).ok()).unwrap_or_default();
         let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
-        let (name, notes) = match words.as_chunks::<3>().0 {
-            [[name, ..], notes @ ..] => (*name, notes.to_vec()),
-            [] => (fastrand::u64(..1 << 48), Vec::new()),
-        };
-        let mut diary = Self { name, path, file: None, is_synced: true };
+        let notes = words.as_chunks().0.to_vec();
+        let mut diary = Self { path, file: None, is_synced: true };
         diary.replace(&notes);
         (diary, notes)
     }
@@ -45,7 +39,7 @@ impl Diary {
             let path = self.path.as_ref().ok_or(io::Error::other("this user has no home"))?;
             path.parent().map(fs::create_dir_all).transpose()?;
             let mut file = File::create(path.with_extension("new"))?;
-            file.write_all(&[encode(&[[self.name, 0, 0]]), encode(notes)].concat())?;
+            file.write_all(&encode(notes))?;
             file.sync_data()?;
             fs::rename(path.with_extension("new"), path)?;
             Ok(Arc::new(file))
@@ -91,6 +85,6 @@ mod tests {
         first.append(&[[1, 2, 3]]);
         first.file.unwrap().write_all(&[9; 11]).unwrap();
         open().0.append(&[[4, 5, 6]]);
-        assert_eq!((open().0.name, open().1), (first.name, vec![[1, 2, 3], [4, 5, 6]]));
+        assert_eq!(open().1, [[1, 2, 3], [4, 5, 6]]);
     }
 }

@@ -9,15 +9,16 @@
 mod backlog;
 mod broker;
 mod diary;
-mod errands;
 mod filter;
 mod link;
+mod listing;
 mod mailbox;
 mod memory;
 mod packing;
 mod retained;
 mod session;
 mod slot;
+mod uptime;
 mod value;
 
 use std::time::Duration;
@@ -26,6 +27,7 @@ use anyhow::Result;
 use stillframe_cli::Connection;
 
 use crate::mailbox::Mailbox;
+use crate::packing::Packer;
 use crate::value::Topics;
 
 /// Keep a node's slot up to date with the newest message of each MQTT topic
@@ -55,22 +57,23 @@ impl Bridge {
             topics
         };
         // A broker repeats only retained messages, so an earlier run's others would be lost.
-        let mut seen = wanted(slot.read().await?);
-        let mut is_first_key = true;
-        loop {
-            let mailbox = Mailbox::default();
-            // An opening can take long, so the bridge listens meanwhile.
-            let write = async {
+        let (seen, mailbox) = (wanted(slot.read().await?), Mailbox::default());
+        let write = async {
+            let (mut packer, mut is_first_key) = (Packer::new(Topics::new()), true);
+            loop {
                 let key = slot.key().await?;
                 let saved = wanted(slot.open().await?);
-                slot.keep(&mailbox, if is_first_key { saved } else { Topics::new() }, key).await
-            };
-            tokio::select! {
-                ended = self.broker.listen(&login, &self.connection.node, &mailbox, &seen) => return ended,
-                ended = write => ended?,
+                // If the site has a new key, the last may have been a thief's.
+                let saved = if std::mem::take(&mut is_first_key) { saved } else { Topics::new() };
+                mailbox.open(saved.clone());
+                packer = packer.begin_again(saved);
+                slot.keep(&mailbox, &mut packer, key).await?;
             }
-            // The site has a new key, and the last may have been a thief's.
-            (seen, is_first_key) = (Topics::new(), false);
+        };
+        // An opening can take long, so the bridge listens meanwhile.
+        tokio::select! {
+            ended = self.broker.listen(&login, &self.connection.node, &mailbox, &seen) => ended,
+            ended = write => ended,
         }
     }
 }

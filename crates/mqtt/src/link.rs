@@ -36,14 +36,14 @@ pub(crate) struct Login {
 pub(crate) const BAD_LOGIN: &str = "it refuses the login";
 
 /// A broker drops a client when another comes with its name. It need take no more than 23 letters.
-pub(crate) fn client_id(random: u64) -> String {
-    format!("stillframe{:012x}", random % (1 << 48))
+pub(crate) fn client_id() -> String {
+    format!("stillframe{:012x}", fastrand::u64(..1 << 48))
 }
 
 impl Login {
-    pub async fn connect(&self, hello: Connect) -> Result<Link> {
+    pub async fn connect(&self) -> Result<Link> {
         let mut link = Link::dial(&self.endpoint).await?;
-        link.send(&[Packet::Connect(hello)]).await?;
+        link.send(&[Packet::Connect(self.hello.clone())]).await?;
         let Packet::ConnAck(answer) = link.receive().await? else { bail!("it is no broker") };
         match answer.code {
             ConnectReturnCode::Success => Ok(link),

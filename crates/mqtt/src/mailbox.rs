@@ -16,11 +16,14 @@ const WAITING_BYTES_MAX: usize = 64 * VALUE_BYTES_MAX;
 pub(crate) struct Mailbox {
     state: Mutex<State>,
     pub news: Notify,
+    opening: Notify,
 }
 
 #[derive(Default)]
 struct State {
     is_connected: bool,
+    /// What the slot held after its last opening.
+    saved: Topics,
     waiting: Topics,
     waiting_bytes: usize,
     marks: BTreeMap<String, bool>,
@@ -42,6 +45,17 @@ impl Mailbox {
         if std::mem::replace(&mut self.state().is_connected, is_connected) != is_connected {
             self.news.notify_one();
         }
+    }
+
+    /// The bridge has taken the slot over, and it holds these topics.
+    pub fn open(&self, saved: Topics) {
+        self.state().saved = saved;
+        self.opening.notify_one();
+    }
+
+    pub async fn opened(&self) -> Topics {
+        self.opening.notified().await;
+        self.state().saved.clone()
     }
 
     /// A message replaces the one of its topic that waits.

@@ -23,8 +23,6 @@ pub(crate) enum Fact {
     Replaced(Fingerprint),
     /// The broker has said that it retains this message.
     Retained(Arrival),
-    /// The broker [queues](crate::session::Errand::Watch) what follows this message.
-    Watched(Arrival),
 }
 
 /// The hashes of a topic and of a fact, and when that was last learnt.

@@ -7,6 +7,8 @@ const UNKNOWN_MAX: usize = 32;
 
 /// Call `add` and `pack` for each write, and then say how it ended.
 pub(crate) struct Packer {
+    /// What an earlier run had left in the slot.
+    inherited: Topics,
     acknowledged: Topics,
     /// The writes since that may have been saved, each later and longer than the one before it. No topic
     /// goes back from the last of them that is within the limit.
@@ -29,7 +31,35 @@ fn bytes(topics: &Topics) -> usize {
 
 impl Packer {
     pub fn new(saved: Topics) -> Self {
-        Self { acknowledged: saved, unknown: Vec::new(), waiting: Topics::new() }
+        Self {
+            inherited: saved.clone(),
+            acknowledged: saved,
+            unknown: Vec::new(),
+            waiting: Topics::new(),
+        }
+    }
+
+    /// For a slot that now holds `saved`. Only the messages that came in this run are written again.
+    pub fn begin_again(self, saved: Topics) -> Self {
+        let all = [&self.acknowledged].into_iter().chain(&self.unknown).flatten();
+        let own = all.filter(|(topic, it)| !self.is_inherited(topic, it)).chain(&self.waiting);
+        let waiting = own.map(|(topic, it)| (topic.clone(), it.clone())).collect();
+        Self { waiting, ..Self::new(saved) }
+    }
+
+    fn is_inherited(&self, topic: &str, message: &Message) -> bool {
+        let same = |it: &Message| (it.at_ms, it.payload()) == (message.at_ms, message.payload());
+        self.inherited.get(topic).is_some_and(same)
+    }
+
+    pub fn has_inherited(&self) -> bool {
+        self.acknowledged.iter().any(|(topic, it)| self.is_inherited(topic, it))
+    }
+
+    /// The limit to try after a refusal that names none. It spares all that may have been saved.
+    pub fn limit_below(&self, refused_bytes: usize) -> usize {
+        let saved = self.unknown.iter().chain([&self.acknowledged]).map(bytes);
+        saved.filter(|it| *it < refused_bytes).fold(refused_bytes * 3 / 4, usize::max)
     }
 
     pub fn add(&mut self, news: Topics) {
@@ -119,6 +149,26 @@ mod tests {
         assert_eq!(encode_now(&packed.topics, false).len(), before - 490);
 
         assert_eq!(left_out(&Packer::new(packed.topics).pack(before - 491)), ["large"]);
+    }
+
+    #[test]
+    fn a_guessed_limit_spares_the_saved_topics() {
+        let saved = topics(&[("schedule", 8000), ("cells", 6000)]);
+        let mut packer = Packer::new(saved.clone());
+        packer.add(topics(&[("log", 3000)]));
+        let refused = bytes(&packer.pack(65_536).topics);
+        assert!(packer.pack(packer.limit_below(refused)).topics == saved);
+    }
+
+    #[test]
+    fn a_new_key_signs_what_came_in_this_run_and_nothing_else() {
+        let mut packer = Packer::new(topics(&[("thief's", 1), ("saved", 1)]));
+        packer.add(topics(&[("saved", 2)]));
+        let packed = packer.pack(999);
+        packer.note_saved(packed.topics);
+        packer.add(topics(&[("waits", 3)]));
+        let packed = packer.begin_again(Topics::new()).pack(999);
+        assert!(packed.topics == topics(&[("saved", 2), ("waits", 3)]));
     }
 
     #[test]

@@ -40,9 +40,9 @@ impl Retained {
         Self { newest, held, is_kept: was_retained, ..Self::default() }
     }
 
-    pub fn note_live(&mut self, payload: Fingerprint, now_ms: u64) {
-        self.newest = (payload, Some(now_ms));
-        self.live.insert(payload);
+    pub fn note_live(&mut self, message: Arrival) {
+        self.newest = message;
+        self.live.insert(message.0);
     }
 
     /// Judges what the broker retains now. That is no news unless a message `may_be_missed`.
@@ -51,7 +51,11 @@ impl Retained {
             payload == self.held || self.live.contains(&payload) || self.has_forgotten;
         match payload {
             _ if payload == self.newest.0 => Verdict::Known,
-            EMPTY if may_be_missed && self.is_kept => Verdict::News,
+            EMPTY
+                if may_be_missed && self.is_kept && self.live.is_empty() && !self.has_forgotten =>
+            {
+                Verdict::News
+            }
             // The broker may only have lost an older message than the newest.
             EMPTY if may_be_missed && self.is_held() => Verdict::Earlier,
             _ if may_be_missed && !may_have_come => Verdict::News,
@@ -71,9 +75,9 @@ impl Retained {
         self.newest
     }
 
-    /// The broker is known to retain an earlier message than the newest.
-    pub fn lags(&self) -> bool {
-        self.is_held() && !self.is_kept && self.live.is_empty()
+    /// If a survey finds nothing, that needs no missed message to explain it.
+    pub fn may_be_empty(&self) -> bool {
+        !self.is_held() || self.live.contains(&EMPTY)
     }
 
     pub fn is_held(&self) -> bool {
@@ -112,7 +116,7 @@ mod tests {
             let mut retained = Retained::default();
             assert_eq!(retained.judge(OFF, true), Verdict::News);
             retained.settle(OFF, Verdict::News);
-            retained.note_live(ON, 1);
+            retained.note_live((ON, Some(1)));
             let last = retained.judge(retained_at_last, true);
             assert_ne!(last, Verdict::News);
             retained.settle(retained_at_last, last);
@@ -123,8 +127,8 @@ mod tests {
     #[test]
     fn a_forgotten_payload_does_not_come_back() {
         let mut retained = Retained::default();
-        retained.note_live(OFF, 1);
-        retained.note_live(ON, 2);
+        retained.note_live((OFF, Some(1)));
+        retained.note_live((ON, Some(2)));
         retained.forget();
         assert_eq!(retained.judge(OFF, true), Verdict::Earlier);
     }

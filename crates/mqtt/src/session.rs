@@ -7,10 +7,9 @@
 //! - A narrow one takes a few topics by name. It follows their live messages, so that little is
 //!   [in doubt](crate::retained) when a connection ends. Unchanged topics are not fetched again.
 //!
-//! What a survey cannot tell, an [`Errand`] finds out.
+//! A payload that comes back after an outage is judged by the [`Memory`], and by the broker's [`Uptime`].
 //!
-//! Call [`Session::begin`] for each connection, and then `handle`, `handle_outcome` and `tick`. Empty
-//! `outputs` after each.
+//! Call [`Session::begin`] for each connection, and then `tick` and the handlers. Empty `outputs` after each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -20,8 +19,10 @@ use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonC
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::backlog::Backlog;
+use crate::filter;
 use crate::memory::{Arrival, Fact, Memory, hash, hash_json};
 use crate::retained::{EMPTY, Fingerprint, Retained, Verdict};
+use crate::uptime::{self, Life, Uptime};
 use crate::value::{Message, Topics};
 
 /// For the topics that are followed, each of which takes its name and [`TOPIC_BYTES`].
@@ -36,13 +37,15 @@ const PROMPT_MESSAGES_MAX: usize = 4;
 const PROMPT_BYTES_MAX: usize = 1 << 10;
 /// What full surveys may cost in a tick, beyond as many bytes as the live messages take.
 const SURVEY_BYTES_A_TICK: usize = 64 << 10;
+/// Some brokers hang up on a client that asks for their uptime. After so many times it asks no more.
+const HANG_UPS_MAX: usize = 2;
 /// A survey ends by unsubscribing, which needs a filter even if there is none to give up.
 const NO_FILTER: &str = "stillframe/survey";
 
 pub(crate) enum Output {
     Send(Packet),
-    /// One runs at a time. It ends with its [`Outcome`], or with the connection.
-    Run(Errand),
+    /// Begin a [listing](crate::listing), and pass its end to [`Session::handle_list`].
+    List,
     Subscribed,
     /// A topic's newest message.
     News(String, Message),
@@ -60,28 +63,6 @@ pub(crate) enum Output {
     Unlisted,
 }
 
-pub(crate) enum Errand {
-    /// Have the broker queue the messages of these topics from now on, in a session that it keeps. What it
-    /// retains of them is old, so a survey would not show that the same has been sent again.
-    Watch(Vec<String>),
-    /// Ask whether the broker has run since this time, and what it has queued.
-    Inquire { since_ms: u64, has_queue: bool },
-    /// Name the retained topics of these filters, without the huge messages that make the broker drop others.
-    List(Vec<String>),
-}
-
-pub(crate) enum Outcome {
-    Watched(bool),
-    Inquired(Outage),
-    Listed(Option<Vec<String>>),
-}
-
-/// What happened while the bridge was away.
-pub(crate) struct Outage {
-    pub started_by_ms: Option<u64>,
-    pub queued: Vec<Publish>,
-}
-
 #[derive(Default)]
 pub(crate) struct Session {
     pub outputs: Vec<Output>,
@@ -89,6 +70,11 @@ pub(crate) struct Session {
     filters: Vec<String>,
     /// When the last packet came.
     heard_ms: u64,
+    /// The slot has been taken over.
+    is_open: bool,
+    /// How many connections in a row have ended while they asked for the uptime.
+    hang_ups: usize,
+    late_list: Option<Option<Vec<String>>>,
     topics: BTreeMap<String, Topic>,
     followed_bytes: usize,
     link: Link,
@@ -103,10 +89,14 @@ struct Topic {
     is_heard: bool,
     /// It has had none since the last full survey began, so its retained message may have been cleared.
     is_missing: bool,
+    /// How many narrow surveys have lacked it since, but may have lost it in a backlog.
+    unclear_looks: usize,
     /// If it has not been surveyed on this connection: when the broker last had what `retained` says.
     unseen_since_ms: Option<u64>,
     /// An earlier run did not learn that its newest message was retained, so any earlier one may still be.
     is_unconfirmed: bool,
+    /// Its newest message came in this run.
+    has_news: bool,
     live_this_tick: usize,
 }
 
@@ -129,18 +119,17 @@ struct Link {
     /// Those that the broker would not let it ask about by name. The next full survey does that instead.
     refused: BTreeSet<String>,
     refuses_names: bool,
-    has_errand: bool,
-    /// The topics of the [`Errand::Watch`] that runs, each with its newest message.
-    watching: Vec<(String, Arrival)>,
-    /// The topics that cannot be judged until the `outage` is known.
+    /// The topics whose verdicts wait for the opening, or for the uptime.
     undecided: BTreeSet<String>,
-    outage: Option<Outage>,
+    /// There is none until a verdict needs it.
+    uptime: Option<Uptime>,
     has_had_oversized: bool,
-    /// Once a backlog has followed an oversized message: whether an [`Errand::List`] has yet to begin.
-    needs_list: Option<bool>,
+    has_listed: bool,
 }
 
 struct Survey {
+    /// Those of its subscription, and of the packet that ends it.
+    ids: [u16; 2],
     is_full: bool,
     /// Those for which no answer means that nothing is retained.
     topics: Vec<String>,
@@ -150,42 +139,76 @@ struct Survey {
 }
 
 impl Session {
-    /// `saved` is what an earlier run has left in the slot, and `memory` what it had learnt.
-    pub fn new(filters: Vec<String>, saved: &Topics, memory: Memory) -> Self {
-        let inherit = |(name, message): (&String, &Message)| {
-            let newest = (fingerprint(message), message.at_ms);
-            let recall = |fact: fn(Arrival) -> Fact| memory.recall(name, fact(newest));
-            let mut retained = Retained::inherited(newest, message.is_retained);
-            if !message.is_retained && recall(Fact::Came).is_none() {
-                retained.distrust();
+    /// `seen` is what an earlier run has left in the slot so far, and `memory` what it had learnt.
+    pub fn new(filters: Vec<String>, seen: &Topics, memory: Memory) -> Self {
+        let topics =
+            seen.iter().map(|(name, it)| (name.clone(), Topic::inherited(name, it, &memory)));
+        Self { filters, topics: topics.collect(), memory, ..Self::default() }
+    }
+
+    /// The slot has been taken over, and holds `saved`. An earlier run's last write may have landed since
+    /// it was seen, and a new key keeps nothing of such a run.
+    pub fn handle_opening(&mut self, saved: &Topics) {
+        let is_saved =
+            |name: &String, it: &Topic| saved.get(name).map(arrival) == Some(it.retained.newest());
+        let stale = self.topics.extract_if(.., |name, it| !it.has_news && !is_saved(name, it));
+        self.link.due.extend(stale.map(|(name, _)| name));
+        for (name, message) in saved {
+            if !self.topics.contains_key(name) {
+                let topic =
+                    Topic { is_missing: true, ..Topic::inherited(name, message, &self.memory) };
+                self.topics.insert(name.clone(), topic);
+                self.link.due.insert(name.clone());
             }
-            let is_unconfirmed = recall(Fact::Retained).is_none();
-            let unseen_since_ms = recall(Fact::Retained).or(recall(Fact::Watched));
-            (name.clone(), Topic { retained, is_unconfirmed, unseen_since_ms, ..Topic::default() })
-        };
-        Self { filters, topics: saved.iter().map(inherit).collect(), memory, ..Self::default() }
+        }
+        // What it has brought so far may just have been forgotten.
+        self.link.survey.iter_mut().for_each(|it| it.may_lack_answers |= !it.topics.is_empty());
+        self.is_open = true;
+        self.link.due.append(&mut self.link.undecided);
+        self.survey();
     }
 
     /// The broker has accepted a new connection.
     pub fn begin(&mut self) {
+        let was_asking = self.link.uptime.as_ref().is_some_and(Uptime::is_unanswered);
+        self.hang_ups = if was_asking { self.hang_ups + 1 } else { 0 };
         self.link = Link { needs_full_survey: true, ..Link::default() };
         for topic in self.topics.values_mut() {
             topic.is_heard = false;
             topic.unseen_since_ms.get_or_insert(self.heard_ms);
         }
         self.survey();
+        if let Some(names) = self.late_list.take() {
+            self.handle_list(names);
+        }
     }
 
     /// Fails if the broker refuses one of the filters.
     pub fn handle(&mut self, packet: Packet, now_ms: u64) -> Result<()> {
         self.heard_ms = now_ms;
+        let [first_id, last_id] = self.link.survey.as_ref().map_or([0; 2], |it| it.ids);
         match packet {
             Packet::Publish(message) => {
                 self.measure(&message);
-                self.handle_message(message, now_ms);
+                let asked = self.link.uptime.as_mut().filter(|_| message.topic == uptime::TOPIC);
+                let is_wanted = asked.is_none()
+                    || self.filters.iter().any(|it| filter::matches(it, uptime::TOPIC));
+                if let Some(uptime) = asked {
+                    uptime.note(&message.payload, !message.retain, now_ms);
+                    self.link.due.append(&mut self.link.undecided);
+                }
+                if is_wanted {
+                    self.handle_message(message, now_ms);
+                }
             }
-            Packet::SubAck(answer) => self.handle_grants(&answer.return_codes)?,
-            Packet::UnsubAck(answer) if answer.pkid == self.link.last_id => self.end_survey(),
+            Packet::SubAck(answer) if answer.pkid == first_id => {
+                self.handle_grants(&answer.return_codes)?
+            }
+            Packet::SubAck(_) => {
+                self.link.uptime.iter_mut().for_each(Uptime::note_answer);
+                self.link.due.append(&mut self.link.undecided);
+            }
+            Packet::UnsubAck(answer) if answer.pkid == last_id => self.end_survey(),
             Packet::PingResp => {
                 self.link.backlog.note_answer();
                 let is_drained = !self.link.backlog.is_measuring();
@@ -200,27 +223,19 @@ impl Session {
         Ok(())
     }
 
-    pub fn handle_outcome(&mut self, outcome: Outcome, now_ms: u64) {
-        let link = &mut self.link;
-        link.has_errand = false;
-        match outcome {
-            Outcome::Watched(true) => {
-                for (name, newest) in link.watching.drain(..) {
-                    self.memory.note(&name, Fact::Watched(newest), now_ms);
-                }
-            }
-            // `watching` stays, so the same is not tried again on this connection.
-            Outcome::Watched(false) => {}
-            Outcome::Inquired(outage) => {
-                link.outage = Some(outage);
-                link.due.append(&mut link.undecided);
-            }
-            Outcome::Listed(Some(names)) => {
-                link.due.extend(names.into_iter().filter(|it| !self.topics.contains_key(it)));
-            }
-            Outcome::Listed(None) => self.outputs.push(Output::Unlisted),
-        }
+    /// There are no `names` if the listing has failed.
+    pub fn handle_list(&mut self, names: Option<Vec<String>>) {
+        self.link.has_listed = true;
+        self.outputs.extend(names.is_none().then_some(Output::Unlisted));
+        self.link
+            .due
+            .extend(names.into_iter().flatten().filter(|it| !self.topics.contains_key(it)));
         self.survey();
+    }
+
+    /// The same, for a listing that has outlasted its connection. It serves the next.
+    pub fn handle_late_list(&mut self, names: Option<Vec<String>>) {
+        self.late_list = Some(names);
     }
 
     /// Call it every few seconds. Its ping keeps the connection alive.
@@ -229,6 +244,9 @@ impl Session {
         link.owed_bytes = link.owed_bytes.saturating_sub(SURVEY_BYTES_A_TICK);
         let rested = std::mem::take(&mut link.resting);
         link.due.extend(rested.into_iter().filter_map(|(name, is_due)| is_due.then_some(name)));
+        if link.uptime.as_ref().is_some_and(Uptime::is_unanswered) {
+            self.outputs.push(link.subscribe(&[uptime::TOPIC.into()]));
+        }
         link.backlog.tick();
         link.survey.iter_mut().for_each(|survey| survey.is_chased = true);
         let remembered: usize = self.topics.values().map(|it| it.retained.remembered()).sum();
@@ -237,31 +255,7 @@ impl Session {
         }
         self.ping();
         self.survey();
-        self.watch();
         self.topics.values_mut().for_each(|topic| topic.live_this_tick = 0);
-    }
-
-    /// Has the broker watch the quiet topics whose retained messages are old. Busy ones soon speak again.
-    fn watch(&mut self) {
-        let lagging = || self.topics.iter().filter(|(_, topic)| topic.retained.lags());
-        // A new watch empties the queue, which a topic may yet need.
-        let is_awaited = lagging().any(|(_, topic)| topic.unseen_since_ms.is_some());
-        let quiet = lagging().filter(|(_, topic)| topic.live_this_tick <= 1 && !topic.is_oversized);
-        let quiet = Vec::from_iter(quiet.map(|(name, it)| (name.clone(), it.retained.newest())));
-        let is_done = quiet == self.link.watching || quiet.iter().all(|it| self.is_watched(&it.0));
-        if !(is_awaited || is_done || self.link.has_errand) {
-            self.run(Errand::Watch(quiet.iter().map(|(name, _)| name.clone()).collect()));
-            self.link.watching = quiet;
-        }
-    }
-
-    fn is_watched(&self, name: &str) -> bool {
-        self.memory.recall(name, Fact::Watched(self.topics[name].retained.newest())).is_some()
-    }
-
-    fn run(&mut self, errand: Errand) {
-        self.link.has_errand = true;
-        self.outputs.push(Output::Run(errand));
     }
 
     fn ping(&mut self) {
@@ -297,7 +291,9 @@ impl Session {
             link.has_had_backlog = true;
             // A full survey that is a backlog by itself would only be one again.
             link.needs_full_survey |= is_live;
-            link.needs_list = link.needs_list.or(link.has_had_oversized.then_some(true));
+            if link.has_had_oversized && !std::mem::replace(&mut link.has_listed, true) {
+                self.outputs.push(Output::List);
+            }
             link.survey.iter_mut().for_each(|survey| survey.may_lack_answers = true);
         }
         if link.backlog.needs_ping() {
@@ -318,20 +314,20 @@ impl Session {
         let message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
         let fingerprint = message.as_ref().map_or_else(|| hash(&payload), fingerprint);
         let topic = self.topics.entry(name.clone()).or_default();
-        topic.is_missing = false;
+        (topic.is_missing, topic.unclear_looks) = (false, 0);
         let is_news = if retain {
             topic.is_oversized = !fits;
             let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
             self.handle_retained(&name, fingerprint, may_be_missed)
         } else {
             let before = topic.retained.newest();
-            topic.retained.note_live(fingerprint, now_ms);
+            topic.retained.note_live((fingerprint, Some(now_ms)));
             topic.is_heard = true;
             topic.live_this_tick += 1;
             let is_cheap =
                 topic.live_this_tick <= PROMPT_MESSAGES_MAX && payload.len() <= PROMPT_BYTES_MAX;
             if fits && !topic.is_oversized {
-                if is_cheap && topic.retained.is_held() {
+                if is_cheap && (topic.retained.is_held() || before.0 == EMPTY) {
                     self.link.resting.remove(&name);
                 }
                 self.link.ask_about(&name);
@@ -374,58 +370,44 @@ impl Session {
         verdict == Verdict::News
     }
 
-    /// There is no verdict while it rests on an outage that is not yet known.
+    /// There is no verdict while it waits for the opening, or for the uptime.
     fn judge(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> Option<Verdict> {
         let topic = &self.topics[name];
         let verdict = topic.retained.judge(payload, may_be_missed);
-        let is_repeat = || self.memory.recall(name, Fact::Replaced(payload)).is_some();
-        let is_open = verdict != Verdict::Known && payload != EMPTY && may_be_missed;
-        let Some(since_ms) = topic.unseen_since_ms.filter(|_| is_open && is_repeat()) else {
+        let is_repeat = self.memory.recall(name, Fact::Replaced(payload)).is_some();
+        if verdict == Verdict::News && !self.is_open && (is_repeat || payload == EMPTY) {
+            return None;
+        }
+        let Some(since_ms) =
+            topic.unseen_since_ms.filter(|_| verdict == Verdict::News && is_repeat)
+        else {
             return Some(verdict);
         };
-        // An earlier payload is back. If the broker had replaced it, only a crash or a device brings it back.
-        let was_replaced = verdict == Verdict::News && !topic.is_unconfirmed;
-        if !was_replaced && !self.is_watched(name) {
+        // An earlier payload is back. Unless the broker never replaced it, a device or a crash has brought
+        // it. A clock that has gone back cannot tell which.
+        if topic.is_unconfirmed || self.heard_ms < since_ms || self.hang_ups >= HANG_UPS_MAX {
             return Some(Verdict::Earlier);
         }
-        let outage = self.link.outage.as_ref()?;
-        // A clock that has gone back dates nothing.
-        let has_restarted =
-            outage.started_by_ms.map(|it| it >= since_ms || self.heard_ms < since_ms);
-        let is_resent = (outage.queued.iter())
-            .any(|it| it.topic == name && fingerprint(&Message::new(&it.payload, None)) == payload);
-        if has_restarted == Some(true) || !(was_replaced || is_resent) {
-            return Some(Verdict::Earlier);
+        if self.link.uptime.is_none() {
+            self.outputs.push(self.link.subscribe(&[uptime::TOPIC.into()]));
         }
-        self.outputs
-            .extend((has_restarted.is_none() && was_replaced).then(|| Output::Repeat(name.into())));
-        Some(Verdict::News)
+        let life = self.link.uptime.get_or_insert_default().life_since(since_ms)?;
+        self.outputs.extend((life == Life::Hidden).then(|| Output::Repeat(name.into())));
+        Some(if life == Life::Restarted { Verdict::Earlier } else { Verdict::News })
     }
 
     fn remember_news(&mut self, name: &str, (before, _): Arrival) {
-        let newest = self.topics[name].retained.newest();
+        let topic = self.topics.entry(name.into()).or_default();
+        topic.has_news = true;
+        let newest = topic.retained.newest();
         if ![EMPTY, newest.0].contains(&before) {
             self.memory.note(name, Fact::Replaced(before), self.heard_ms);
         }
         self.memory.note(name, Fact::Came(newest), self.heard_ms);
     }
 
-    fn begin_errand(&mut self) {
-        if !self.link.undecided.is_empty() {
-            let unseen = self.topics.values().filter_map(|topic| topic.unseen_since_ms);
-            let since_ms = unseen.filter(|&it| it > 0).min().unwrap_or_default();
-            let has_queue = self.topics.keys().any(|name| self.is_watched(name));
-            self.run(Errand::Inquire { since_ms, has_queue });
-        } else if self.link.needs_list.as_mut().is_some_and(std::mem::take) {
-            self.run(Errand::List(self.filters.clone()));
-        }
-    }
-
-    /// Begins the next errand and the next survey, if any are due.
+    /// Begins the next survey, if one is due.
     fn survey(&mut self) {
-        if !self.link.has_errand {
-            self.begin_errand();
-        }
         let link = &mut self.link;
         let is_full = link.needs_full_survey && link.owed_bytes == 0;
         if link.survey.is_some() || !is_full && link.due.is_empty() {
@@ -443,17 +425,15 @@ impl Session {
             topics.extend(std::iter::from_fn(|| link.take_due()).take(NARROW_TOPICS_MAX));
             link.resting.extend(topics.iter().map(|name| (name.clone(), false)));
         }
-        // Only the newest message counts, so none is worth sending twice.
-        let wish = |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
-        let filters = if is_full { &self.filters } else { &topics }.iter().map(wish).collect();
-        let subscribe = Subscribe { pkid: link.next_id(), filters };
+        let subscribe = link.subscribe(if is_full { &self.filters } else { &topics });
         let names = if is_full { &[][..] } else { &topics };
         let borrowed = names.iter().cloned().chain([NO_FILTER.into()]);
         let borrowed = borrowed.filter(|it| !self.filters.contains(it)).take(names.len().max(1));
-        let unsubscribe = Unsubscribe { pkid: link.next_id(), topics: borrowed.collect() };
-        let packets = [Packet::Subscribe(subscribe), Packet::Unsubscribe(unsubscribe)];
-        self.outputs.extend(packets.map(Output::Send));
-        link.survey = Some(Survey { is_full, topics, is_chased: false, may_lack_answers: false });
+        let ids = [link.last_id, link.next_id()];
+        let unsubscribe = Unsubscribe { pkid: ids[1], topics: borrowed.collect() };
+        self.outputs.extend([subscribe, Output::Send(Packet::Unsubscribe(unsubscribe))]);
+        link.survey =
+            Some(Survey { ids, is_full, topics, is_chased: false, may_lack_answers: false });
     }
 
     fn end_survey(&mut self) {
@@ -466,13 +446,16 @@ impl Session {
                 self.outputs
                     .extend((topic.is_missing && is_held).then(|| Output::Doubt(name.clone())));
             } else if survey.may_lack_answers {
+                // On a link that is always busy, a clear look can take long.
+                topic.unclear_looks += usize::from(topic.is_missing && is_held);
+                self.outputs.extend((topic.unclear_looks > 2).then(|| Output::Doubt(name.clone())));
                 self.link.ask_about(name);
             } else if std::mem::take(&mut topic.is_missing) {
                 if self.handle_retained(name, EMPTY, true) {
                     self.outputs.push(Output::News(name.clone(), Message::new(b"", None)));
                 }
-            } else if !is_held && !self.link.will_ask_about(name) {
-                // None of its live messages was retained.
+            } else if topic.retained.may_be_empty() && !self.link.will_ask_about(name) {
+                // None of its live messages was retained, or one has cleared it.
                 self.handle_retained(name, EMPTY, false);
             }
         }
@@ -495,7 +478,34 @@ fn fingerprint(message: &Message) -> Fingerprint {
     if message.is_empty() { EMPTY } else { hash_json(&message.payload()) }
 }
 
+fn arrival(message: &Message) -> Arrival {
+    (fingerprint(message), message.at_ms)
+}
+
+impl Topic {
+    /// For a message that an earlier run has left in the slot.
+    fn inherited(name: &str, message: &Message, memory: &Memory) -> Self {
+        let newest = arrival(message);
+        let confirmed_ms = memory.recall(name, Fact::Retained(newest));
+        let mut retained = Retained::inherited(newest, message.is_retained);
+        match (memory.recall(name, Fact::Came(newest)), confirmed_ms) {
+            (None, None) if !message.is_retained => retained.distrust(),
+            (Some(_), None) => retained.note_live(newest),
+            _ => {}
+        }
+        let (is_unconfirmed, unseen_since_ms) = (confirmed_ms.is_none(), confirmed_ms.or(Some(0)));
+        Self { retained, is_unconfirmed, unseen_since_ms, ..Self::default() }
+    }
+}
+
 impl Link {
+    fn subscribe(&mut self, filters: &[String]) -> Output {
+        // Only the newest message counts, so none is worth sending twice.
+        let wish = |filter: &String| SubscribeFilter::new(filter.clone(), QoS::AtMostOnce);
+        let filters = filters.iter().map(wish).collect();
+        Output::Send(Packet::Subscribe(Subscribe { pkid: self.next_id(), filters }))
+    }
+
     fn next_id(&mut self) -> u16 {
         self.last_id = self.last_id % u16::MAX + 1;
         self.last_id

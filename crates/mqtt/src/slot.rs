@@ -26,11 +26,11 @@ struct Limit {
 }
 
 impl Limit {
-    /// A light site names its limit. A proxy does not, so then a shorter write is tried.
-    fn after(refusal: String, refused_bytes: usize) -> Self {
+    /// A light site names its limit. A proxy does not, so then the `guess` is tried.
+    fn after(refusal: String, guess: usize) -> Self {
         let named = refusal.split_once("allows this light site ").map(|(_, rest)| rest);
         let named = named.and_then(|rest| rest.split(':').next()?.parse().ok());
-        Self { bytes: named.unwrap_or(refused_bytes * 3 / 4), refusal, learnt_at: Instant::now() }
+        Self { bytes: named.unwrap_or(guess), refusal, learnt_at: Instant::now() }
     }
 }
 
@@ -64,7 +64,12 @@ impl Slot {
 
     /// The least seq that the site's present key can have signed.
     async fn first_seq(&self) -> Result<u64, Error> {
-        let status = self.client.status().await?;
+        let mut status = self.client.status().await?;
+        // A node with a new key may have yet to hear of the roster that has it.
+        if !status.ready {
+            self.client.clone().with_slots(Choice::from_iter([status.slot])).scan().await?;
+            status = self.client.status().await?;
+        }
         Ok(status.rekeyed.iter().find(|key| key.slot == status.slot).map_or(0, |key| key.from_seq))
     }
 
@@ -87,22 +92,17 @@ impl Slot {
         Ok(slot.and_then(|slot| Some((slot.seq, slot.value.as_deref()?.to_vec()))))
     }
 
-    /// Runs until the site has another `key`. That takes a new node, so it looks after each failure, and at
-    /// each heartbeat in case no write has failed.
-    pub async fn keep(&self, mailbox: &Mailbox, saved: Topics, key: u64) -> Result<()> {
-        let (mut packer, mut limit, mut looked_at) =
-            (Packer::new(saved), None, Some(Instant::now()));
+    /// Runs until the site has another `key`, which must not sign what an earlier run has left.
+    pub async fn keep(&self, mailbox: &Mailbox, packer: &mut Packer, key: u64) -> Result<()> {
+        let mut limit = None;
         loop {
             tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
             limit.take_if(|it: &mut Limit| it.learnt_at.elapsed() > LIMIT_KEPT);
             let has_same_key = persist(async || {
-                let recent = looked_at.take().filter(|at| at.elapsed() < self.heartbeat);
-                if recent.is_none() && self.first_seq().await? > key {
+                if packer.has_inherited() && self.first_seq().await? > key {
                     return Ok(false);
                 }
-                self.write(mailbox, &mut packer, &mut limit).await?;
-                looked_at = recent.or(Some(Instant::now()));
-                Ok(true)
+                self.write(mailbox, packer, &mut limit).await.map(|()| true)
             });
             if !has_same_key.await? {
                 return Ok(());
@@ -140,7 +140,7 @@ impl Slot {
                     return Ok(());
                 }
                 Err(Error::Refused { status: 413, message, .. }) if !packed.topics.is_empty() => {
-                    *limit = Some(Limit::after(message, length));
+                    *limit = Some(Limit::after(message, packer.limit_below(length)));
                 }
                 Err(error) => {
                     packer.note_unknown_outcome(packed.topics);

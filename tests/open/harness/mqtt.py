@@ -1,13 +1,15 @@
 """A Mosquitto broker, and the bridge from it to a site's slot."""
 
 import json
+import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
-from harness.fleet import PROGRAM, Site, value
+from harness.fleet import PROGRAM, Site, on_loopback, start, value
 from harness.network import MIDDLE
-from harness.steps import must, reach, run, spawn
+from harness.steps import CONTROL, Verdict, must, reach, run, spawn, within
 
 # An address that only the bridge uses, so that its link can be cut alone.
 BRIDGE_DIALS = "127.0.0.2"
@@ -68,3 +70,21 @@ class Bridge:
     def reconnect(self) -> None:
         MIDDLE.filter("delete table ip cut")
         self.await_connected(True)
+
+
+def crash_broker(*settings: str) -> Verdict:
+    """Whether a topic goes back when the broker returns with an older message."""
+    broker = start_broker("persistence true", *settings)
+    bridge = Bridge(start(on_loopback(1))[0])
+    bridge.pass_on("site/offer", "500 kW", retain=True)
+    broker.send_signal(signal.SIGUSR1)  # Otherwise it saves every 30 minutes.
+    reach(Path("mosquitto.db").exists, "the broker saves")
+    bridge.pass_on("site/offer", "0 kW", retain=True)
+    time.sleep(12)  # The bridge learns what the broker retains.
+    broker.send_signal(signal.SIGTERM if CONTROL else signal.SIGKILL)
+    broker.wait()
+    bridge.await_connected(False)
+    start_broker("persistence true", *settings)
+    bridge.await_connected(True)
+    has_changed = within(20, lambda: bridge.shown("site/offer") != "0 kW")
+    return has_changed, f"after 0 kW, scans show {bridge.shown('site/offer')}"

@@ -27,20 +27,20 @@ struct World {
     fetched: BTreeMap<String, usize>,
     now_ms: u64,
     diary: Vec<Note>,
-    errand: Option<Errand>,
+    is_listing: bool,
     started_ms: u64,
-    /// The topics and the queue of the session that the broker keeps.
-    watched: (Vec<String>, Vec<Publish>),
     /// What a crash brings back.
-    saved: (BTreeMap<String, String>, (Vec<String>, Vec<Publish>)),
+    saved: BTreeMap<String, String>,
+    /// It hangs up on a client that asks for its uptime.
+    is_touchy: bool,
     refuses_names: bool,
-    /// It has no uptime, no lasting sessions and no MQTT 5.
+    /// It has no uptime and no MQTT 5.
     is_plain: bool,
 }
 
 impl World {
     fn connected() -> Self {
-        let mut world = Self::default();
+        let mut world = Self { now_ms: 60_000, ..Self::default() };
         world.restart_bridge();
         world.drain();
         world
@@ -48,38 +48,44 @@ impl World {
 
     fn restart_bridge(&mut self) {
         let saved = decode(&encode_now(&self.slot, true));
-        self.session = Session::new(vec!["#".into()], &saved, Memory::new(&self.diary));
+        self.restart_from(&saved);
+        self.open(saved);
+    }
+
+    fn restart_from(&mut self, seen: &Topics) {
+        self.session = Session::new(vec!["#".into()], seen, Memory::new(&self.diary));
         self.cut();
+    }
+
+    fn open(&mut self, saved: Topics) {
+        self.session.handle_opening(&saved);
+        self.collect();
     }
 
     fn save_broker(&mut self) {
-        self.saved = (self.retained.clone(), self.watched.clone());
+        self.saved = self.retained.clone();
     }
 
     fn crash_broker(&mut self) {
-        (self.retained, self.watched) = self.saved.clone();
-        self.started_ms = self.now_ms;
+        (self.retained, self.started_ms) = (self.saved.clone(), self.now_ms);
         self.cut();
     }
 
-    fn run_errand(&mut self) {
-        let outcome = match self.errand.take() {
-            None => return,
-            Some(Errand::Watch(topics)) => {
-                self.watched = (if self.is_plain { Vec::new() } else { topics }, Vec::new());
-                Outcome::Watched(!self.is_plain)
-            }
-            Some(Errand::Inquire { .. }) => {
-                let started_by_ms = (!self.is_plain).then_some(self.started_ms);
-                Outcome::Inquired(Outage { started_by_ms, queued: self.watched.1.split_off(0) })
-            }
-            Some(Errand::List(_)) => {
-                let small = self.retained.iter().filter(|(_, it)| it.len() <= VALUE_BYTES_MAX);
-                Outcome::Listed((!self.is_plain).then(|| small.map(|it| it.0.clone()).collect()))
-            }
-        };
-        self.session.handle_outcome(outcome, self.now_ms);
-        self.collect();
+    fn tell_uptime(&mut self, retain: bool) {
+        if !self.is_plain && self.subscriptions.contains(uptime::TOPIC) {
+            let seconds = (self.now_ms - self.started_ms) / 1000;
+            let seconds = seconds - if retain { seconds % 11 } else { 0 };
+            self.queue_message(uptime::TOPIC, &format!("{seconds} seconds"), retain);
+        }
+    }
+
+    fn list(&mut self) {
+        if std::mem::take(&mut self.is_listing) {
+            let small = self.retained.iter().filter(|(_, it)| it.len() <= VALUE_BYTES_MAX);
+            self.session
+                .handle_list((!self.is_plain).then(|| small.map(|it| it.0.clone()).collect()));
+            self.collect();
+        }
     }
 
     /// Loses all that is on its way. The next connection subscribes when the broker next reads.
@@ -87,7 +93,6 @@ impl World {
         self.to_broker.clear();
         self.to_bridge.clear();
         self.subscriptions.clear();
-        self.errand = None;
         self.session.begin();
         self.collect();
     }
@@ -109,10 +114,6 @@ impl World {
             self.retained.insert(topic.into(), payload.into());
             self.retained.retain(|_, payload| !payload.is_empty());
         }
-        if self.watched.0.iter().any(|it| it == topic) {
-            self.watched.1.retain(|it| it.topic != topic);
-            self.watched.1.push(Publish::new(topic, QoS::AtLeastOnce, payload));
-        }
         if self.subscriptions.iter().any(|filter| matches(filter, topic)) {
             self.queue_message(topic, payload, false);
         }
@@ -124,6 +125,11 @@ impl World {
 
     fn broker_reads(&mut self) {
         match self.to_broker.pop_front() {
+            Some(Packet::Subscribe(wish))
+                if self.is_touchy && wish.filters[0].path == uptime::TOPIC =>
+            {
+                self.cut()
+            }
             Some(Packet::Subscribe(wish)) if self.refuses_names && wish.filters[0].path != "#" => {
                 let codes = vec![SubscribeReasonCode::Failure; wish.filters.len()];
                 self.queue(Packet::SubAck(SubAck::new(wish.pkid, codes)));
@@ -138,7 +144,8 @@ impl World {
                         self.queue_message(&topic, &payload, true);
                         *self.fetched.entry(topic).or_default() += 1;
                     }
-                    self.subscriptions.insert(filter.path);
+                    self.subscriptions.insert(filter.path.clone());
+                    (filter.path == uptime::TOPIC).then(|| self.tell_uptime(true));
                 }
             }
             Some(Packet::Unsubscribe(wish)) => {
@@ -160,6 +167,8 @@ impl World {
     }
 
     fn tick(&mut self) {
+        self.now_ms += 5000;
+        self.tell_uptime(false);
         self.session.tick();
         self.collect();
     }
@@ -175,7 +184,7 @@ impl World {
                 }
                 Output::Doubt(topic) | Output::Repeat(topic) => drop(self.doubts.insert(topic)),
                 Output::Unlisted => drop(self.doubts.insert("#".into())),
-                Output::Run(errand) => assert!(self.errand.replace(errand).is_none()),
+                Output::List => self.is_listing = true,
                 _ => {}
             }
         }
@@ -183,10 +192,10 @@ impl World {
 
     fn drain(&mut self) {
         for _ in 0..100_000 {
-            if self.to_broker.is_empty() && self.to_bridge.is_empty() && self.errand.is_none() {
+            if self.to_broker.is_empty() && self.to_bridge.is_empty() && !self.is_listing {
                 return;
             }
-            self.run_errand();
+            self.list();
             self.broker_reads();
             self.bridge_reads();
         }
@@ -394,8 +403,7 @@ fn no_crash_of_the_broker_or_the_bridge_brings_back_what_a_topic_has_shown() {
                 2 => world.save_broker(),
                 3 => world.crash_broker(),
                 4 | 5 => world.settle(),
-                6 | 7 => world.tick(),
-                8 | 9 => world.run_errand(),
+                6..10 => world.tick(),
                 10..16 => {
                     let (which, state) =
                         (dice.usize(..2), ["on", "off", "asleep"][dice.usize(..3)]);
@@ -437,14 +445,69 @@ fn after(messages: &[(&str, bool)]) -> World {
 #[test]
 fn a_message_that_is_retained_again_in_an_outage_is_followed() {
     for outage in [World::cut, World::restart_bridge] {
-        for was_replaced in [false, true] {
-            let mut world = after(&[("online", true), ("offline", was_replaced)]);
+        let mut world = after(&[("online", true), ("offline", true)]);
+        outage(&mut world);
+        world.publish("mode", "online", true);
+        world.settle();
+        assert_eq!((world.shown("mode"), world.slot.len(), world.doubts.len()), ("online", 1, 0));
+    }
+}
+
+#[test]
+fn a_broker_that_hangs_up_when_asked_for_its_uptime_is_left_in_peace() {
+    let mut world = World { is_touchy: true, ..after(&[("500 kW", true), ("0 kW", true)]) };
+    world.crash_broker();
+    world.settle();
+    assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("0 kW", true));
+}
+
+#[test]
+fn a_write_that_lands_during_the_opening_is_judged_like_any_other() {
+    // The slot is seen after the first message, and the write has all but the last.
+    for messages in [
+        &[("off", true), ("on", true), ("off", true)][..],
+        &[("off", true), ("on", true), ("fault", false), ("fault", false)],
+        &[("off", true), ("", true), ("fault", false), ("fault", false)],
+    ] {
+        let ((newest, retain), written) = messages.split_last().unwrap();
+        let mut world = after(written);
+        let saved = world.slot.clone();
+        world.restart_from(&after(&messages[..1]).slot);
+        world.publish("mode", newest, *retain);
+        world.settle();
+        world.open(saved);
+        world.settle();
+        assert_eq!(world.shown("mode"), *newest);
+    }
+}
+
+#[test]
+fn no_outage_empties_a_message_that_may_not_have_been_retained() {
+    for outage in [World::cut, World::restart_bridge] {
+        for (first, wait) in [("", World::settle as fn(&mut World)), ("idle", World::bridge_reads)]
+        {
+            let mut world = after(&[("none", true), (first, true)]);
+            world.publish("mode", "fire", false);
+            wait(&mut world);
+            world.retained.clear();
             outage(&mut world);
-            world.publish("mode", "online", true);
             world.settle();
-            assert_eq!(world.shown("mode"), "online");
+            assert_eq!((world.shown("mode"), world.doubts.is_empty()), ("fire", first.is_empty()));
         }
     }
+}
+
+#[test]
+fn a_clearing_is_seen_just_after_a_device_has_cleared_and_set_its_topic() {
+    let mut world = World::connected();
+    for payload in ["", "500 kW"] {
+        world.publish("offer", payload, true);
+        world.drain();
+    }
+    world.cut();
+    world.publish("offer", "", true);
+    world.settle();
+    assert_eq!(world.shown("offer"), "");
 }
 
 #[test]
@@ -515,4 +578,17 @@ fn a_cleared_message_is_emptied_at_a_broker_that_refuses_single_topics() {
     world.publish("mode", "", true);
     world.settle();
     assert_eq!(world.shown("mode"), "");
+}
+
+#[test]
+fn a_cleared_topic_is_named_while_every_survey_meets_a_backlog() {
+    let mut world = after(&[("40 kW", true)]);
+    world.cut();
+    world.publish("mode", "", true);
+    for _ in 0..4 {
+        world.drain();
+        world.tick();
+        (0..50).for_each(|_| world.publish("cells", &"x".repeat(1000), false));
+    }
+    assert!(world.doubts.contains("mode"));
 }

@@ -1,0 +1,13 @@
+# On a busy link a cleared topic stayed for over a minute, in silence
+
+**Found by** a model tester.
+
+**How it showed.** At 1,000 messages a second and a round trip of 200 ms, it took 67 s to over 90.
+
+**Cause.** Nearly every survey met a backlog, in which the broker may have dropped its answer.
+
+**Fix.** An error names the topic after three such surveys. It is still emptied only by a clear one, since a broker that drops much would otherwise empty good topics.
+
+**Test.** `a_cleared_topic_is_named_while_every_survey_meets_a_backlog`.
+
+**Cost.** None.
