@@ -182,6 +182,17 @@ impl Locked {
         records: &[&[u8]],
         is_copy: bool,
     ) -> io::Result<Tail> {
+        let tail = self.prepare(identity, records, is_copy)?;
+        self.install(tail)
+    }
+
+    /// The first half of [`Locked::replace`], which leaves the old log in its place.
+    pub(crate) fn prepare(
+        &mut self,
+        identity: Identity,
+        records: &[&[u8]],
+        is_copy: bool,
+    ) -> io::Result<Tail> {
         let header = Header { identity, salt: random() };
         let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
         if !is_copy {
@@ -189,19 +200,25 @@ impl Locked {
         }
         // A power cut must not leave the new log without its anchor or a receipt.
         self.handle.sync_all()?;
-        let (next, log) = (self.path.join(NEXT), self.path.join(LOG));
-        let (is_first, mut options) = (!log.exists(), OpenOptions::new());
+        let (next, mut options) = (self.path.join(NEXT), OpenOptions::new());
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
         let mut tail = Tail::new(file, header)?;
         tail.put(&tail.header.encode(), 0)?;
         tail.commit(&[&[&borsh::to_vec(&anchor)?[..]], records].concat())?;
+        tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES) + Milestones::WEAR_BYTES;
+        Ok(tail)
+    }
+
+    /// The second half. After an error, the next start may find either log.
+    pub(crate) fn install(&self, tail: Tail) -> io::Result<Tail> {
+        let (next, log) = (self.path.join(NEXT), self.log());
+        let is_first = !log.exists();
         // There may be no log yet, and some file systems cannot exchange names.
         renameat_with(CWD, &next, CWD, &log, RenameFlags::EXCHANGE)
             .or_else(|_| fs::rename(&next, &log))?;
         self.handle.sync_all()?;
-        Milestones::replace(&self.path, &header, tail.end, is_first);
-        Anchor::remove_others(&self.path, &header)?;
-        tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES) + Milestones::WEAR_BYTES;
+        Milestones::replace(&self.path, &tail.header, tail.end, is_first);
+        Anchor::remove_others(&self.path, &tail.header)?;
         Ok(tail)
     }
 

@@ -13,8 +13,8 @@ use crate::tail::Tail;
 pub struct Log {
     folder: Locked,
     tail: Tail,
-    /// Where the last group that was synced ends.
-    confirmed: u64,
+    /// Where the last group that was synced ends, while the tail is surely the log that a start would find.
+    confirmed: Option<u64>,
     was_copy: bool,
     is_outdated: bool,
 }
@@ -36,14 +36,14 @@ impl Log {
     }
 
     fn begin(folder: Locked, tail: Tail, was_copy: bool) -> Result<Self> {
-        let mut log = Self { folder, tail, confirmed: 0, was_copy, is_outdated: false };
+        let mut log = Self { folder, tail, confirmed: None, was_copy, is_outdated: false };
         log.confirm().with_context(|| log.folder.failure())?;
         Ok(log)
     }
 
     fn confirm(&mut self) -> io::Result<()> {
         self.tail.written += self.folder.confirm(&self.tail)?;
-        self.confirmed = self.tail.end;
+        self.confirmed = Some(self.tail.end);
         Ok(())
     }
 
@@ -135,7 +135,9 @@ impl Log {
 
     /// Notes how far the log has come, so that no backup of this run passes for its end. It may follow an error.
     pub fn close(self) {
-        Milestones::leave(&self.folder.path, &self.tail.header, self.confirmed);
+        if let Some(end) = self.confirmed {
+            Milestones::leave(&self.folder.path, &self.tail.header, end);
+        }
     }
 
     /// Reports a log whose records the core cannot use, and copies it. The log itself stays until
@@ -159,17 +161,18 @@ impl Log {
     /// place. Returns the number of bytes written.
     pub fn commit(&mut self, checkpoint: bool, records: &[&[u8]]) -> Result<u64> {
         let earlier_end = (!checkpoint).then_some(self.tail.end);
-        let outcome = if checkpoint {
-            let tail = self.folder.replace(self.tail.header.identity, records, false);
-            tail.and_then(|tail| std::mem::replace(&mut self.tail, tail).retire())
-        } else {
-            self.tail.commit(records)
-        };
+        let outcome = if checkpoint { self.replace(records) } else { self.tail.commit(records) };
         outcome.and_then(|()| self.confirm()).with_context(|| self.folder.failure())?;
         // A backup that was written over the file in place has left a hole before this group.
         earlier_end.into_iter().try_for_each(|end| self.check_group(end))?;
         self.check()?;
         Ok(std::mem::take(&mut self.tail.written))
+    }
+
+    fn replace(&mut self, records: &[&[u8]]) -> io::Result<()> {
+        let tail = self.folder.prepare(self.tail.header.identity, records, false)?;
+        self.confirmed = None;
+        std::mem::replace(&mut self.tail, self.folder.install(tail)?).retire()
     }
 
     /// Fails if the log has been deleted, replaced or written over, so that a start would not find

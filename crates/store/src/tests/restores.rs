@@ -164,3 +164,16 @@ fn after_a_crash_a_restore_of_what_differs_shows_without_extended_attributes() {
     let data = top.path().join("data");
     assert!(was_copy(&data) && was_copy(&data));
 }
+
+#[test]
+fn a_stop_after_a_failed_checkpoint_leaves_the_log_no_copy() {
+    // A folder in a file's place fails the checkpoint, before or after the new log has taken the name.
+    for obstacle in ["data/log.next", "data/anchor.stuck"] {
+        let (top, mut log) = backed_up();
+        shell(&top, &format!("rm -f {obstacle}; mkdir {obstacle}"));
+        log.commit(true, &[b"later"]).unwrap_err();
+        log.close();
+        shell(&top, &format!("rmdir {obstacle}"));
+        assert!(!is_outdated(&top, "data") && !was_copy(&top.path().join("data")), "{obstacle}");
+    }
+}
