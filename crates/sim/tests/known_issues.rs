@@ -1,7 +1,6 @@
 //! Open bugs that the simulator shows. Each test is expected to fail, and `docs/limits.md` lists it.
 
 use clap::Parser;
-use stillframe_sim::chaos::Plan;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
@@ -82,15 +81,4 @@ fn starved_machines_stall_a_bare_quorum() {
          --start-speedup 256 --settle 2s --span 3s --drain 8s",
     );
     assert!(longest < 5000.0, "an update took {longest} ms");
-}
-
-/// A change to the protocol can move a seed off its stall and leave the cause, so one stall is enough.
-#[test]
-#[should_panic(expected = "stall at")]
-fn a_few_rare_seeds_stall() {
-    for seed in [88629, 563998, 585325, 521393] {
-        if let Err(violation) = Plan::new(seed, None).run(None) {
-            panic!("seed {seed}: {violation}");
-        }
-    }
 }

@@ -418,6 +418,10 @@ impl Cuts {
                 return false;
             }
             self.offers.entry(oldest).and_modify(|offer| offer.admitted_at = None);
+            // It only arrived sooner. If that cost it its turn, each voter would take the rivals in another order.
+            if gives_way && !was_old {
+                self.turns.entry((oldest, false)).and_modify(|turns| *turns -= 1);
+            }
             // Old cuts open no round, so liars could go on with them for as long as the fleet is idle.
             self.evictions += u32::from(!was_old);
         }
@@ -520,6 +524,9 @@ impl Cuts {
             && (self.vouches > 0 || voter.last_vote_at.is_some())
             && !base.cx.is_due(paced_at)
         {
+            // This wait is the voter's own, so it does not count against the cut's time in its place.
+            let offer = self.offers.get_mut(&cutter).expect("it is being served");
+            offer.admitted_at.iter_mut().for_each(|at| *at = paced_at);
             return;
         }
         match base.kernel.vouch(&cut, &filled) {

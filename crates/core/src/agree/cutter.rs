@@ -88,11 +88,11 @@ fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
     cuts.first.is_some_and(|it| base.cx.now > it.admitted_at + base.pace.step() * CODED_FOR_STEPS)
 }
 
-/// Whether some voters may be spent. Vouches are paced, so none is before this time.
+/// Whether the round is jammed, or some voters may be spent. Vouches are paced, so none is before this time.
 fn must_be_bare(base: &mut Base, cuts: &Cuts) -> bool {
     let first = cuts.first.filter(|_| cuts.is_asked_for_bare);
     let wait = base.pace.step() * vouches_max(base) * 3 / 2;
-    first.is_some_and(|it| base.cx.is_due(it.admitted_at + wait))
+    first.is_some_and(|it| base.cx.is_due(it.admitted_at + wait)) || cuts.is_jammed(base)
 }
 
 /// G5: voters may yet vouch for a light site that has just been convicted, so its cut first gets the usual time.
@@ -103,7 +103,7 @@ fn may_have_barred_owner(base: &mut Base, cuts: &Cuts, filled: &Filled) -> bool 
         || !convicted.is_empty() && base.cx.is_due(due_at)
 }
 
-/// Whether voters may refuse the batch: for a plea that it lacks, for a proven liar's entry, or for being spent.
+/// Whether voters may refuse the batch: for a plea that it lacks, for a proven liar's entry, or for not being bare.
 fn is_objected_to(base: &mut Base, state: &RoundState, filled: &Filled) -> bool {
     state.pleas.required(base).is_some_and(|plea| is_left_out(plea, filled))
         || may_have_barred_owner(base, state.cuts, filled)
@@ -265,6 +265,7 @@ impl Cutter {
     }
 
     /// Cuts again whenever voters have sent a plea or a proof against its cut. The next stand-in would lack that too.
+    /// It also does once the round is jammed, since all stand-ins may have had their turns already.
     fn meet_objections(&mut self, base: &mut Base, stock: &mut Stock, state: &RoundState) {
         let Some((proposal, filled)) = &self.own else { return };
         let is_refused = proposal.cut.round == self.round
@@ -360,7 +361,7 @@ impl Cutter {
         state: &RoundState,
         mut entries: Vec<Arc<Held>>,
     ) {
-        if must_be_bare(base, state.cuts) || state.cuts.is_jammed(base) {
+        if must_be_bare(base, state.cuts) {
             entries.clear();
         }
         if base.kernel.is_wary() {

@@ -3,9 +3,10 @@
 //! With f members down a sum needs every share. A stand-in starts from nothing, with a cut that some
 //! miss and shares of which some are lost, so on lossy links hardly any would ever finish.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::voter::SHARES_SENT_MAX;
 use super::{Collector, Recaps, Voter};
 use crate::base::{Base, Chore, RETRY_GAP_MAX};
 use crate::context::doubled;
@@ -46,7 +47,19 @@ impl Reminders {
 
     /// Only a cutter's own word gives a cut its turn, so the collector cannot pass it on itself.
     /// Anyone may name every voter, so each voter's repeats are paced, whoever asks.
-    pub fn handle_unvouched(&mut self, base: &mut Base, from: NodeId, cut: Cut, voters: &Members) {
+    pub fn handle_unvouched(
+        &mut self,
+        base: &mut Base,
+        voter: &Voter,
+        from: NodeId,
+        cut: Cut,
+        voters: &Members,
+    ) {
+        if let Some(share) = voter.vouch_for(cut).filter(|_| voters.contains(base.cx.me))
+            && base.allows(from, Chore::Recap)
+        {
+            base.cx.send(from, Message::Share(Box::new(share.clone())));
+        }
         let Some(own) = self.own.as_ref().filter(|own| own.cut == cut) else { return };
         if cut.round == base.round() && base.allows(from, Chore::Repeat) {
             // Half, since a collector's lull may be shorter than this node's.
@@ -88,8 +101,18 @@ impl Reminders {
         Recaps::collect_from(base, &voters);
         if let Subject::Cut(cut) = tally.subject {
             let cutters = self.cuts.iter().filter(|(_, it)| **it == cut).map(|(id, _)| *id);
-            base.cx.send_all(cutters.collect(), Message::Unvouched { cut, voters });
+            let mut to = Members::from_iter(cutters);
+            if self.has_many_rivals(base) {
+                to.extend(voters.iter());
+            }
+            base.cx.send_all(to.iter().collect(), Message::Unvouched { cut, voters });
         }
+    }
+
+    /// A recap gets only a voter's last few shares, so among more cuts than that it must be told which is wanted.
+    fn has_many_rivals(&self, base: &Base) -> bool {
+        let open = self.cuts.values().filter(|cut| cut.is_live_in(base.round()));
+        BTreeSet::from_iter(open).len() > SHARES_SENT_MAX
     }
 }
 

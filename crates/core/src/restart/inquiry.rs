@@ -18,7 +18,7 @@ const INQUIRE_EVERY_MAX: Duration = Duration::from_millis(500);
 /// Asking more voters than this is heavy work for a fleet in which everyone does. A smaller one
 /// simply asks all again, until they have answered.
 const INQUIRED_MAX: usize = 100;
-/// A sample has at most this many voters that have been heard, and as many that have not.
+/// A sample usually has at most this many voters that have been heard, and as many that have not.
 const SAMPLED_MAX: usize = 12;
 /// An answer that shows a loss has this many more voters asked.
 const TURNS_EARNED: usize = 8;
@@ -97,17 +97,18 @@ impl Inquiry {
         if is_heavy {
             wait = wait.max(INQUIRE_EVERY_MAX / 2);
         }
-        self.left_out.clear();
+        let left_out = Members::from_iter(self.left_out.drain(..));
         if self.nonce.replace(nonce) == Some(nonce) && is_heavy {
-            self.narrow(base, &mut to);
+            self.narrow(base, &mut to, &left_out);
         }
         (self.repeat_at, self.repeats, self.news) = (base.cx.after(wait), self.repeats + 1, 0);
         base.cx.send_all(to, Message::Inquiry(nonce));
     }
 
-    /// Leaves in `to` a sample, and those that are to be prompted.
-    fn narrow(&mut self, base: &mut Base, to: &mut Vec<NodeId>) {
+    /// Leaves in `to` a sample, and those that are to be prompted. Those that the last one `left_out` come first.
+    fn narrow(&mut self, base: &mut Base, to: &mut Vec<NodeId>, left_out: &Members) {
         shuffle(to, &mut base.cx.rng);
+        to.sort_by_key(|id| !left_out.contains(*id));
         let is_heard = |id: NodeId| base.peers.heard_at(id).is_some();
         // On full processors most of those are only late, and each would answer twice.
         let may_prompt = self.news <= SAMPLED_MAX || !base.pace.is_pressed();
@@ -118,11 +119,14 @@ impl Inquiry {
                 && !self.prompted.contains(*id)
         }));
         // A third of the voters may be dead, and must not take the turns of those that are not.
-        let mut counts = [0; 2];
+        // But some die after they were heard, and some that live were never heard. So once answers have dried up,
+        // and not for want of a link or of processor time, it asks as many as a small fleet would.
+        let is_in_touch = self.answered.len() > base.cx.roster.faults() && !base.pace.is_pressed();
+        let have_dried_up = is_large(base) && is_in_touch && self.news <= SAMPLED_MAX;
+        let mut room = [if have_dried_up { INQUIRED_MAX } else { SAMPLED_MAX }; 2];
         self.left_out.extend(to.extract_if(.., |id| {
-            let count = &mut counts[usize::from(is_heard(*id))];
-            *count += 1;
-            *count > SAMPLED_MAX
+            let room = &mut room[usize::from(is_heard(*id))];
+            std::mem::replace(room, room.saturating_sub(1)) == 0
         }));
         // While answers still come in numbers, one from the sample may only be late, and shows no loss.
         if self.news > SAMPLED_MAX {

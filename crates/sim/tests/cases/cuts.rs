@@ -1,21 +1,37 @@
 //! A quorum with no member to spare must bring all its voters to one cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stillframe_core::Message;
-use stillframe_core::lattice::{Cut, may_cut, round_of};
+use stillframe_core::lattice::{Cut, Published, Round, may_cut, round_of};
+use stillframe_sim::chaos::TIMEOUT;
 use stillframe_sim::network::Noise;
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, ms};
+use stillframe_sim::{Verdict, World, ms};
 
 use crate::script::{
-    Mode, Script, carries_entry_of, entries_of, is_of_a_round, sent_by, votes_of, vouches_of,
+    Mode, Script, carries_entry_of, entries_of, ids, is_of_a_round, sent_by, votes_of, vouch_in,
+    vouches_of,
 };
 use crate::{busy, spread_out, with_seeds};
 
 #[track_caller]
 fn assert_vouches_were_split(script: &Script, voters: &[Pid]) {
     assert!(were_vouches_split(script, voters), "no round had rival cuts");
+}
+
+#[track_caller]
+fn assert_round_ends(script: &mut Script, round: Round, limit: Duration) {
+    let has_ended = script.run_until(limit, |world| world.watch.height().round >= round).unwrap();
+    assert!(has_ended, "seed {}: the round stays open", script.setup.seed);
+}
+
+fn cuts_of(world: &World, pid: Pid) -> impl Iterator<Item = Cut> {
+    sent_by(world, pid).flat_map(|message| match message {
+        Message::Cut(proposal) => Some(proposal.cut),
+        _ => None,
+    })
 }
 
 fn were_vouches_split(script: &Script, voters: &[Pid]) -> bool {
@@ -102,11 +118,7 @@ fn a_cutter_repeats_a_flawless_cut_for_a_voter_that_has_yet_to_come_to_it() {
         script.wait(ms(20_000));
         let mut longest = 0;
         for &cutter in rest {
-            let offers = sent_by(&script, cutter).flat_map(|message| match message {
-                Message::Cut(proposal) => Some(proposal.cut),
-                _ => None,
-            });
-            let offers = Vec::from_iter(offers.take(32));
+            let offers = Vec::from_iter(cuts_of(&script, cutter).take(32));
             // An objection from the voters may cost one more.
             assert!(BTreeSet::from_iter(&offers).len() <= 2, "{offers:?}");
             longest = longest.max(offers.len());
@@ -187,4 +199,99 @@ fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
             assert!(places.iter().all(|(_, seq)| may_cut(*seq, proposal.cut.round)), "{places:?}");
         }
     });
+}
+
+/// A liar has its entry sealed with a false signature and without its own vouch, and only then sends the true
+/// signature. Every stand-in cuts the same batch again. Seeds 88629, 563998 and 585325 found this.
+#[test]
+fn a_stand_ins_good_signatures_replace_those_that_a_liar_gave_for_the_same_batch() {
+    with_seeds(0..8, &spread_out(4, 1, 1), |setup| {
+        let mut script = Script::settled(setup);
+        let [liar, ref correct @ ..] = script.order()[..] else { unreachable!() };
+        script.cast(&[liar], Mode::Silent);
+        script.hoard();
+        script.forget();
+        let signed = [script.entry(liar, script.seq(), "value")];
+        let cut = script.cut_of(&signed);
+        script.push(liar, correct, &[Published { signature: [1; 64], ..signed[0].clone() }]);
+        script.seal_cut(liar, correct, cut);
+        script.until("all ask for the signature", |world| {
+            let asks = |it: &Message| matches!(it, Message::Want { job, .. } if *job == cut.batch);
+            correct.iter().all(|pid| sent_by(world, *pid).any(asks))
+        });
+        script.push(liar, correct, &signed);
+        assert_round_ends(&mut script, cut.round, TIMEOUT);
+        assert_eq!(script.snapshot().view.0[liar].seq, signed[0].seq, "another batch was cut");
+    });
+}
+
+/// Every member cuts at once, so no one's next turn comes for seconds, and no collector gets the shares for any of
+/// those cuts. Seed 521393 found this.
+#[test]
+fn cutters_that_have_all_had_their_turns_end_a_jam_before_their_next() {
+    let mut setup = spread_out(22, 5, 100);
+    (setup.tuning.leaderless, setup.tuning.least_caps) = (true, true);
+    with_seeds(0..8, &setup, |setup| {
+        let mut script = Script::settled(setup);
+        let correct = script.leave_a_bare_quorum();
+        script.wait(ms(5000));
+        script.forget();
+        let round = script.round() + 1;
+        script.block(Verdict::Drop, |_, _, it| matches!(it, Message::Bundle(_) | Message::Plea(_)));
+        correct.iter().for_each(|pid| _ = script.update(*pid));
+        script.until("all cut", |it| correct.iter().all(|pid| cuts_of(it, *pid).count() > 0));
+        let rivals = Vec::from_iter(correct.iter().flat_map(|pid| cuts_of(&script, *pid)));
+        script.block(Verdict::Drop, move |_, _, message| {
+            vouch_in(message).is_some_and(|cut| rivals.contains(cut))
+        });
+        assert_round_ends(&mut script, round, TIMEOUT);
+        assert_vouches_were_split(&script, &correct);
+        script.finish(&correct);
+    });
+}
+
+/// The other cause in that seed. A voter answers a collector's recap with only its last few shares.
+#[test]
+fn a_collector_gets_the_vouch_that_it_lacks_though_many_have_followed_it() {
+    let mut setup = spread_out(22, 1, 1);
+    setup.tuning.leaderless = true;
+    let mut script = Script::settled(setup);
+    let (liars, voter) = ([0, 1, 2, 3, 4, 5], 6);
+    script.cast(&liars, Mode::Silent);
+    script.freeze();
+    let cuts = liars.map(|liar| {
+        let cut = script.cut_of(&[script.entry(liar, script.seq(), "rival")]);
+        script.seal_cut(liar, &[voter], cut);
+        cut
+    });
+    script.forget();
+    let voters = ids(&[voter]).into_iter().collect();
+    script.send(7, &ids(&[voter]), Message::Unvouched { cut: cuts[0], voters });
+    script.wait(ms(10));
+    assert!(vouches_of(&script, voter).any(|cut| *cut == cuts[0]));
+}
+
+/// And its main cause. A cut lost its turn if it came just before the first cutter's, or had to wait for the voter's
+/// own pace. Each voter then took the rivals in another order.
+#[test]
+fn a_voter_vouches_for_rival_cuts_in_the_order_of_their_cutters() {
+    let mut setup = spread_out(31, 1, 1);
+    (setup.tuning.leaderless, setup.tuning.least_caps) = (true, true);
+    let mut script = Script::settled(setup);
+    let order = script.order();
+    let (cutters, voter) = (&order[..10], order[10]);
+    script.cast(cutters, Mode::Present);
+    script.freeze();
+    script.forget();
+    let cut_of = |pid: &Pid| script.cut_of(&[script.entry(*pid, script.seq(), "rival")]);
+    let cuts = Vec::from_iter(cutters.iter().map(cut_of));
+    for rank in [1, 0].into_iter().chain(2..cuts.len()) {
+        script.propose(cutters[rank], &[voter], cuts[rank]);
+        script.wait(ms(1) / 10);
+    }
+    script.wait(ms(10_000));
+    let mut open = BTreeSet::from_iter(&cuts);
+    let vouched = vouches_of(&script, voter).filter(|cut| open.remove(cut));
+    let ranks = vouched.flat_map(|cut| cuts.iter().position(|it| it == cut));
+    assert_eq!(Vec::from_iter(ranks), Vec::from_iter(0..cuts.len()));
 }

@@ -1,10 +1,11 @@
 //! A quorum that has no member to spare gets going, at a start or after an outage.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::rc::Rc;
 
-use stillframe_core::Message;
 use stillframe_core::io::Standing;
 use stillframe_core::members::Members;
+use stillframe_core::{Message, NodeId};
 use stillframe_sim::chaos::TIMEOUT;
 use stillframe_sim::network::Cut;
 use stillframe_sim::process::Pid;
@@ -122,4 +123,35 @@ fn a_member_that_alone_knows_of_a_certificate_holds_up_no_one() {
         }
         script.assert_serves_in_time(&[x, y, z], ms(500));
     }
+}
+
+/// A large fleet repeats a question only to a sample. The few voters whose answers were lost must not hide among f
+/// that will never answer. Seed 595685 found this.
+#[test]
+fn lost_answers_are_soon_asked_for_again_among_many_dead_voters() {
+    let setup = Setup { measuring: true, grain: ms(1), ..Setup::new(151) };
+    with_seeds(0..2, &setup, |setup| {
+        let mut script = Script::unstarted(setup);
+        let (correct, faulty) = script.split();
+        let (late, unheard) = (correct[0], [&correct[1..4], &faulty[..]].concat());
+        script.block(Verdict::Drop, move |from, to, message| {
+            to == late && unheard.contains(&from) && matches!(message, Message::Answer(_))
+        });
+        script.start_all();
+        script.wait(ms(1000));
+        script.leave_a_bare_quorum();
+        script.wait(ms(3000));
+        let asked = Rc::new(RefCell::new(Members::default()));
+        let seen = asked.clone();
+        script.block(Verdict::Drop, move |from, to, message| {
+            let is_question = from == late && matches!(message, Message::Inquiry(_));
+            seen.borrow_mut().extend(is_question.then_some(to as NodeId));
+            is_question
+        });
+        script.wait(ms(1100));
+        let mut missing = correct[1..4].iter().chain(&faulty);
+        assert!(missing.all(|pid| asked.borrow().contains(*pid as NodeId)), "some are not asked");
+        script.unblock();
+        assert!(script.run_until(TIMEOUT, |world| is(world, late, Standing::Voting)).unwrap());
+    });
 }
