@@ -202,7 +202,8 @@ impl Changes {
         }
         let last = rosters.last().unwrap_or(&world.roster).clone();
         healed.retain(|pid| last.voters().contains(*pid as NodeId));
-        let ending = plan.finish(world, &healed)?;
+        let in_force_at = world.now();
+        let ending = plan.finish(world, &healed, in_force_at)?;
         backups
             .swap_remove(rng.usize(..backups.len()))
             .revive(plan, ending, &healed, &last, &mut rng)
@@ -233,7 +234,8 @@ impl Changes {
             world.submit(healed[rng.usize(..healed.len())], last);
             world.run_for(ms(200))?;
         }
-        let ending = plan.finish(world, &healed)?;
+        let in_force_at = world.now();
+        let ending = plan.finish(world, &healed, in_force_at)?;
         let digest = |pid: &Pid| ending.world.processes[*pid].roster.digest();
         if healed.iter().any(|pid| digest(pid) != digest(&healed[0])) {
             let detail = "correct members are under rival rosters".into();

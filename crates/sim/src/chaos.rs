@@ -10,6 +10,7 @@ use stillframe_liars::{Choice, Kind, Liar, Plot, Seat};
 
 use crate::changes::Changes;
 use crate::load::{Load, ValueKind};
+use crate::mixed::Mix;
 use crate::nemesis::{self, Nemesis};
 use crate::network::{Cut, Geography, Noise};
 use crate::process::{Pid, Running};
@@ -44,6 +45,7 @@ pub struct Plan {
     pub has_mutants: bool,
     pub changes: Option<Changes>,
     pub guests: Option<crate::guests::Crowd>,
+    pub mix: Option<Mix>,
 }
 
 /// How a run that kept every promise ended.
@@ -135,6 +137,7 @@ impl Plan {
             has_mutants: false,
             changes: None,
             guests: None,
+            mix: None,
         };
         // Small clusters take the paths that are meant for large ones.
         let tuning = &mut plan.setup.tuning;
@@ -155,13 +158,17 @@ impl Plan {
         if let Some(changes) = &self.changes {
             return changes.run(self, trace);
         }
+        if let Some(mix) = &self.mix {
+            return mix.run(self, trace);
+        }
         let (mut world, mut rng) = self.world(trace);
         self.cast_liars(&mut world, &mut rng);
         let withheld = self.hostile_cutters.then(|| world.sabotage_cutters(self.setup.seed));
         world.start_all();
         Nemesis::new(rng.fork()).rage(&mut world, &self.faults, self.fault_gap, self.span)?;
         let healed = self.heal(&mut world, &mut rng);
-        let ending = self.finish(world, &healed)?;
+        let healed_at = world.now();
+        let ending = self.finish(world, &healed, healed_at)?;
         Ok(Ending { cuts_withheld: withheld.map_or(0, |count| count.get()), ..ending })
     }
 
@@ -182,15 +189,22 @@ impl Plan {
         (world, rng)
     }
 
-    pub(crate) fn finish(&self, mut world: World, healed: &[Pid]) -> Result<Ending, Violation> {
+    pub(crate) fn finish(
+        &self,
+        mut world: World,
+        healed: &[Pid],
+        healed_at: Time,
+    ) -> Result<Ending, Violation> {
         // First under the load, which must starve no one, and then in the quiet.
-        let healed_at = world.now();
         world.serve(healed)?;
         world.run_for(self.aftermath)?;
         world.serve(healed)?;
         world.serve_guests()?;
+        world.check_all_vote(healed)?;
         world.clients.loads.fill(Load::default());
         world.guests.iter_mut().for_each(|guests| guests.crowd.per_second = 0.0);
+        world.drain(healed)?;
+        world.drain_guests()?;
         world.serve(healed)?;
         world.serve_guests()?;
         world.check_history()?;
@@ -228,9 +242,19 @@ impl Plan {
 
     /// Heals n-f correct members, and leaves the others broken for ever.
     fn heal(&self, world: &mut World, rng: &mut Rng) -> Vec<Pid> {
-        let (members, faulty) = (self.setup.members, world.faulty());
-        let mut pids: Vec<_> = (0..members).collect();
+        let mut pids: Vec<_> = (0..self.setup.members).collect();
         rng.shuffle(&mut pids);
+        self.heal_first(world, rng, pids)
+    }
+
+    /// The same, where `pids` has all members, and those to prefer first.
+    pub(crate) fn heal_first(
+        &self,
+        world: &mut World,
+        rng: &mut Rng,
+        mut pids: Vec<Pid>,
+    ) -> Vec<Pid> {
+        let faulty = world.faulty();
         pids.sort_by_key(|pid| faulty.contains(*pid as NodeId));
         let mut abandoned = pids.split_off(world.roster.correct());
         // Those with a lost disk may be healed too: they must then catch up.
@@ -295,46 +319,6 @@ impl Plan {
 }
 
 impl World {
-    /// Adds an update and a scan at each of `pids`, and waits for all that has been asked of them.
-    pub fn serve(&mut self, pids: &[Pid]) -> Result<(), Violation> {
-        let mut last = 0;
-        for &pid in pids {
-            self.update(pid);
-            last = self.scan(pid);
-        }
-        let waiting = |world: &Self| {
-            let pending = world.clients.pending().take_while(|(request, _)| *request <= last);
-            Vec::from_iter(
-                pending.filter(|(_, op)| pids.contains(&op.pid)).map(|(request, _)| request),
-            )
-        };
-        let end = self.now() + RECOVERY_MAX;
-        while let Some(&request) = waiting(self).first() {
-            if self.now() >= end {
-                let op = &self.clients.operations[request as usize];
-                let kind = if op.value.is_some() { "update" } else { "scan" };
-                let (node, start, count) = (op.node, op.start, waiting(self).len());
-                return Err(self.stall(&format!(
-                    "{kind} {request} at node {node}, begun at {start:.3?}, is one of {count} unfinished"
-                )));
-            }
-            self.run_for(ms(50))?;
-        }
-        self.check_statuses();
-        self.watch.verdict()
-    }
-
-    /// Checks that no operation at `pids` has taken over [`TIMEOUT`], counted from `since` at the earliest.
-    pub fn check_timeouts(&self, pids: &[Pid], since: Time) -> Result<(), Violation> {
-        let all = self.clients.operations.iter().enumerate().filter(|it| pids.contains(&it.1.pid));
-        let waits = all.filter_map(|(request, op)| {
-            Some((op.answer.as_ref()?.at.checked_sub(op.start.max(since))?, request, op.node))
-        });
-        waits.max().filter(|(wait, ..)| *wait > TIMEOUT).map_or(Ok(()), |(wait, request, node)| {
-            Err(self.stall(&format!("request {request} at node {node} took {wait:.3?}")))
-        })
-    }
-
     /// Checks all that clients have been told against P1 to P4.
     pub fn check_history(&self) -> Result<(), Violation> {
         let have_repeated = self.clients.values.have_repeated;
@@ -355,25 +339,6 @@ impl World {
             return Ok(());
         }
         Err(Violation { kind: "history", at: self.now(), detail: format!("{verdict}") })
-    }
-
-    /// A report of a lack of progress, with each node's account of itself on a line of its own.
-    pub fn stall(&self, what: &str) -> Violation {
-        let mut detail = what.to_owned();
-        for (pid, process) in self.processes.iter().enumerate().take(48) {
-            let flags = [
-                (self.network.healed.contains(process.id), " healed"),
-                (self.watch.dishonest.contains(process.id), " dishonest"),
-                (process.amnesiac, " old-disk"),
-                (process.paused, " paused"),
-                (process.disk.hung, " hung-disk"),
-            ];
-            let flags: String = flags.iter().filter(|(on, _)| *on).map(|(_, flag)| *flag).collect();
-            let status = self.status(pid).map_or("down".into(), |status| format!("{status:?}"));
-            let waiting = self.clients.pending().filter(|(_, op)| op.pid == pid).count();
-            detail += &format!("\n  node {}{flags}, {waiting} waiting: {status:.300}", process.id);
-        }
-        Violation { kind: "stall", at: self.now(), detail }
     }
 
     pub(crate) fn check_statuses(&mut self) {

@@ -226,6 +226,14 @@ impl World {
         }
     }
 
+    /// What a displaced node's server does: it ends the updates that wait, with an unknown outcome.
+    pub(crate) fn end_updates(&mut self, pid: Pid) {
+        let waiting = self.clients.pending().filter(|(_, op)| op.pid == pid && op.value.is_some());
+        for request in Vec::from_iter(waiting.map(|(request, _)| request)) {
+            self.cancel(request);
+        }
+    }
+
     pub(crate) fn answer(
         &mut self,
         pid: Pid,
@@ -264,6 +272,14 @@ impl World {
     pub fn begin_load(&mut self, pid: Pid) {
         self.plan_request(pid, Kind::Update);
         self.plan_request(pid, Kind::Scan);
+    }
+
+    /// Replaces the loads, and begins each kind of request that had been stopped.
+    pub(crate) fn resume_loads(&mut self, loads: Vec<Load>) {
+        for (pid, old) in std::mem::replace(&mut self.clients.loads, loads).iter().enumerate() {
+            let stopped = [Kind::Update, Kind::Scan].into_iter().filter(|it| old.rate(*it) == 0.0);
+            stopped.for_each(|kind| self.plan_request(pid, kind));
+        }
     }
 
     fn load(&self, pid: Pid) -> Load {

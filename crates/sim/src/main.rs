@@ -87,6 +87,9 @@ struct Overrides {
     /// Add light sites and observers, with faults and lies of their own
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals"])]
     guests: bool,
+    /// Mix thin and far links, long outages, hidden voters and guests, mostly in an old fleet
+    #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests"])]
+    mixed: bool,
 }
 
 impl Overrides {
@@ -97,6 +100,7 @@ impl Overrides {
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             Self { mutants: true, .. } => Plan::with_mutants(seed),
             Self { guests: true, .. } => Plan::with_guests(seed),
+            Self { mixed: true, .. } => Plan::mixed(seed),
             _ => Plan::new(seed, self.n),
         };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);

@@ -60,6 +60,8 @@ pub struct Process {
     pub(crate) met: BTreeMap<Pid, Time>,
     /// The round in which R11 last ended.
     pub rejoined_in: Option<Round>,
+    /// The last round in which it has sent a vouch or a vote.
+    pub(crate) shared_in: Round,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -106,6 +108,7 @@ impl Process {
             amnesiac: false,
             voting_since: None,
             rejoined_in: None,
+            shared_in: 0,
             outputs_left: None,
             machine: None,
             reader: None,

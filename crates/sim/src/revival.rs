@@ -52,7 +52,8 @@ impl Backup {
         }
         world.run_for(any_ms(rng, 1000.0, 5000.0))?;
         healed.iter().for_each(|pid| world.start(*pid));
-        let ending = plan.finish(world, healed)?;
+        let healed_at = world.now();
+        let ending = plan.finish(world, healed, healed_at)?;
         Ok(Ending { longest_wait, ..ending })
     }
 }

@@ -7,9 +7,9 @@ use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::{Message, NodeId, Time};
 
-use crate::ms;
 use crate::process::{Input, Parcel, Pid};
 use crate::world::{Event, World};
+use crate::{ms, wire};
 
 /// What a script does with one message to one recipient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +65,10 @@ impl World {
         let parcel = Arc::new(Parcel::new(self.processes[pid].id, message, encoded.len()));
         self.record_sent(pid, to, &parcel);
         self.watch.sent(&self.processes[pid], to, &parcel, &encoded);
+        if let Some(share) = wire::share(&parcel.message) {
+            let last = &mut self.processes[pid].shared_in;
+            *last = share.subject.round().max(*last);
+        }
         let members = self.setup.members;
         for &to in to.iter().filter(|to| usize::from(**to) < members) {
             self.carry(pid, to, &parcel);
@@ -77,6 +81,10 @@ impl World {
             let (nodes, message) = ([&[from], to].concat(), &parcel.message);
             let twin = if pid == usize::from(from) { "" } else { "(twin) " };
             self.note(&nodes, &parcel.kind, format_args!("{twin}-> {to:?} {message:?}"));
+            if let Some((readers, letter)) = wire::relayed(message) {
+                let (nodes, kind) = ([&[from], &readers[..]].concat(), wire::kind(&letter));
+                self.note(&nodes, &kind, format_args!("=> {readers:?} via {to:?} {letter:?}"));
+            }
         }
         self.meter.sent(parcel, to.len());
         if let Some(log) = &mut self.transport.log {

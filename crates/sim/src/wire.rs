@@ -4,6 +4,7 @@ use stillframe_core::crypto::Signature;
 use stillframe_core::handover::Note;
 use stillframe_core::lattice::{Certificate, Published, Seq};
 use stillframe_core::message::{Goods, Lifeline, Share};
+use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
 
 use crate::trace::variant;
@@ -27,6 +28,12 @@ pub fn certificate(message: &Message) -> Option<&Certificate> {
         },
         _ => None,
     }
+}
+
+/// What the message asks a relay to pass on, and to whom.
+pub(crate) fn relayed(message: &Message) -> Option<(Vec<NodeId>, Message)> {
+    let Nat::Forward { to, letter } = Nat::within(message)? else { return None };
+    Some((to.iter().map(|(id, _)| *id).collect(), Message::decode(&letter.message).ok()?))
 }
 
 pub fn share(message: &Message) -> Option<&Share> {

@@ -17,6 +17,7 @@ use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::host::{Connection, Host};
 use crate::meter::Meter;
+use crate::nat::Net;
 use crate::network::{Geography, Network};
 use crate::process::{Input, Parcel, Pid, Process, Running};
 use crate::trace::Trace;
@@ -86,6 +87,8 @@ pub struct World {
     /// Without any, work takes no time and connections are always open.
     pub(crate) hosts: Vec<Host>,
     pub network: Network,
+    /// Without one, sites have no routers.
+    pub(crate) net: Option<Net>,
     pub transport: Transport,
     pub clients: Clients,
     pub guests: Option<crate::guests::Guests>,
@@ -120,6 +123,7 @@ impl World {
             hosts: Vec::new(),
             faults_max: roster.faults(),
             network: Network::new(setup.members, setup.geography.clone(), rng.fork()),
+            net: None,
             transport: Transport::default(),
             clients: Clients::new(setup.members, rng.fork()),
             guests: None,
@@ -159,10 +163,12 @@ impl World {
         }
         let has_threads = !self.hosts.is_empty() && !self.wrappers.contains_key(&id);
         process.reader = has_threads.then(|| node.take_reader());
-        process.machine = Some(match self.wrappers.get(&id) {
+        let node = match self.wrappers.get(&id) {
             Some(wrap) => wrap(node),
             None => Box::new(node),
-        });
+        };
+        let (node, process) = (self.behind_router(pid, node), &mut self.processes[pid]);
+        process.machine = Some(node);
         (process.clock, process.wake_at) = (Clock::new(self.now, local), None);
         process.voting_since = None;
         (process.tidings, process.met) = Default::default();
@@ -377,7 +383,11 @@ impl World {
                 process.downlink.discard_bulk(self.now);
             }
             Output::Expected(_) | Output::Away { .. } => {}
-            Output::Displaced(_) => {}
+            Output::Displaced(round) => {
+                self.note(&[id], "fault", format_args!("is DISPLACED in round {round}"));
+                self.watch.report(id, "displaced", "says that another has written its slot".into());
+                self.end_updates(pid);
+            }
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),
             Output::Write(write) => {
                 let (number, bytes) = (write.number, write.record.len());

@@ -188,6 +188,15 @@ fn one_of_several_rival_rosters_comes_into_force_among_faults_and_liars() {
     (0..300).into_par_iter().for_each(|seed| _ = passes(&Plan::with_rivals(seed)));
 }
 
+/// A few of these seeds are late, which is a known issue. None may break a promise in any other way.
+#[test]
+fn old_fleets_recover_from_thin_links_and_long_outages() {
+    let failures =
+        (0..48).into_par_iter().filter_map(|seed| Some((seed, Plan::mixed(seed).run(None).err()?)));
+    let failures: Vec<_> = failures.collect();
+    assert!(failures.len() <= 4 && failures.iter().all(|it| it.1.kind == "late"), "{failures:?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

@@ -119,6 +119,15 @@ impl Kernel {
         encode(&Record::Trusted)
     }
 
+    /// The checkpoint of a member whose fleet has written nothing, and has certified the empty view in a late round.
+    #[cfg(feature = "lies")]
+    pub fn aged_record(snapshot: Certificate) -> Vec<u8> {
+        let (values, entries, coded, lock, closed_for) = Default::default();
+        let (trust, voted) = (Trust::Sound, snapshot.height());
+        let state = State { values, trust, voted, snapshot, entries, coded, lock, closed_for };
+        encode(&Record::Checkpoint(Box::new(state), Vec::new()))
+    }
+
     /// H8: the checkpoint of a member that has signed nothing under `roster`, a restart. It is as if
     /// it had voted for the operator's view, so no scan takes the empty one for fresh. `None` unless
     /// `contents` are that view.

@@ -172,9 +172,15 @@ impl World {
 
     /// Ends the guests' faults, asks each correct one for all that it can do, and waits for the answers.
     pub fn serve_guests(&mut self) -> Result<(), Violation> {
+        let visitors = self.guests.iter_mut().flat_map(|it| &mut it.visitors);
+        visitors.for_each(|it| it.wishes.extend(Wish::ALL));
+        self.drain_guests()
+    }
+
+    /// The same, with no further request.
+    pub fn drain_guests(&mut self) -> Result<(), Violation> {
         let Some(guests) = &mut self.guests else { return Ok(()) };
         guests.crowd.faults_per_second = 0.0;
-        guests.visitors.iter_mut().for_each(|it| it.wishes.extend(Wish::ALL));
         let asked_by = guests.visitors.iter().map(|it| it.paused_until).fold(self.now, Time::max);
         let asked_by = asked_by + TICK + self.setup.grain;
         loop {

@@ -14,7 +14,6 @@ use stillframe_core::lattice::{
     Ballot, Body, Certificate, Entry, Height, Published, View, slot_of,
 };
 use stillframe_core::members::Members;
-use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
@@ -179,10 +178,7 @@ impl Watch {
             .into_iter()
             .for_each(|certificate| self.certificate(certificate));
         // A hidden voter that is away may send its entry only through a relay.
-        let relayed = match Nat::within(message) {
-            Some(Nat::Forward { letter, .. }) => Message::decode(&letter.message).ok(),
-            _ => None,
-        };
+        let relayed = wire::relayed(message).map(|(_, message)| message);
         for entry in wire::carried(relayed.as_ref().unwrap_or(message)) {
             if self.entries.is_rival(&self.roster, entry) {
                 self.report(entry.slot, "equivocation", format!("signed seq {} twice", entry.seq));

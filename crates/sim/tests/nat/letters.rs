@@ -196,8 +196,13 @@ fn a_letter_of_an_unknown_kind_is_skipped_and_only_a_malformed_one_is_held_again
         let mut it = Routers::new(4);
         let Nat::Forwarded { label, letter, .. } = it.withhold() else { unreachable!() };
         let letter = Letter { message: bytes.into(), ..letter };
-        let label =
-            crate::framer::label(&it.world.roster, &it.world.keys[0], (0, 2), label.place, &letter);
+        let label = stillframe_sim::nat::label(
+            &it.world.roster,
+            &it.world.keys[0],
+            (0, 2),
+            label.place,
+            &letter,
+        );
         assert!(!it.takes(2, Nat::Forwarded { from: 0, label, letter }));
         it.run(ms(0));
         assert_eq!(it.passes(0, &SMALL), !is_hushed);

@@ -1,7 +1,6 @@
 //! Members that can only dial out. Each runs behind its router and a model of its NAT.
 
 mod deaths;
-mod framer;
 mod letters;
 mod lies;
 mod model;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillframe_core::crypto::{Digest, SecretKeys, encode};
 use stillframe_core::nat::{Echo, Label, Letter, Nat, Probe};
-use stillframe_core::{Message, NodeId, Roster, Site, Time};
+use stillframe_core::{Message, NodeId, Roster, Time};
 
 const STEP_GAP: Duration = Duration::from_millis(15);
 const STEPS: u32 = 20;
@@ -31,7 +31,7 @@ impl Framer {
     }
 
     /// Draws each writer's way to this member through `relay`, and then has the direct way outrun it.
-    pub fn advance(&mut self, now: Time, site: &Site, relay: NodeId) -> Vec<(NodeId, Message)> {
+    pub fn advance(&mut self, now: Time, roster: &Roster, relay: NodeId) -> Vec<(NodeId, Message)> {
         if self.step_at.is_none_or(|at| now < at) {
             return Vec::new();
         }
@@ -50,15 +50,15 @@ impl Framer {
             let probe = Probe { life, at_micros, via, is_bulk: false, numbers: 0..0 };
             let echo =
                 Nat::Echo(Echo { probe, life: 0, highest: 0, missing: 0, lag_micros }).into();
-            if via == self.me { (to, echo) } else { (via, self.enclose(site, to, &echo)) }
+            if via == self.me { (to, echo) } else { (via, self.enclose(roster, to, &echo)) }
         };
         self.writers.iter().map(forge).collect()
     }
 
-    fn enclose(&self, site: &Site, to: NodeId, message: &Message) -> Message {
+    fn enclose(&self, roster: &Roster, to: NodeId, message: &Message) -> Message {
         let message = message.encode().into();
         let letter = Letter { writer: 0, at_micros: 0, is_bulk: false, message };
-        let label = label(site.roster(), &self.keys, (self.me, to), None, &letter);
+        let label = label(roster, &self.keys, (self.me, to), None, &letter);
         Nat::Forward { to: vec![(to, label)], letter }.into()
     }
 }
