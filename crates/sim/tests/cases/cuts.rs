@@ -276,6 +276,8 @@ fn a_collector_gets_the_vouch_that_it_lacks_though_many_have_followed_it() {
 #[test]
 fn a_voter_vouches_for_rival_cuts_in_the_order_of_their_cutters() {
     let mut setup = spread_out(31, 1, 1);
+    // No incumbent then comes before the first cutter.
+    setup.tuning.flat_voters_max = 31;
     (setup.tuning.leaderless, setup.tuning.least_caps) = (true, true);
     let mut script = Script::settled(setup);
     let order = script.order();
