@@ -65,8 +65,7 @@ class Changes(Faults):
         """Makes a site, signs `words` with its key, and starts it."""
         site = Site(self.fleet, self.next_slot() if slot is None else slot, role)
         site.is_gone.value = True
-        # Among hidden voters, joining is an open bug with a test of its own.
-        if joins := not self.plan.hidden and self.rng.random() < 0.5:
+        if joins := self.rng.random() < 0.5:
             self.note("join", site)
             must(site.program, "join", "--dir", site.folder, self.fleet.file)
             site.start()

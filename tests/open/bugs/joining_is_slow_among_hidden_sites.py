@@ -1,7 +1,7 @@
 """A site that waits to join starts within about 20 s of being added, also if most voters are behind NAT.
 
 Steps: seven of ten voters are hidden. Ten sites run `join`, and are then admitted as light sites.
-Got: some take longer, since they ask one voter at a time, and wait 10 s for a hidden one.
+The bug: some take longer, as they would if they waited for each hidden voter in turn.
 Control: every voter is public.
 """
 

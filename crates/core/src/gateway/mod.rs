@@ -204,10 +204,14 @@ impl Gateway {
     pub fn handle_seat(&mut self, now: Time, id: SeatId, key: SigningKey) {
         self.follow_site();
         // A voter that has just been added comes for the roster, and is shown nothing else.
+        let id_in = |roster: &Roster| {
+            let has_key = |id: &NodeId| roster.keys(*id).is_some_and(|it| it.signing == key);
+            roster.guest_id(&key).or_else(|| roster.voters().iter().find(has_key))
+        };
+        // One that came as this site left may know no other, so it is shown the way, as retired keys are.
+        let heir = || id_in(&self.board.desk().later.as_ref()?.0);
         let roster = self.roster();
-        let has_key = |id: &NodeId| roster.keys(*id).is_some_and(|it| it.signing == key);
-        let Some(guest) = roster.guest_id(&key).or_else(|| roster.voters().iter().find(has_key))
-        else {
+        let Some(guest) = id_in(roster).or_else(heir) else {
             let message = ToGuest::Unlisted(self.roster().number());
             self.outputs.push_back(GatewayOutput::Send { seat: id, message, bytes: 0 });
             return self.outputs.push_back(GatewayOutput::Close(id));

@@ -9,6 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use stillframe_config::{Folder, keys, read_roster_and_fate, replace_roster};
 use stillframe_core::Roster;
 use stillframe_core::handover::Fate;
@@ -17,9 +19,10 @@ use stillframe_core::message::guest::{Ask, Errand, ToGateway, ToGuest};
 use stillframe_core::roster::{Member, SigningKey};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::doors::{CROWD, Doors};
 use super::link::{Arrival, Dialler};
 use super::routes::Routes;
 use crate::metrics::PeerMetrics;
@@ -90,27 +93,40 @@ async fn knock_until_listed(
     key: &SigningKey,
     way: Way<'_>,
 ) -> (Roster, Option<Certificate>) {
-    let (mut voters, mut gap) = (Vec::from_iter(known.voters().iter()), Duration::ZERO);
-    voters.sort_by_cached_key(|_| u64::from_le_bytes(keys::random()));
-    let (mut shown, mut hurried) = (HashMap::new(), 0);
+    let (mut doors, draw) = (Doors::default(), || u64::from_le_bytes(keys::random()));
+    doors.learn(known, draw);
+    let knock = async |voter: Member| {
+        let mut has_answered = false;
+        let news = ask(known, voter.clone(), way, &mut has_answered).await;
+        (voter, has_answered, news.filter(|(roster, _)| lists(roster, key)))
+    };
+    let (mut knocks, mut shown) = (FuturesUnordered::new(), HashMap::new());
+    let (mut turn_at, mut gap) = (Instant::now(), Duration::ZERO);
     loop {
-        voters.rotate_left(1);
-        let voter = voters[0];
-        let news = ask(known, known.listing().members[usize::from(voter)].clone(), way).await;
-        if let Some((roster, certificate)) = news.filter(|(roster, _)| lists(roster, key)) {
-            if shown.insert(voter, roster.digest()).is_none() {
-                // The fleet may be waiting, so the others are asked with no gap.
-                hurried = voters.len();
+        let room = CROWD.saturating_sub(knocks.len());
+        knocks.extend(std::iter::from_fn(|| doors.take_urgent()).take(room).map(&knock));
+        let (voter, has_answered, news) = tokio::select! {
+            Some(ended) = knocks.next() => ended,
+            () = sleep_until(turn_at) => {
+                knocks.extend(doors.take_turn().into_iter().map(&knock));
+                gap = GAP_MAX.min(gap + GAP_STEP);
+                turn_at = Instant::now() + gap;
+                continue;
             }
-            let witnesses = shown.values().filter(|it| **it == roster.digest()).count();
-            if certificate.is_some() || witnesses > known.faults() {
-                return (roster, certificate);
-            }
+        };
+        let witness = voter.keys.signing;
+        doors.put_back(voter, has_answered);
+        let Some((roster, certificate)) = news else { continue };
+        // The voters of this site's file may all have left, and then only their heirs have a certificate.
+        doors.learn(&roster, draw);
+        if shown.insert(witness, roster.digest()).is_none() {
+            // The fleet may be waiting for this site.
+            doors.hurry();
         }
-        hurried = hurried.saturating_sub(1);
-        if hurried == 0 {
-            gap = GAP_MAX.min(gap + GAP_STEP);
-            sleep(gap).await;
+        let voters = known.voters().iter().flat_map(|id| known.keys(id));
+        let witnesses = voters.filter(|it| shown.get(&it.signing) == Some(&roster.digest()));
+        if certificate.is_some() || witnesses.count() > known.faults() {
+            return (roster, certificate);
         }
     }
 }
@@ -120,6 +136,7 @@ async fn ask(
     known: &Roster,
     voter: Member,
     (tls, routes): Way<'_>,
+    has_answered: &mut bool,
 ) -> Option<(Roster, Option<Certificate>)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let dialler = Dialler {
@@ -142,7 +159,10 @@ async fn ask(
     let mut roster = known.follow(&[]).ok()?;
     loop {
         let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
-            Arrival::Opened | Arrival::PartOfChange(_) => continue,
+            Arrival::Opened | Arrival::PartOfChange(_) => {
+                *has_answered = true;
+                continue;
+            }
             Arrival::Message(message) => message,
             Arrival::Closed => return None,
         };
