@@ -27,6 +27,19 @@ impl Cluster {
         self.operate(&format!("roster apply hosts.csv --keys=keys --node={}{flags}", self.url(0)))
     }
 
+    /// Starts four new machines, and lists only those. With the old ones' names, they get their slots.
+    fn list_new_machines(&mut self, keeps_names: bool) -> [usize; 4] {
+        let new = [(); 4].map(|()| self.visit());
+        new.iter().for_each(|node| self.start(*node));
+        self.list(new, 7);
+        let path = self.dir.path().join("hosts.csv");
+        for (old, node) in new.iter().enumerate().filter(|_| keeps_names) {
+            let text = fs::read_to_string(&path).unwrap();
+            fs::write(&path, text.replace(&format!("<b>{node}"), &format!("<b>{old}"))).unwrap();
+        }
+        new
+    }
+
     /// All that is done at a new site. It has only the fleet's first roster.
     fn visit(&mut self) -> usize {
         let node = self.nodes.len();
@@ -303,7 +316,8 @@ async fn a_node_that_hears_no_quorum_does_not_have_the_others_retired_first() {
     (1..4).for_each(|node| cluster.kill(node));
     let new = [cluster.visit(), cluster.visit(), cluster.visit()];
     cluster.list(new.into_iter().chain([0]), 7);
-    assert_says(cluster.apply(" --retire --wait=0").unwrap_err(), "Step 1: 6 voters");
+    assert_says(cluster.apply(" --retire --wait=0").unwrap_err(), "hears no quorum");
+    assert_says(cluster.operate("roster show").unwrap(), "Roster 0 ");
 }
 
 #[tokio::test]
@@ -311,7 +325,8 @@ async fn an_added_site_that_is_down_holds_up_no_retirement_that_leaves_it_a_way_
     let mut cluster = named_cluster_of(7).await;
     cluster.visit();
     cluster.list(0..8, 7);
-    cluster.apply(" --wait=60").unwrap();
+    let is_awaited = async || cluster.apply(" --wait=0").unwrap_err().contains("is in force, but");
+    until("the last step's site is named", is_awaited).await;
     cluster.list((0..8).filter(|node| *node != 1), 7);
     assert_says(cluster.apply(" --retire --wait=60").unwrap(), "with 7 voters");
 }
@@ -332,25 +347,28 @@ fn a_step_moves_at_most_half_of_f_sites() {
 
 #[tokio::test]
 async fn apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know() {
+    for keeps_names in [false, true] {
+        let mut cluster = named_cluster().await;
+        cluster.list_new_machines(keeps_names);
+        let observer = cluster.visit();
+        cluster.operate(&format!("roster admit --observer node-{observer}/public.key")).unwrap();
+        cluster.submit(0, "roster.toml").unwrap();
+        let mut apply = crate::common::program(cluster.dir.path());
+        apply.args(["roster", "apply", "hosts.csv", "--keys=keys", "--retire", "--node"]);
+        let mut apply = apply.arg(cluster.url(0)).stdout(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(apply.stdout.take().unwrap()).lines();
+        assert!(said.any(|line| line.unwrap().contains("Keep the retired sites running")));
+        apply.kill().unwrap();
+        assert_eq!(apply.wait().unwrap().code(), None, "it had already returned");
+    }
+}
+
+#[tokio::test]
+async fn every_site_gets_a_new_machine_by_way_of_the_first() {
     let mut cluster = named_cluster().await;
-    let [voters @ .., observer] = [(); 5].map(|()| cluster.visit());
-    cluster.operate(&format!("roster admit --observer node-{observer}/public.key")).unwrap();
-    cluster.submit(0, "roster.toml").unwrap();
-    voters.iter().for_each(|node| cluster.start(*node));
-    cluster.list(voters, 7);
-    let mut apply = crate::common::program(cluster.dir.path());
-    apply.args([
-        "roster",
-        "apply",
-        "hosts.csv",
-        "--keys=keys",
-        "--retire",
-        "--node",
-        &cluster.url(0),
-    ]);
-    let mut apply = apply.stdout(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(apply.stdout.take().unwrap()).lines();
-    assert!(said.any(|line| line.unwrap().contains("Keep the retired sites running")));
-    apply.kill().unwrap();
-    assert_eq!(apply.wait().unwrap().code(), None, "it had already returned");
+    let new = cluster.list_new_machines(true);
+    cluster.apply(" --wait=60").unwrap();
+    for node in new {
+        cluster.ready(node).await;
+    }
 }

@@ -49,67 +49,125 @@ pub struct Apply {
 impl Apply {
     /// It asks the voters afresh, since a status takes seconds to miss one.
     pub async fn survey(&self, client: &Client, status: &Status) {
+        let mut live = Vec::new();
         if self.retire {
-            // A node that cannot ask will say why when it is given the first step.
             let sites =
                 client.signed_fleet(keys::random()).await.into_iter().flat_map(|it| it.sites);
-            let live = sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot));
-            // A node that hears no quorum may be cut off itself, and knows of no death.
-            let live = Some(Vec::from_iter(live)).filter(|it| it.len() >= status.quorum);
-            self.fleet.get_or_init(|| (status.slot, live));
+            live.extend(sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot)));
         }
+        // A node that hears no quorum may be cut off itself, and knows of no death.
+        self.fleet.get_or_init(|| (status.slot, Some(live).filter(|it| it.len() >= status.quorum)));
     }
 
     /// Dead sites leave first, since they only raise the quorum. The node that takes the steps leaves last.
-    pub fn order(&self, edits: &mut [Edit]) {
-        let Some((asked, live)) = self.fleet.get() else { return };
+    pub fn order(&self, roster: &Roster, edits: &mut [Edit]) -> Result<()> {
+        let Some((asked, live)) = self.fleet.get() else { return Ok(()) };
+        ensure!(
+            live.is_some() || !edits.iter().any(|it| matches!(it, Edit::Retire(_))),
+            "nothing was changed: the node hears no quorum, so it cannot tell which sites are dead. \
+             Run the same command again once it serves"
+        );
         edits.sort_by_key(|edit| match edit {
             Edit::Retire(slot) if slot == asked => 2,
+            Edit::Replace(slot, new) if slot == asked && roster.keys(*slot) != Some(&new.keys) => 2,
             Edit::Retire(slot) if live.as_ref().is_some_and(|it| !it.contains(slot)) => 0,
             _ => 1,
         });
+        Ok(())
     }
 
-    /// Submits each change of the file that is not in force yet.
+    /// Submits each change of the file that is not in force yet, and waits for the sites that they bring.
     pub async fn carry_out(&self, operator: &Operator) -> Result<()> {
         let roster = read_roster(&operator.file.roster)?;
         let client = operator.client(&self.connection, &roster).await?;
         // The last is always submitted, which shows that the one in force is this file's.
-        let first = (client.status().await?.roster + 1).min(roster.number()).max(1);
-        for next in (first..=roster.number()).flat_map(|number| roster.earlier(number)) {
-            let (number, began, mut said) = (next.number(), Instant::now(), String::new());
-            while let Some(why) = attempt(operator, &self.connection, &next, &roster).await? {
-                if began.elapsed() >= Duration::from_secs(self.wait.into()) {
-                    bail!(
-                        "Roster {number} still waits. {why} Run the same command again to go on, \
-                         or first `stillframe roster withdraw`, to plan afresh."
-                    );
-                }
-                if std::mem::replace(&mut said, why) != said {
-                    say!("Roster {number} waits. {said}");
-                }
-                tokio::time::sleep(LOOK_EVERY).await;
-            }
-            say!(
-                "Roster {number} of {} is in force, with {} voters.",
-                roster.number(),
-                next.voters().len()
+        let (last, status) = (roster.number(), client.status().await?);
+        let first = (status.roster + 1).min(last).max(1);
+        let own_keys = roster.earlier(status.roster).and_then(|it| it.keys(status.slot).cloned());
+        let has_left = |it: &Roster| {
+            !it.voters().contains(status.slot) || it.keys(status.slot) != own_keys.as_ref()
+        };
+        for next in (first..=last).flat_map(|number| roster.earlier(number)) {
+            let number = next.number();
+            ensure!(
+                number <= status.roster || !next.previous().is_some_and(|it| has_left(&it)),
+                "that node has been retired, or has lost its key: run the same command with --node \
+                 at a site that stays"
             );
+            let step = async || attempt(operator, &self.connection, &next, &roster).await;
+            if let Some(why) = self.persist(number, step).await? {
+                bail!(
+                    "Roster {number} still waits. {why} Run the same command again to go on, or \
+                     first `stillframe roster withdraw`, to plan afresh."
+                );
+            }
+            say!("Roster {number} of {last} is in force, with {} voters.", next.voters().len());
         }
-        if roster.earlier(first - 1).is_some_and(|before| may_strand_guests(&before, &roster)) {
+        let Some(before) = roster.earlier(first - 1) else { return Ok(()) };
+        if may_strand_guests(&before, &roster) {
             say!(
                 "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running.",
                 GUESTS_FOLLOW_WITHIN.as_secs()
             );
             tokio::time::sleep(GUESTS_FOLLOW_WITHIN).await;
         }
+        if has_left(&roster) {
+            say!(
+                "That node has left, so ask another's `stillframe status` whether all sites vote."
+            );
+            return Ok(());
+        }
+        let newcomers = async || {
+            let status = operator.client(&self.connection, &roster).await?.status().await?;
+            let brought = roster.voters().iter().filter(|id| !stays(&before, &roster, *id));
+            let absent = Vec::from_iter(brought.filter(|id| !status.has_vote_of(*id)));
+            Ok((!absent.is_empty()).then(|| do_not_vote(&roster, &absent)))
+        };
+        if let Some(why) = self.persist(last, newcomers).await? {
+            bail!("The last step is in force, but {why} Start them.");
+        }
         Ok(())
     }
+
+    /// Repeats `step` while it names something that may yet pass. Returns what is left after `--wait`.
+    async fn persist(
+        &self,
+        number: u32,
+        step: impl AsyncFn() -> Result<Option<String>>,
+    ) -> Result<Option<String>> {
+        let (began, mut said) = (Instant::now(), String::new());
+        while let Some(why) = step().await.or_else(if_passing)? {
+            if began.elapsed() >= Duration::from_secs(self.wait.into()) {
+                return Ok(Some(why));
+            }
+            if std::mem::replace(&mut said, why) != said {
+                say!("Roster {number} waits. {said}");
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        Ok(None)
+    }
+}
+
+fn if_passing(error: anyhow::Error) -> Result<Option<String>> {
+    match error.downcast_ref() {
+        None | Some(Error::Settings(_) | Error::Refused { status: 400..=499, .. }) => Err(error),
+        Some(passing) => Ok(Some(passing.to_string())),
+    }
+}
+
+/// Whether `id` votes under both, with one key and address. Only then can a site that has `before` find it.
+fn stays(before: &Roster, after: &Roster, id: NodeId) -> bool {
+    let door = |roster: &Roster| {
+        let member = roster.listing().members.get(usize::from(id))?;
+        roster.voters().contains(id).then(|| (member.keys.signing, member.address.clone()))
+    };
+    door(before).is_some_and(|it| door(after) == Some(it))
 }
 
 /// Whether a guest that is still under `before` may know no correct voter that stays.
 fn may_strand_guests(before: &Roster, after: &Roster) -> bool {
-    let staying = before.voters().iter().filter(|id| after.voters().contains(*id));
+    let staying = before.voters().iter().filter(|id| stays(before, after, *id));
     before.guests().next().is_some() && staying.count() <= before.faults()
 }
 
@@ -120,22 +178,15 @@ async fn attempt(
     next: &Roster,
     last: &Roster,
 ) -> Result<Option<String>> {
-    let submitted = async {
-        let client = operator.client(connection, next).await?;
-        let status = client.status().await?;
-        ensure!(
-            status.roster >= next.number() || !status.retired.contains(&status.slot),
-            "that node has been retired: run the same command with --node at a site that stays"
-        );
-        match absentees(&status, next, last) {
-            None => submit::one(&operator.file.roster, next, &client, None).await.map(|_| None),
-            why => Ok(why),
-        }
-    };
-    submitted.await.or_else(|error| match error.downcast_ref() {
-        None | Some(Error::Settings(_) | Error::Refused { status: 400..=499, .. }) => Err(error),
-        Some(passing) => Ok(Some(passing.to_string())),
-    })
+    let client = operator.client(connection, next).await?;
+    match absentees(&client.status().await?, next, last) {
+        None => submit::one(&operator.file.roster, next, &client, None).await.map(|_| None),
+        why => Ok(why),
+    }
+}
+
+fn do_not_vote(roster: &Roster, absent: &[NodeId]) -> String {
+    format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(roster, absent))
 }
 
 /// Names the members that stay and cannot vote, if they have used up over half of the step's margin.
@@ -145,19 +196,18 @@ fn absentees(status: &Status, next: &Roster, last: &Roster) -> Option<String> {
     let absent = Vec::from_iter(awaited.filter(|slot| !status.has_vote_of(*slot)));
     let would_strand = would_strand(status, next, &absent);
     let margin = next.staying().len().saturating_sub(next.quorum());
-    (status.roster < next.number() && (would_strand || absent.len() > margin.div_ceil(2))).then(
-        || format!("{} site(s) do not vote yet: {}.", absent.len(), names::some_of(next, &absent)),
-    )
+    (status.roster < next.number() && (would_strand || absent.len() > margin.div_ceil(2)))
+        .then(|| do_not_vote(next, &absent))
 }
 
-/// Whether `next` retires the last running voters that one of the `absent` may know. A site that waits
+/// Whether `next` replaces the last running voters that one of the `absent` may know. A site that waits
 /// to join knocks only at the voters of its own file, which can be of any roster before its arrival.
 fn would_strand(status: &Status, next: &Roster, absent: &[NodeId]) -> bool {
     let Some(current) = next.previous() else { return false };
     let arrival = |id: NodeId| current.arrival_of(current.keys(id)?);
     let oldest = |stays: bool| {
         let live = current.voters().iter().filter(|id| status.has_vote_of(*id));
-        live.filter(|id| next.voters().contains(*id) == stays).flat_map(arrival).min()
+        live.filter(|id| next.staying().contains(*id) == stays).flat_map(arrival).min()
     };
     oldest(false).is_some_and(|leaving| {
         oldest(true).is_none_or(|staying| staying > leaving)

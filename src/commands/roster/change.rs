@@ -415,7 +415,7 @@ fn edits(
             let sites =
                 sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port, Some(roster))?;
             let mut edits = plan::edits(roster, &sites, apply.retire, remarks)?;
-            apply.order(&mut edits);
+            apply.order(roster, &mut edits)?;
             let words = word.edits(roster, roster.number() + 1)?;
             Ok(if edits.is_empty() { edits } else { [edits, words].concat() })
         }
