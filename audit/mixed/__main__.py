@@ -16,10 +16,13 @@ from pathlib import Path
 from ..scenario import lies_told
 from . import cases, guards, hour, planted, record, rules
 from .changes import Changes
+from .manual import Manual
 from .plans import HOUR, PLANS, Plan
+from .rolling import Rolling
 from .sites import Fleet
 
 CASES = cases.CASES | guards.GUARDS
+OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling}
 # No process or mount of a run outlives it.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
@@ -46,7 +49,7 @@ def run(name: str, options: argparse.Namespace) -> int:
     plan = replace(HOUR if name == "hour" else PLANS.get(name, scripted), **ast.literal_eval(options.set))
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
     fleet = Fleet(plan, options.seed, options.program, options.next, folder)
-    faults, lacking = Changes(fleet), []
+    faults, lacking = OPERATORS.get(name, Changes)(fleet), []
     try:
         assert options.next or not plan.upgrades, "give --next the program that tests/next/build makes"
         for site in (loaded := [] if name in CASES else fleet.sites):
@@ -56,7 +59,7 @@ def run(name: str, options: argparse.Namespace) -> int:
         if name == "hour":
             hour.restarts(faults, options.minutes)
         else:
-            CASES.get(name, Changes.storms)(faults)
+            CASES.get(name, type(faults).storms)(faults)
     except Exception:
         print(traceback.format_exc()[-1500:])
         lacking.append("its end")

@@ -26,6 +26,7 @@ class Faults:
 
     def end(self) -> None:
         self.fleet.mood.value = Mood.OVER
+        self.fleet.is_withdrawing.value = False
         for load in self.loads:
             load.join(20)
             load.kill()

@@ -110,5 +110,12 @@ PLANS = {
         upgrades=True,
         needs="roster version",
     ),
+    "manual": Plan(
+        "add admit rekey retire retire_light demote readdress operator withdraw apply apply",
+        hidden=3,
+        gap=0.4,
+        storms=1,
+    ),
+    "rolling": Plan("", upgrades=True, gap=0.3, needs="granted, verified, downgrade"),
 }
 HOUR = Plan("", light=4, observers=2)

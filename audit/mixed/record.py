@@ -41,6 +41,17 @@ class Record:
         self.add("complaint", rule=rule, what=what)
 
 
+class Tail:
+    """Follows a record while it grows."""
+
+    def __init__(self, path: Path) -> None:
+        self.file, self.rest = path.open("rb"), b""
+
+    def read(self) -> list[Event]:
+        *lines, self.rest = (self.rest + self.file.read()).split(b"\n")
+        return [json.loads(line) for line in lines]
+
+
 def read(path: Path) -> Events:
     events: Events = defaultdict(list)
     with path.open() as lines:
