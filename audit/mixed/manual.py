@@ -154,7 +154,8 @@ class Manual(Changes):
         return site
 
     def next_slot(self) -> int:
-        return len(re.findall(r"^  slot \d+", self.roster("show").stdout, re.MULTILINE))
+        """A site whose change was withdrawn never started, and took no slot."""
+        return 1 + max(it.slot for it in self.fleet.sites if it.started_at and it.role != "observer")
 
     def welcome(self, site: Site) -> None:
         site.is_gone.value = False

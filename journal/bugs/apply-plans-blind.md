@@ -11,3 +11,5 @@
 **Test.** `a_node_that_hears_no_quorum_does_not_have_the_others_retired_first`, and seed 1 of the audit's `manual`
 
 **Cost.** None, since a node that hears no quorum takes no change anyway.
+
+On 0.4.0, seed 0 of that run fails at the first `apply` after a site has moved to another port.

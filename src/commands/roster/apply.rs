@@ -90,7 +90,7 @@ impl Apply {
         for next in (first..=last).flat_map(|number| roster.earlier(number)) {
             let number = next.number();
             ensure!(
-                number <= status.roster || !next.previous().is_some_and(|it| has_left(&it)),
+                number <= status.roster || !next.previous().is_some_and(has_left),
                 "that node has been retired, or has lost its key: run the same command with --node \
                  at a site that stays"
             );
