@@ -18,6 +18,7 @@ from .record import OPEN_PERIODS, Event, name_of, now, period
 from .sites import Fleet, Mood, Site
 
 PATIENT_MS = 5000
+MARKET_FIELDS = "granted", "reason", "kept", "free", "limit", "lost", "sites"
 
 
 def fields_of(view: Any) -> Event:
@@ -43,7 +44,8 @@ class Load:
         self.claims: list[Event] = []
 
     def run(self) -> None:
-        acts = [self.update, self.late_update, self.scan, self.scan]
+        acts = [self.stamped, self.fenced] * 2 if self.plan.ranked else [self.update, self.late_update]
+        acts += [self.scan, self.scan]
         acts += [self.market] * self.plan.traders + [self.ages] * self.plan.asks_ages + [self.watch]
         threads = [threading.Thread(target=self.repeat, args=[act], daemon=True) for act in acts]
         for thread in threads:
@@ -76,7 +78,7 @@ class Load:
             event |= fields_of(reply[1]) if "slots" in reply[1] else {}
             event |= {"ack": reply[1].get("update", reply[1])} if kind == "update" else {}
         else:
-            event |= {key: reply[1][key] for key in ("granted", "reason", "free") if key in reply[1]}
+            event |= {key: reply[1][key] for key in MARKET_FIELDS if key in reply[1]}
         if not self.site.lie:
             self.fleet.record.add(kind, **event)
 
@@ -115,6 +117,34 @@ class Load:
             event |= {"value": name_of(value), "placed_by": now(), "late": True}
             time.sleep(self.rng.uniform(0, 4))
             self.finish("update", event, self.http.call("update", event["ms"], None, value, ticket))
+
+    def ranked(self, **rank: Any) -> Any:
+        """Sends an update with a stamp or a fence, sometimes late. Returns its acknowledgment, or None."""
+        if (value := self.value()) is None:
+            return None
+        time.sleep(self.rng.choice([0, 0, 0, self.rng.random()]))
+        event = self.begin(client="http", patient=False, choice=None, value=name_of(value), placed_by=None)
+        more = "".join(f"&{key}={'.'.join(map(str, parts))}" for key, parts in rank.items())
+        reply = self.http.call("update", event["ms"], None, value, more)
+        self.finish("update", event | rank, reply)
+        return reply[1] if reply[0] == 200 else None
+
+    def own_view(self) -> Any:
+        status, view = self.http.call("scan", PATIENT_MS, None)
+        return view if status == 200 and self.site.role != "observer" else None
+
+    def stamped(self) -> None:
+        """One program's turn as the slot's writer. A rival keeps taking over."""
+        view = self.own_view()
+        opening = view and self.ranked(stamp=(view["slots"][self.site.slot]["seq"], 0))
+        for step in range(1, 8) if opening else ():
+            self.ranked(stamp=(opening["seq"], step))
+
+    def fenced(self) -> None:
+        """It uses each fence twice."""
+        if view := self.own_view():
+            for _ in range(2):
+                self.ranked(fence=[view["round"]])
 
     def scan(self) -> None:
         event = self.begin()

@@ -20,6 +20,7 @@ class Plan:
     own_disks: bool = False  # Each site has a file system whose power can be cut.
     large: bool = False  # Views are so large that both libraries take values ahead.
     equal: bool = False  # Most values are one of two.
+    ranked: bool = False  # Updates have stamps or fences, and come from rival programs.
     upgrades: bool = False  # It needs a next release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     asks_ages: bool = False  # Each site's status page is open.
@@ -110,6 +111,7 @@ PLANS = {
         upgrades=True,
         needs="roster version",
     ),
+    "writers": Plan("kill restart pause cut wipe blackout copy wipe_guest move", ranked=True),
     "manual": Plan(
         "add admit rekey retire retire_light demote readdress operator withdraw apply apply",
         hidden=3,

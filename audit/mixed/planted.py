@@ -44,6 +44,24 @@ def set_ages(events: Events, ms: int) -> None:
         page["ages"] = [(seq, ms, ms) for seq, _, _ in page["ages"]]
 
 
+def rank_last_two(events: Events, key: str, earlier: list[int], later: list[int]) -> None:
+    acks(events)[-2][key], acks(events)[-1][key] = earlier, later
+
+
+def give_back(events: Events, **answer: object) -> Event:
+    """Adds a give-back just after a grant, and returns the grant."""
+    given = {it["id"] for it in events["give-back"]}
+    grant = next(it for it in events["reserve"] if it.get("granted") and it["id"] not in given)
+    times = {"start": grant["end"] + 1e-6, "end": grant["end"] + 2e-6}
+    events["give-back"].append(grant | times | {"kind": "give-back", "granted": False, "keep": 0} | answer)
+    return grant
+
+
+def grant_again(events: Events) -> None:
+    grant = give_back(events, kept=0)
+    events["reserve"].append(grant | {"start": grant["end"] + 1, "end": grant["end"] + 2})
+
+
 PLANTS: dict[str, Callable[[Events], object]] = {
     "shape": lambda it: views(it)[-1]["slots"].pop(0),
     "slander": lambda it: views(it)[-1].update(marked=[0]),
@@ -68,6 +86,17 @@ PLANTS: dict[str, Callable[[Events], object]] = {
     "too-young": lambda it: set_ages(it, 0),
     "repeat": lambda it: repeat(it, 1, granted=False, reason="limit"),
     "free": lambda it: [call.update(free=1000) for call in it["free"]],
+    "free-sum holder": lambda it: [call.update(sites=[]) for call in it["free"]],
+    "forgotten": lambda it: give_back(it, status=404, error="unknown_claim"),
+    "kept": lambda it: give_back(it, kept=1),
+    "granted-again": grant_again,
+    "false-reason": lambda it: repeat(it, 1, granted=False, reason="given_back"),
+    "would-fit": lambda it: repeat(it, 1, granted=False, reason="limit", period=10**6),
+    "doubt": lambda it: it["shut-out"].append({"site": "node-0", "end": 0}),
+    "false-error": lambda it: it["scan"][0].update(error="no_such_slot"),
+    "fence": lambda it: rank_last_two(it, "fence", [2], [1]),
+    "stamp": lambda it: rank_last_two(it, "stamp", [1, 2], [1, 1]),
+    "replaced-writer": lambda it: rank_last_two(it, "stamp", [1, 0], [1, 1]),
     "stall": lambda it: it["calm"].append({"start": -2, "end": -1, "sites": ["node-0"]}),
 }
 

@@ -9,9 +9,12 @@ from itertools import groupby, pairwise
 from operator import itemgetter
 
 from ..market import LIMIT, RATING
+from .claims import Claims
 from .record import NO_ANSWER, NOT_SENT, Event, Events
 
 Violations = Iterator[tuple[str, object]]  # The rule, and the evidence.
+# No request of the load deserves one of these.
+FALSE_ERRORS = "bad_request", "bad_answer", "no_such_slot", "unknown_pool", "id_reused"
 START, END, ROUND = itemgetter("start"), itemgetter("end"), itemgetter("round")
 
 
@@ -45,6 +48,8 @@ class Rules:
         for rule in self.answers, self.real_time, self.one_chain, self.values, self.market, self.progress:
             yield from rule()
         yield from self.ages()
+        yield from self.ranks()
+        yield from Claims(self.events).violations()
 
     def answers(self) -> Violations:
         """What can be judged from one answer alone."""
@@ -63,6 +68,30 @@ class Rules:
         for call in self.events["update"] + self.events["scan"]:
             if any(words in call.get("error", "") for words in ("has seen round", "has shown round")):
                 yield "floor", call
+        for kind in "update", "scan", "reserve", "give-back", "free":
+            for call in self.events[kind]:
+                if call["status"] == 500 or any(it in call.get("error", "") for it in FALSE_ERRORS):
+                    yield "false-error", call
+
+    def ranks(self) -> Violations:
+        """Stamps and fences take effect in their order, and a writer that has been replaced is refused."""
+        highest: dict[tuple[int, str], Event] = {}
+        fences: dict[tuple[int, int], Event] = {}
+        openings: dict[int, list[Event]] = defaultdict(list)
+        for update in sorted(self.acks, key=lambda it: it["ack"]["seq"]):
+            slot, key = update["slot"], "fence" if "fence" in update else "stamp"
+            if key == "fence" and fences.setdefault((slot, update[key][0]), update) is not update:
+                yield key, (fences[slot, update[key][0]], update)
+            if update.get("stamp", [0, 1])[1] == 0:
+                openings[slot].append(update)
+            elif key in update and not update["ack"]["superseded"]:
+                last, highest[slot, key] = highest.get((slot, key)), update
+                if last and update[key] <= last[key]:
+                    yield key, (last, update)
+        for update in (it for it in self.acks if it.get("stamp", [0, 0])[1]):
+            for opening in openings[update["slot"]]:
+                if opening["end"] < update["start"] and opening["ack"]["seq"] > update["stamp"][0]:
+                    yield "replaced-writer", (opening, update)
 
     def real_time(self) -> Violations:
         """An answer covers all that had come before its call, and so does the first view with its update."""
