@@ -248,7 +248,10 @@ impl Watch {
         self.certificate(certificate);
         for entry in view.entries() {
             let value = snapshot.body(entry.slot);
-            if (entry.slot == slot_of(entry.slot)) != Body::of(value).value.is_some() {
+            // A void has no body, whichever cell it is in.
+            if !entry.is_void()
+                && (entry.slot == slot_of(entry.slot)) != Body::of(value).value.is_some()
+            {
                 return self.fail("annex", format!("{entry:?} is certified in the wrong cell"));
             }
             let entry = Entry { slot: slot_of(entry.slot), ..entry };
