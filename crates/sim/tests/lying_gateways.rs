@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use stillframe_core::crypto::SecretKeys;
+use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::kernel::Chosen;
-use stillframe_core::lattice::{Body, Certificate, annex_of};
-use stillframe_core::message::guest::{Shown, ToGuest};
+use stillframe_core::lattice::{Ballot, Body, Certificate, Entry, View, ViewTree, annex_of};
+use stillframe_core::message::Subject;
+use stillframe_core::message::guest::{Errand, Shown, ToGateway, ToGuest};
 use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, Time, VALUE_BYTES_MAX};
 use stillframe_sim::guests::Crowd;
 use stillframe_sim::{Setup, World, ms};
@@ -173,6 +174,53 @@ fn a_link_that_brings_a_long_change_is_left_to_finish_it() {
         assert!(open.contains(&FIRST), "it was closed after {now:?}");
         if step % 10 == 0 {
             guest.handle_part_of_change(now, open[step as usize / 10 % open.len()], 2048);
+        }
+    }
+}
+
+/// The test signs for the voters, since so many of the largest values would take long to agree on.
+#[test]
+fn a_view_that_has_no_room_is_asked_for_again_only_if_it_is_true() {
+    for (chosen, is_true) in
+        [None, Some(1..161)].into_iter().flat_map(|it| [(it.clone(), true), (it, false)])
+    {
+        let mut world = World::new(Setup::new(160));
+        world.admit_guests(Crowd { light: 1, ..Crowd::default() });
+        let (roster, value) = (world.roster.clone(), vec![0; VALUE_BYTES_MAX]);
+        let (mut whole, digest) = (View::empty(roster.slots()), Digest::of(&value));
+        (1..160).for_each(|slot| _ = whole.join(&Entry { slot, seq: 8, digest }));
+        let ballot = Ballot::new(4, whole.hash(), whole.weight(), None);
+        let topic = Subject::Ballot(ballot).topic(&roster);
+        let votes = Vec::from_iter((0..).zip(&world.keys).map(|(id, keys)| keys.share(id, topic)));
+        let certificate = Box::new(Certificate { ballot, votes: roster.add_up(votes.iter()) });
+        let chosen: Chosen = chosen.map(Iterator::collect);
+        let path = chosen.as_ref().map(|it| ViewTree::new(&whole).path(it)).unwrap_or_default();
+
+        let mut guest = Guest::new(roster, 160, SecretKeys::stand_in(160, 0), [0; 32]);
+        guest.handle_scan(1, chosen);
+        outputs(&mut guest, ms(0));
+        guest.handle_opened(FIRST);
+        let mut answer = || {
+            let (certificate, path, marks) = (certificate.clone(), path.clone(), Vec::new());
+            guest.handle_message(
+                ms(1),
+                FIRST,
+                ToGuest::View { number: 1, certificate, path, marks },
+            );
+            guest.handle_message(ms(1), FIRST, slots(1..100, &value));
+            guest.handle_message(ms(1), FIRST, slots(100..159 + NodeId::from(is_true), &value));
+            let last = ToGuest::Slots { number: 1, slots: Vec::new(), is_last: true };
+            guest.handle_message(ms(1), FIRST, last);
+            Vec::from_iter(std::iter::from_fn(|| guest.poll_output())).pop()
+        };
+        // Once it has taken the view, the guest finds that it lacks tags, and asks for single ones.
+        let asks = |output, for_tags| {
+            matches!(output, Some(GuestOutput::Send { message: ToGateway::Ask(ask), .. })
+                if matches!(ask.errand, Errand::Poll { singly, .. } if singly == for_tags))
+        };
+        match is_true {
+            true => assert!(asks(answer(), false) && asks(answer(), true)),
+            false => assert!(matches!(answer(), Some(GuestOutput::Close(FIRST)))),
         }
     }
 }

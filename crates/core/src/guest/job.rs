@@ -2,55 +2,26 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::{Certified, Chosen, GuestKernel, Held};
+use stillframe_kernel::{Certified, Chosen, GuestKernel};
 
+use super::coming::{Coming, Ended, Items, UNPROVEN_BYTES_MAX};
 use super::links::{LinkId, Links};
 use super::pace::{Pace, Race, poll_gathering};
-use crate::lattice::{Body, Height, Part, Path, Places, Published, annex_of, slot_of};
+use crate::lattice::{Height, Path, Places, annex_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
-use crate::roster::LIGHT_VALUE_BYTES_MAX;
-use crate::{NodeId, Roster, Time, VALUE_BYTES_MAX};
-
-type Items = BTreeMap<NodeId, Arc<Held>>;
+use crate::{NodeId, Roster, Time};
 
 /// A view may outgrow the last by this much before its further bytes stop earning its gateway time.
 const GROWTH_BYTES_MAX: usize = 1 << 20;
-
-/// Whether any roster so far can have allowed `body` in `cell`. A value outlasts the limits that it was written under.
-fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
-    let slot = slot_of(cell);
-    let Some(member) = roster.listing().members.get(usize::from(slot)) else { return false };
-    let has_voted = !member.is_vacant();
-    let value_max = if has_voted { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
-    Body::fits(body, if cell == slot { value_max } else { 0 })
-        && (has_voted || Body::of(body).claims.len() <= roster.claims_bytes(slot))
-}
-
-/// Returns their values' bytes, or `None` if no view can have these slots after `items`.
-pub(crate) fn add_shown(items: &mut Items, roster: &Roster, slots: Vec<Shown>) -> Option<usize> {
-    let mut bytes = 0;
-    for Shown { slot, seq, value } in slots {
-        let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
-        (is_next && can_hold(roster, slot, value.as_deref().unwrap_or_default())).then_some(())?;
-        let item = match value {
-            Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
-            None => Held::void(slot, seq),
-        };
-        bytes += item.value().len();
-        items.insert(slot, item);
-    }
-    Some(bytes)
-}
 
 /// One gateway's go at the errand.
 #[derive(Default)]
 struct Attempt {
     asked_at: Time,
     /// The view that it is sending, and the slots that have come.
-    coming: Option<(Certified, Path, Items)>,
+    coming: Option<Coming>,
     /// It is sending changes of the roster instead, which count as a view does.
     has_news: bool,
     /// It was dialled because the job was late, so no liar has chosen it.
@@ -74,8 +45,8 @@ pub(super) struct Job {
     ask: Ask,
     /// What the ask says that the guest holds.
     held: Items,
-    /// The most bytes that put the next hedge off. Nothing proves them until the view is whole.
-    credit_bytes: usize,
+    /// How much the chosen slots are known to take.
+    proven_bytes: usize,
     attempts: BTreeMap<LinkId, Attempt>,
     hedges: u32,
     /// How long a correct gateway may keep it back.
@@ -110,15 +81,14 @@ impl Job {
         };
         let (attempts, hedges, due_since) = Default::default();
         let kept_back = poll_gathering(kernel.roster()) * u32::from(errand.lane() == super::SCANS);
-        let credit_bytes =
-            GROWTH_BYTES_MAX + held.values().map(|it| it.value().len()).sum::<usize>();
+        let proven_bytes = held.values().map(|it| it.value().len()).sum::<usize>();
         Self {
             errand,
             chosen,
             began_at: now,
             ask,
             held,
-            credit_bytes,
+            proven_bytes,
             attempts,
             hedges,
             kept_back,
@@ -250,7 +220,7 @@ impl Job {
         let is_dialling = !self.attempts.keys().any(|link| links.is_answered(*link));
         let pace = if is_dialling { &Pace::FOR_POLLS } else { pace };
         let bytes = self.attempts.values().map(|it| it.recent_bytes).max().unwrap_or(0);
-        let bytes = bytes.min(self.credit_bytes);
+        let bytes = bytes.min(self.proven_bytes + GROWTH_BYTES_MAX);
         self.due_since
             .map_or(Time::MAX, |since| since + self.kept_back + pace.patience(self.hedges, bytes))
     }
@@ -264,7 +234,8 @@ impl Job {
         path: Path,
     ) -> Option<()> {
         let attempt = self.attempts.get_mut(&link).filter(|it| it.coming.is_none())?;
-        let (coming, began_at) = (Some((certified, path, Items::new())), Some(now));
+        let (coming, began_at) =
+            (Some(Coming::new(certified, self.chosen.clone(), path)), Some(now));
         *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
         Some(())
     }
@@ -281,21 +252,25 @@ impl Job {
     /// `None` if no view can have these slots next.
     pub fn add_slots(&mut self, link: LinkId, roster: &Roster, slots: Vec<Shown>) -> Option<()> {
         let attempt = self.attempts.get_mut(&link)?;
-        let (.., items) = attempt.coming.as_mut()?;
-        let is_chosen = |it: &Shown| self.chosen.iter().all(|all| all.contains(slot_of(it.slot)));
-        slots.iter().all(is_chosen).then_some(())?;
-        let bytes = add_shown(items, roster, slots)?;
+        let room = self.proven_bytes + UNPROVEN_BYTES_MAX;
+        let bytes = attempt.coming.as_mut()?.add(roster, slots, room)?;
         attempt.bytes += bytes;
         attempt.recent_bytes += bytes;
         Some(())
     }
 
-    /// All that the kernel needs to check the view that the link has sent.
-    pub fn end_view(&mut self, link: LinkId) -> Option<(Certified, Items, Option<Part>)> {
-        let (certified, path, mut changed) = self.attempts.get_mut(&link)?.coming.take()?;
-        let mut items = self.held.clone();
-        items.append(&mut changed);
-        Some((certified, items, self.chosen.clone().map(|slots| Part { slots, path })))
+    /// `None` if the link has lied. A true view that had no room is asked for again.
+    pub fn end_view(&mut self, link: LinkId, roster: &Roster, links: &mut Links) -> Option<Ended> {
+        let mut attempt = self.attempts.remove(&link)?;
+        let ended = attempt.coming.take().and_then(|it| it.end(roster, self.held.clone()));
+        if let Some(Ended::TooLarge) = ended {
+            self.proven_bytes = self.proven_bytes.max(attempt.bytes);
+            // A gateway shows each view only once for one ask.
+            links.send(link, ToGateway::Cancel(self.ask.number));
+            self.send(links, link);
+        }
+        self.attempts.insert(link, attempt);
+        ended
     }
 
     /// Tells the gateways that are still at it to stop, and learns from the `winner`.

@@ -2,6 +2,7 @@
 //!
 //! The [`GuestKernel`] checks all that comes back. ARCHITECTURE.md says what is trusted here.
 
+mod coming;
 mod job;
 mod links;
 mod pace;
@@ -16,8 +17,9 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, GuestKernel, Held, Nonce, Taken};
 
+use self::coming::Ended;
+pub(crate) use self::coming::add_shown;
 use self::job::Job;
-pub(crate) use self::job::add_shown;
 use self::links::Links;
 pub(crate) use self::links::distance;
 pub use self::links::{DIALLED_MAX, LinkId};
@@ -226,8 +228,10 @@ impl Guest {
             }
             ToGuest::Slots { slots, is_last, .. } => {
                 job.add_slots(link, self.kernel.roster(), slots)?;
-                if is_last {
-                    let (certified, items, part) = job.end_view(link)?;
+                if is_last
+                    && let Ended::Whole(certified, items, part) =
+                        job.end_view(link, self.kernel.roster(), &mut self.links)?
+                {
                     let taken = self.kernel.take_view(&certified, &items, part)?;
                     self.keep(&taken.snapshot, items);
                     self.conclude(now, lane, link, taken)?;

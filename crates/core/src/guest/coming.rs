@@ -1,0 +1,107 @@
+//! The slots of a view that one gateway is sending.
+//!
+//! Nothing proves them until the last has come, so a liar could send the largest value for every slot. Values
+//! are therefore kept only within a **room**, and of any further ones only the digests. Those are enough to
+//! prove that the view really is so large, and the guest then asks again with more room.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::{Certified, Chosen, Held};
+
+use crate::lattice::{Body, Entry, Part, Path, Published, View, ViewTree, slot_of};
+use crate::message::guest::Shown;
+use crate::roster::LIGHT_VALUE_BYTES_MAX;
+use crate::{NodeId, Roster, VALUE_BYTES_MAX};
+
+pub(super) type Items = BTreeMap<NodeId, Arc<Held>>;
+
+/// A view's room is this much more than its slots are known to take.
+pub(super) const UNPROVEN_BYTES_MAX: usize = 8 << 20;
+
+/// Whether any roster so far can have allowed `body` in `cell`. A value outlasts the limits that it was written under.
+fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
+    let slot = slot_of(cell);
+    let Some(member) = roster.listing().members.get(usize::from(slot)) else { return false };
+    let has_voted = !member.is_vacant();
+    let value_max = if has_voted { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
+    Body::fits(body, if cell == slot { value_max } else { 0 })
+        && (has_voted || Body::of(body).claims.len() <= roster.claims_bytes(slot))
+}
+
+/// Returns their values' bytes, or `None` if no view can have these slots after `items`.
+pub(crate) fn add_shown(items: &mut Items, roster: &Roster, slots: Vec<Shown>) -> Option<usize> {
+    let mut bytes = 0;
+    for Shown { slot, seq, value } in slots {
+        let is_next = items.keys().next_back().is_none_or(|last| *last < slot);
+        (is_next && can_hold(roster, slot, value.as_deref().unwrap_or_default())).then_some(())?;
+        let item = match value {
+            Some(value) => Held::new(Published { slot, seq, signature: [0; 64], value })?,
+            None => Held::void(slot, seq),
+        };
+        bytes += item.value().len();
+        items.insert(slot, item);
+    }
+    Some(bytes)
+}
+
+pub(super) struct Coming {
+    certified: Certified,
+    part: Option<Part>,
+    items: Items,
+    /// The entries after those, whose values had no room.
+    dropped: Vec<Entry>,
+    bytes: usize,
+}
+
+pub(super) enum Ended {
+    /// All that the kernel needs to check the view.
+    Whole(Box<Certified>, Items, Option<Part>),
+    /// The view is true, and its values had no room.
+    TooLarge,
+}
+
+impl Coming {
+    pub fn new(certified: Certified, chosen: Chosen, path: Path) -> Self {
+        let part = chosen.map(|slots| Part { slots, path });
+        Self { certified, part, items: Items::new(), dropped: Vec::new(), bytes: 0 }
+    }
+
+    /// Returns their values' bytes, or `None` if no view can have these slots next.
+    pub fn add(&mut self, roster: &Roster, slots: Vec<Shown>, room: usize) -> Option<usize> {
+        let last = self.dropped.last().map(|it| &it.slot).or(self.items.keys().next_back());
+        let fits = |it: &Shown| {
+            last < Some(&it.slot)
+                && self.part.iter().all(|part| part.slots.contains(slot_of(it.slot)))
+        };
+        slots.iter().all(fits).then_some(())?;
+        let mut items = Items::new();
+        let bytes = add_shown(&mut items, roster, slots)?;
+        self.bytes += bytes;
+        match self.bytes <= room && self.dropped.is_empty() {
+            true => self.items.extend(items),
+            false => self.dropped.extend(items.values().map(|it| it.entry())),
+        }
+        Some(bytes)
+    }
+
+    /// `held` has the slots that were not sent. `None` if the view is too large, and false.
+    pub fn end(mut self, roster: &Roster, mut held: Items) -> Option<Ended> {
+        held.append(&mut self.items);
+        if self.dropped.is_empty() {
+            return Some(Ended::Whole(self.certified.into(), held, self.part));
+        }
+        let entries = held.values().map(|it| it.entry()).chain(&self.dropped);
+        let (mut view, ballot) = (View::empty(roster.slots()), self.certified.ballot);
+        BTreeMap::from_iter(entries.map(|it| (it.slot, it)))
+            .values()
+            .for_each(|it| _ = view.join(it));
+        let is_true = match &self.part {
+            Some(Part { slots, path }) => {
+                ViewTree::check(&view, slots, path, ballot.view).is_some()
+            }
+            None => ballot.is_for(&view),
+        };
+        is_true.then_some(Ended::TooLarge)
+    }
+}
