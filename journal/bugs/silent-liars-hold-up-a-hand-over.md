@@ -29,4 +29,6 @@ Seconds for the fetch, before and after, one simulated run each, with one, three
 But requests for different values waste nothing of a thin link. So at each late answer the peers that are asked now double, as long as each can begin with another slot. Beyond that they grow by a quarter.
 `liars_that_return_a_tracer_and_withhold_a_hand_over_hardly_hold_it_up` then holds its 5 s, and the thin links their limits. Receipts have become [tracers](../tracers-both-ways.md).
 
-**What is left,** by arithmetic: if only one value is lacking and one of 34 offers is honest, the fetch takes about 15 waits.
+**The last value.** If only one was lacking, and one of 34 offers was honest, the fetch still took a dozen waits: 2.2 to 3.2 s among 100 simulated members on a near network, whose waits are the shortest.
+The peers that are asked now always double, and it takes 1.0 to 1.3 s (`liars_that_withhold_the_last_value_of_a_hand_over_hardly_hold_it_up`).
+Growing by a quarter had saved the thin links nothing, since all peers are asked before the first answer brings the view: 25 members at 256 kbit/s took 79 s, and now 69. A link that serves its connections in turn may carry more copies of the last value.

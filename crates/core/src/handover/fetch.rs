@@ -134,7 +134,8 @@ impl Site {
             let mut count = 1;
             if let Some(late) = self.fetch.awaited.take() {
                 self.blame(late);
-                (self.fetch.halvings, count) = (HALVINGS_MAX, self.hedges());
+                // The peers that are asked double, so that a few waits get past any number of liars.
+                (self.fetch.halvings, count) = (HALVINGS_MAX, self.fetch.open().max(1));
             }
             (0..count).for_each(|_| self.ask_for_chunk());
         }
@@ -155,13 +156,6 @@ impl Site {
         let begun = BTreeSet::from_iter(open.map(|request| request.first));
         slots.retain(|slot| !begun.contains(slot));
         slots
-    }
-
-    /// How many more peers to ask when an answer is late. Those that are asked double while each can bring
-    /// another value, which wastes nothing of a thin link. Copies do, so they grow by a quarter.
-    fn hedges(&self) -> usize {
-        let open = self.fetch.open();
-        open.min(self.unasked().len()).max(open / 4).max(1)
     }
 
     /// Each chunk's peer is picked afresh unless the last was prompt, so one that dawdles has only its share of them.

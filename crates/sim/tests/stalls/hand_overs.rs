@@ -37,12 +37,17 @@ fn lose(world: &mut World, is_lost: impl Fn(NodeId, NodeId, &Message) -> bool + 
 
 /// All the others have saved a large value and changed the roster. Returns their offer too.
 fn left_behind(members: usize) -> (World, Message) {
+    left_behind_by(members, members - 1)
+}
+
+/// The same, if only so many `writers` have saved one.
+fn left_behind_by(members: usize, writers: usize) -> (World, Message) {
     let mut world = World::new(Setup::new(members));
     world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES));
     world.start_all();
     world.run_for(ms(1000)).unwrap();
     lose(&mut world, |from, to, _| from == LATE || to == LATE);
-    let updates = Vec::from_iter((1..members).map(|pid| world.update(pid)));
+    let updates = Vec::from_iter((1..=writers).map(|pid| world.update(pid)));
     let are_saved = |it: &World| updates.iter().all(|update| it.clients.answer(*update).is_some());
     assert!(world.run_until(ms(10_000), are_saved).unwrap());
     let next = world.sign(&world.roster, &[]).unwrap();
@@ -157,4 +162,35 @@ fn a_liar_that_answers_at_once_with_nothing_and_offers_again_is_not_stayed_with(
         world.run_for(ms(25)).unwrap();
     }
     assert!(has_crossed(&world));
+}
+
+/// One value is lacking. A liar has given the view without it, and all liars then return tracers and withhold it.
+fn wait_for_one_value(members: usize, honest: NodeId) -> Duration {
+    let liars = (members as NodeId - 1) / 3;
+    let (mut world, offer) = left_behind_by(members, 1);
+    let view = world.clients.operations[0].answer.as_ref().unwrap().view.as_ref().clone();
+    lose(&mut world, |from, _, _| from == LATE);
+    world.send(1, &[LATE], offer.clone());
+    world.run_for(ms(20)).unwrap();
+    world.send(1, &[LATE], Note::Values { view, slots: Vec::new() }.into());
+    lose(&mut world, move |from, to, message| {
+        let is_bait = from <= liars && (is_offer(message) || matches!(message, Message::Echo(0)));
+        to == LATE && from != honest && !is_bait
+    });
+    (2..=liars).chain([honest]).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
+    let began = world.now();
+    while !has_crossed(&world) {
+        assert!(world.now() < began + ms(60_000), "the fetch never ended");
+        (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Message::Echo(0)));
+        world.run_for(ms(100)).unwrap();
+    }
+    world.now() - began
+}
+
+#[test]
+fn liars_that_withhold_the_last_value_of_a_hand_over_hardly_hold_it_up() {
+    for members in [40, 41, 100] {
+        let wait = wait_for_one_value(members, 39);
+        assert!(wait <= ms(2000), "the fetch took {wait:?} among {members}");
+    }
 }
