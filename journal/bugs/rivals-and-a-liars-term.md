@@ -19,3 +19,19 @@ It was not run on real nodes.
 Liars that are first for three or four bids in a row can still take a change past 5 s. That is reckoned at a few contests in a hundred, with f liars.
 
 **Ways not taken.** Turns that follow each member's measured pace: liars need only the quickest members, and a correct campaign the slowest. A term that favours one rival: liars collect backing for it and then show the other.
+
+## The tail
+
+A model then ran 147 contests among seven simulated members with two liars. Turns that double with each level made the few long ones very long, so they now double with every third.
+
+| Levels for each doubling | Longest at 100 ms, and how many over 5 s | At 300 ms | At 600 ms |
+|---|---|---|---|
+| 1, as before | 7.8 s, 2 | 9.3 s, 6 | 11.6 s, 46 |
+| 2 | 4.8 s, 0 | 6.3 s, 2 | |
+| 3 | 3.8 s, 0 | 5.4 s, 2 | 11.3 s, 46 |
+
+The medians did not move. The test is `liars_that_are_first_for_several_bids_do_not_outlast_the_timeout`.
+
+**Cost.** A network that needs longer turns takes three times as many levels to get them. During an upgrade the two releases reckon turns differently from level 5 on, which can lengthen a contest.
+
+**Still open.** Liars can be first for any number of bids, ever more rarely, so no length of turn ends the tail (`known_issue_a_few_contests_outlast_the_timeout_on_very_far_links`). Nothing was tried for over f faults, which no promise covers.

@@ -16,9 +16,11 @@ use crate::{NodeId, Time};
 /// Correct members settle on one of two rivals below this level, unless they are very unlucky.
 const CONTESTED_FROM_LEVEL: u32 = 4;
 /// Time for a campaign's round trip and for the next bid to spread. Every member must reckon it alike, so
-/// it is not measured, and doubles with each level that the contest lasts.
+/// it is not measured, and grows while the contest lasts.
 const TURN_MIN: Duration = Duration::from_millis(500);
 const TURN_MAX: Duration = Duration::from_secs(30);
+/// Liars may be first for a few bids in a row, and each of those costs a turn.
+const LEVELS_PER_DOUBLING: u32 = 3;
 
 pub(super) fn is_high(rank: Rank) -> bool {
     rank.level >= CONTESTED_FROM_LEVEL
@@ -39,7 +41,11 @@ impl Turns {
         is_high(rank).then(|| {
             let mut order = Vec::from_iter(cx.roster.voters().iter());
             shuffle(&mut order, &mut ChaCha20Rng::from_seed(hash_of("turns", &rank).0));
-            let length = doubled(TURN_MIN, rank.level - CONTESTED_FROM_LEVEL, TURN_MAX);
+            let length = doubled(
+                TURN_MIN,
+                (rank.level - CONTESTED_FROM_LEVEL) / LEVELS_PER_DOUBLING,
+                TURN_MAX,
+            );
             Self { order, length, begun: 0, next_at: cx.now }
         })
     }

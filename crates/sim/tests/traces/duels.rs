@@ -130,3 +130,29 @@ fn a_silent_liar_does_not_outlast_the_timeout_on_far_links() {
         assert!(script.now() - start <= ms(5000), "the change took {:?}", script.now() - start);
     }
 }
+
+/// The longest of 147 contests among seven members. In a few, the liars are first for several bids in a row.
+fn longest_contest(round_trip: Duration) -> Duration {
+    let pairs = (0..7).flat_map(|first| (first + 1..7).map(move |second| [first, second]));
+    let contest = |(moved, first_liar): (_, Pid)| {
+        let geography = Geography { round_trip_near: round_trip, ..Geography::default() };
+        let mut script = Script::settled(Setup { geography, ..Setup::new(7) });
+        let all = Vec::from_iter((0..7).map(|at| (first_liar + at) % 7));
+        let cast = all[..script.roster.quorum()].split_at(script.roster.faults());
+        leapfrog(&mut script, cast, moved, 4, ms(20))
+    };
+    pairs.flat_map(|moved| (0..7).map(move |at| (moved, at))).map(contest).max().unwrap()
+}
+
+#[test]
+fn liars_that_are_first_for_several_bids_do_not_outlast_the_timeout() {
+    let took = longest_contest(ms(100));
+    assert!(took <= ms(5000), "a contest took {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "a contest took")]
+fn known_issue_a_few_contests_outlast_the_timeout_on_very_far_links() {
+    let took = longest_contest(ms(500));
+    assert!(took <= ms(5000), "a contest took {took:?}");
+}
