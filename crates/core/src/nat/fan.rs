@@ -9,7 +9,7 @@ use crate::members::Members;
 
 #[derive(Default)]
 pub(super) struct Fan {
-    /// The first relays in the order, against which nothing is known.
+    /// The relays against which nothing is known.
     pub likely: Members,
     /// Those that deliver some way's letters in good time. It is empty unless a relay has lately failed.
     pub serving: Members,

@@ -59,7 +59,7 @@ const LOSS_COSTS: Duration = Duration::from_secs(5);
 /// A relay that a way had to leave comes later for this long, and for longer if more did.
 const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 4;
-/// So many relays are checked at a time while one in use is silent, and share the ways that leave one.
+/// So many relays are checked at a time while one in use is silent.
 const CHECKED_AHEAD: usize = 16;
 /// Of the messages that wait for a way's first echo. The bytes are those besides the oldest.
 const HELD_MAX: usize = 16;
@@ -458,7 +458,7 @@ impl Ways {
             let is_struck = self.forgiven_at.get(&id).is_some_and(|at| now < *at);
             !(is_struck || self.hidden.contains(id) || self.is_lost(id) || self.is_silent(now, id))
         };
-        relays.iter().copied().take(CHECKED_AHEAD).take_while(is_likely).collect()
+        relays.iter().copied().take_while(is_likely).collect()
     }
 
     /// The public relay that comes first for a far peer.

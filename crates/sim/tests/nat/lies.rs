@@ -124,3 +124,20 @@ fn a_liar_that_lists_a_public_site_as_hidden_does_not_keep_it_unknown() {
     world.run_for(ms(20_000)).unwrap();
     assert!((2..4).all(|pid| !net.hidden_at(pid).contains(1)));
 }
+
+/// All 18 are tried at once. With only the first 16 tried, the first two rounds took 35 s.
+#[test]
+fn no_number_of_lying_relays_hides_the_correct_one() {
+    let times = times_with_one_correct_relay(55, 18, RELAYS_LIES[0]);
+    assert!(times[18] < ms(5000) && times[19] < ms(10_000), "{times:?}");
+}
+
+#[test]
+#[should_panic(expected = "an operation stalled")]
+fn known_issue_many_lying_relays_stall_the_first_operations() {
+    let geography = Geography { round_trip_near: ms(150), ..Geography::default() };
+    let (mut world, net) = fleet(Setup { geography, ..Setup::new(40) }, &(14..40).collect());
+    assert!(serves(&mut world, 13..40, ms(5000)), "the fleet is slow with no lie");
+    (0..13).for_each(|id| net.lie(id, RELAYS_LIES[0]));
+    assert!(serves(&mut world, 13..40, ms(5000)), "an operation stalled");
+}
