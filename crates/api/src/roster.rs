@@ -75,6 +75,7 @@ pub(crate) async fn submit(
         let next = follow(current, signed.clone()).await?;
         check_version(&next).map_err(conflict)?;
         presence::check_moves(&app, &next, deadline).await?;
+        presence::check_public(&app, &next, deadline).await?;
         presence::check_speakers(&app, &next, deadline).await?;
         await_quorum(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;

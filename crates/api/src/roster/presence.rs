@@ -1,10 +1,11 @@
 //! What a change needs of the voters besides their votes, asked when it is about to take effect.
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use stillframe_core::members::Members;
 use stillframe_core::roster::{Challenge, Edit, Member};
 use stillframe_core::{NodeId, Roster};
@@ -68,21 +69,11 @@ pub(super) async fn check_speakers(
 
 /// Each voter that has been moved, as it was before each of its moves.
 fn earlier_places(roster: &Roster) -> Vec<(NodeId, Member)> {
-    let mut places = Vec::new();
-    for signed in roster.changes() {
-        let before = LazyCell::new(|| roster.earlier(signed.change.number - 1));
-        for edit in &signed.change.edits {
-            if let Edit::Replace(slot, new) = edit
-                && let Some(keys) = roster.keys(*slot)
-                && let Some(before) = &*before
-                && let Some(old) = before.listing().members.get(usize::from(*slot))
-                && old.address != new.address
-            {
-                places.push((*slot, Member { keys: keys.clone(), ..old.clone() }));
-            }
-        }
-    }
-    places
+    let place = |(slot, address): &(NodeId, String)| {
+        let (keys, address) = (roster.keys(*slot)?.clone(), address.clone());
+        Some((*slot, Member { keys, address, region: String::new() }))
+    };
+    roster.former_addresses().iter().filter_map(place).collect()
 }
 
 fn places(roster: &Roster, slots: &Members) -> Vec<(NodeId, Member)> {
@@ -95,6 +86,57 @@ async fn present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> M
         places.iter().map(|(_, site)| timeout_at(deadline, app.handle.reaches(site.clone())));
     let answers = join_all(Vec::from_iter(calls)).await;
     places.iter().zip(answers).filter(|(_, answer)| *answer == Ok(true)).map(|it| it.0.0).collect()
+}
+
+/// The other checks need time too.
+fn end_of_calls(deadline: Instant) -> Instant {
+    let now = Instant::now();
+    now + CALL_MAX.min(deadline.saturating_duration_since(now) / 2)
+}
+
+/// H4: a change that takes away a public site must keep another. One that only dials out passes for
+/// public in its first seconds, and after its port has closed, so the one that stays must answer a call.
+pub(super) async fn check_public(
+    app: &App,
+    next: &Roster,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let (current, deadline) = (app.handle.roster(), end_of_calls(deadline));
+    let leaving =
+        Vec::from_iter(current.voters().iter().filter(|it| !next.staying().contains(*it)));
+    // One site needs no other, and a pair's new partner has a check of its own.
+    if leaving.is_empty() || next.staying().len() < 2 {
+        return Ok(());
+    }
+    loop {
+        let status = app.status().await?;
+        let is_public = |slot: &NodeId| !status.hidden.contains(slot);
+        let staying = Members::from_iter(next.staying().iter().filter(is_public));
+        // Some routers let no site call itself, and this may be the only public one.
+        let loses_none = staying.contains(status.slot)
+            && !leaving.iter().any(|slot| is_public(slot) && status.has_vote_of(*slot));
+        if loses_none || is_any_present(app, &places(next, &staying), deadline).await {
+            return Ok(());
+        }
+        if Instant::now() + 2 * CALL_EVERY >= deadline {
+            let message = format!(
+                "Roster {} could not form a quorum: no member that stays answers this node at its \
+                 address. If they can only dial out, add a public site first.",
+                next.number()
+            );
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
+        }
+        sleep(CALL_EVERY).await;
+    }
+}
+
+/// The calls begin one after another, so that the first answer spares the rest.
+async fn is_any_present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> bool {
+    let call = |at: usize| async move {
+        sleep(CALL_EVERY * at as u32 / places.len() as u32).await;
+        !present(app, &places[at..=at], deadline).await.is_empty()
+    };
+    FuturesUnordered::from_iter((0..places.len()).map(call)).any(std::future::ready).await
 }
 
 /// H4: a site that has been moved, but still runs at its old place, goes on voting by dialling out. So
@@ -111,14 +153,12 @@ pub(super) async fn check_moves(
     if moving.is_empty() {
         return Ok(());
     }
-    let (status, roster) = (app.status().await?, current.clone());
+    let status = app.status().await?;
     status.hidden.iter().for_each(|slot| moving.remove(*slot));
     let is_public = |slot: &NodeId| !status.hidden.contains(slot);
     let relays = current.voters().iter().filter(|it| is_public(it) && status.has_vote_of(*it));
     let has_relays = relays.count() > next.faults();
-    // Checking keys takes too long for the thread that serves scans.
-    let earlier = tokio::task::spawn_blocking(move || earlier_places(&roster)).await;
-    let mut earlier = earlier.expect("a panic ends the process");
+    let mut earlier = earlier_places(&current);
     earlier.retain(|(slot, _)| {
         // Just after a change, the status may not have heard a site that runs.
         let may_run = status.has_vote_of(*slot) || !current.staying().contains(*slot);
@@ -129,9 +169,7 @@ pub(super) async fn check_moves(
     if awaited.is_empty() || moving.is_empty() {
         return Ok(());
     }
-    // The other checks need time too.
-    let now = Instant::now();
-    let deadline = now + CALL_MAX.min(deadline.saturating_duration_since(now) / 2);
+    let deadline = end_of_calls(deadline);
     let new = [places(next, &awaited), places(next, &moving)].concat();
     let old = [earlier, places(&current, &moving)].concat();
     loop {
@@ -160,5 +198,31 @@ pub(super) async fn check_moves(
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
         }
         sleep(CALL_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::crypto::SecretKeys;
+    use stillframe_core::roster::Change;
+
+    use super::*;
+
+    /// To replay the history for each move would take many minutes.
+    #[test]
+    fn earlier_places_are_found_after_thousands_of_moves() {
+        let (first, operator) = (Roster::stand_in(4, 1).0, SecretKeys::from_seed(&[0; 32]));
+        let mut previous = first.digest();
+        let moves = Vec::from_iter((1..=4000).map(|number| {
+            let address = format!("quay:{}", number % 2);
+            let site = Member { address, ..first.listing().members[1].clone() };
+            let change =
+                Change { number, previous, faults: 1, edits: vec![Edit::Replace(1, site)] };
+            previous = change.digest();
+            change.sign(&operator)
+        }));
+        let places = earlier_places(&first.follow(&moves).unwrap());
+        let places = Vec::from_iter(places.iter().map(|(slot, site)| (*slot, &site.address[..])));
+        assert_eq!(places, [(1, "member-1:1"), (1, "quay:0"), (1, "quay:1")]);
     }
 }

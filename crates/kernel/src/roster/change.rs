@@ -99,6 +99,7 @@ pub(super) struct Edition {
     pub changes: Vec<SignedChange>,
     /// The voters that the last change left with their key and address.
     pub staying: Members,
+    pub former_addresses: BTreeSet<(NodeId, String)>,
     pub tenures: Tenures,
     pub pools: Pools,
     pub labels: BTreeMap<NodeId, Labels>,
@@ -120,6 +121,7 @@ impl Edition {
             operator,
             changes: Vec::new(),
             staying: Members::default(),
+            former_addresses: BTreeSet::new(),
             tenures: Tenures::default(),
             pools: Pools::default(),
             labels: BTreeMap::new(),
@@ -226,6 +228,9 @@ impl Edition {
                 }
                 if (&old.keys, &old.address) != (&new.keys, &new.address) {
                     self.staying.remove(*slot);
+                }
+                if old.address != new.address {
+                    self.former_addresses.insert((*slot, old.address));
                 }
             }
             Edit::Add(_) if members.len() >= super::SLOTS_MAX => {

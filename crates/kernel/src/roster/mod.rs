@@ -309,6 +309,11 @@ impl Roster {
         &self.edition.staying
     }
 
+    /// Each slot that has been moved, with each address that it has left.
+    pub fn former_addresses(&self) -> &BTreeSet<(NodeId, String)> {
+        &self.edition.former_addresses
+    }
+
     /// The keys of the slot's member, unless it is retired.
     pub fn keys(&self, slot: NodeId) -> Option<&PublicKeys> {
         self.peers().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
