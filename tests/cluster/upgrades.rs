@@ -147,4 +147,10 @@ fn going_back_ends_at_one_release_however_far_a_site_has_come() {
             assert_says(cluster.upgrade(0, &["now"]).unwrap(), "0.4.0");
         }
     }
+    // A site that has gone back by the old release's archive stays there too.
+    for path in [release("0.10.0"), release("0.4.0"), previous] {
+        stage(&path).unwrap();
+        cluster.upgrade(0, &["now"]).unwrap();
+    }
+    assert_says(cluster.upgrade(0, &["now"]).unwrap(), "0.4.0");
 }
