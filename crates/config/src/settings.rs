@@ -77,16 +77,12 @@ struct TuningSettings {
     poll_gap_ms: Option<u32>,
     relay_percent: Option<u8>,
     rest_percent: Option<u8>,
+    /// It only gives a warning, since no peer would answer the polls of a node with other blocks.
     poll_block: Option<NonZeroUsize>,
     cutter_rounds: Option<NonZeroU64>,
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
     leaderless: Option<bool>,
-    /// These two have no effect. Files that were written for an earlier release may set them.
-    #[serde(rename = "grid_levels")]
-    _grid_levels: Option<u8>,
-    #[serde(rename = "claims_from")]
-    _claims_from: Option<usize>,
 }
 
 impl Settings {
@@ -134,6 +130,9 @@ impl Settings {
         for (name, _) in given.into_iter().filter(|it| it.1) {
             match roster.setting(name) {
                 Some(value) => tracing::warn!("tuning.{name} is ignored: the roster has {value}"),
+                None if name == "poll_block" => tracing::warn!(
+                    "tuning.{name} is ignored: move it to the roster with `stillframe roster set`"
+                ),
                 None => tracing::warn!(
                     "all members must share tuning.{name}: move it to the roster with `stillframe roster set`"
                 ),
@@ -151,7 +150,6 @@ impl Settings {
         let (given, mut tuning) = (&self.tuning, Tuning::default());
         set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
-        set(&mut tuning.poll_block, given.poll_block);
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
         set(&mut tuning.leaderless, given.leaderless);
@@ -188,10 +186,10 @@ mod tests {
     }
 
     #[test]
-    fn settings_that_an_earlier_release_named_change_nothing() {
+    fn a_node_cannot_set_its_own_poll_block() {
         let read = |text| format!("{:?}", toml::from_str::<Settings>(text).unwrap().tuning());
-        assert_eq!(read("[tuning]\ngrid_levels = 3\nclaims_from = 1\n"), read(""));
-        assert_ne!(read("[tuning]\npoll_block = 3\n"), read(""));
-        assert!(toml::from_str::<Settings>("[tuning]\ngrid_level = 3\n").is_err());
+        assert_eq!(read("[tuning]\npoll_block = 3\n"), read(""));
+        assert_ne!(read("[tuning]\npoll_gap_ms = 3\n"), read(""));
+        assert!(toml::from_str::<Settings>("[tuning]\npoll_blocks = 3\n").is_err());
     }
 }
