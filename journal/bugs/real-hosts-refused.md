@@ -12,3 +12,5 @@ A model tester found it.
 that demanded the refusal.
 
 **Cost.** An unknown word for a total becomes a member if the operator overlooks the note.
+
+The note was no guard, so such a row is [refused again](totals-row-becomes-members.md), unless something shows that it is a host.

@@ -10,4 +10,7 @@
 
 **Test.** `apply_refuses_a_bad_cell_a_stale_key_file_and_an_old_roster`.
 
-**Cost.** None. A list with no names cannot show the difference.
+**With no names.** There the list reads just like one that retires the moved site. So `apply` retires no running site while a silent one is tied to its row only by a key file.
+`a_closed_sites_key_file_does_not_have_a_running_site_retired` tests that.
+
+**Cost.** To retire a running site while another is down, such a list needs the other's key file removed. A row whose old site still answers, or that has no key file, is still that site's.

@@ -13,4 +13,5 @@ or have the region that it lacks, and a last word with no region whose count is 
 
 **Cost.** A real short name among full ones now needs its port. An unknown placeholder among plain words, with a region, still cannot be told from a host.
 
-The refusal of every row that stands out also hit real lists, and is now [a note](real-hosts-refused.md).
+The refusal of every row that stands out also hit real lists, and for a while was [a note](real-hosts-refused.md). That let an unknown placeholder become a member, and `apply` move a site to it.
+Now such a row is taken only if the roster has its host, a key file is named after it, or it is written `HOST:PORT`. So only `init`, and a move, can refuse a real one. `an_unknown_placeholder_is_no_sites_host` tests that.

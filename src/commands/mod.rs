@@ -16,7 +16,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use stillframe_cli::{note, say};
-use stillframe_config::hosts::{self, Host};
+use stillframe_config::hosts::{self, Host, HostList};
 use stillframe_core::Roster;
 use stillframe_core::roster::labels::NAME;
 
@@ -28,18 +28,23 @@ fn port() -> clap::builder::RangedI64ValueParser<u16> {
 }
 
 fn read_hosts(path: &Path) -> Result<Vec<Host>> {
-    read_hosts_for(path, None)
+    Ok(read_hosts_for(path, None, |_| false)?.hosts)
 }
 
-/// One bad cell must not cost every site its name, or a label that it has in `roster`.
-fn read_hosts_for(path: &Path, roster: Option<&Roster>) -> Result<Vec<Host>> {
+/// One bad cell must not cost every site its name, or a label that it has in `roster`. A host that
+/// could be a total or a placeholder is taken only if it `is_known`.
+fn read_hosts_for(
+    path: &Path,
+    roster: Option<&Roster>,
+    is_known: impl Fn(&str) -> bool,
+) -> Result<HostList> {
     let list = hosts::read(path)?;
     for (key, line) in &list.unfit {
         let has_it = |it: &Roster| it.voters().iter().any(|id| it.labels(id).contains_key(key));
         anyhow::ensure!(
             key != NAME && !roster.is_some_and(has_it),
-            "{}, line {line}: its {key:?} must be plain text of up to 64 characters. Shorten it, or \
-             save the list as UTF-8",
+            "{}, line {line}: its {key:?} must be plain text of up to 64 characters, in one of 16 \
+             labels at most. Shorten it, or save the list as UTF-8",
             path.display()
         );
     }
@@ -51,13 +56,15 @@ fn read_hosts_for(path: &Path, roster: Option<&Roster>) -> Result<Vec<Host>> {
     for heading in list.labelled().into_iter().filter(|it| *it != NAME) {
         note!("note: the column {heading:?} is a label, which every site can read");
     }
-    for (line, name) in list.odd {
-        note!(
-            "note: line {line}: {name:?} is taken for a host, but is unlike the others. If it is a \
-             total or a placeholder, remove it and start over"
+    for (line, name) in &list.odd {
+        anyhow::ensure!(
+            is_known(name),
+            "{}, line {line}: {name:?} is unlike the other hosts. If it is a total or a placeholder, \
+             remove it, and otherwise write it as HOST:PORT",
+            path.display()
         );
     }
-    for (line, name) in list.skipped {
+    for (line, name) in &list.skipped {
         note!(
             "note: line {line}: {name:?} gives no site, as it is in a comment, a title or a note"
         );
@@ -70,7 +77,7 @@ fn read_hosts_for(path: &Path, roster: Option<&Roster>) -> Result<Vec<Host>> {
     let sizes: Vec<_> =
         regions.iter().map(|(name, nodes)| format!("{nodes} in {name:?}")).collect();
     say!("Nodes by region: {}.", sizes.join(", "));
-    Ok(list.hosts)
+    Ok(list)
 }
 
 fn advise_on_operator_key(path: &Path) {

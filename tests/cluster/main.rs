@@ -13,6 +13,7 @@ mod files;
 mod first_logs;
 mod formats;
 mod guests;
+mod host_lists;
 mod joining;
 mod last_release;
 mod mistakes;

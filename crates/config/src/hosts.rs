@@ -12,7 +12,7 @@ use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::labels::Labels;
 use stillframe_core::roster::{Edit, Member, SLOTS_MAX};
 
-use self::skipped::Reading;
+use self::skipped::{Reading, Skipped};
 use crate::{Address, labels, text};
 
 const REGION_DEFAULT: &str = "default";
@@ -51,6 +51,8 @@ pub struct HostList {
     pub odd: Vec<(usize, String)>,
     /// The line and name of what could be a host, in a comment, a title or a note.
     pub skipped: Vec<(usize, String)>,
+    /// Each line that gives no site, and is not surely a blank, the headings or a comment.
+    pub unread: Vec<usize>,
 }
 
 impl HostList {
@@ -217,6 +219,10 @@ pub fn parse(text: &str) -> Result<HostList> {
         columns.clear();
         for cell in cells {
             let column = Column::named(cell);
+            ensure!(
+                column.is_some() || !cell.contains(char::REPLACEMENT_CHARACTER),
+                "line {line}: the heading {cell:?} is not UTF-8: save the list as \"CSV UTF-8\""
+            );
             match column {
                 Some(kind) if columns.contains(&column) => {
                     bail!("line {line}: two columns could be the {kind:?} column: rename {cell:?}")
@@ -244,7 +250,7 @@ pub fn parse(text: &str) -> Result<HostList> {
     let heading_line = heading.map(|at| rows[at].0);
     let reading =
         Reading { text, separator, columns: &columns, host_column, heading_line, body: &body };
-    let skipped = reading.skipped_hosts()?;
+    let Skipped { hosts: skipped, unread } = reading.skipped()?;
     ensure!(!hosts.is_empty(), "it lists no host");
     // A column of ports may be filled down over any row, so only the host's own cell vouches for it.
     let is_short = |at: &usize| !is_full(&body[*at].1[host_column]);
@@ -261,8 +267,9 @@ pub fn parse(text: &str) -> Result<HostList> {
         );
     }
     let odd = odd_ones(&hosts).filter(is_short).map(|at| (body[at].0, hosts[at].name.clone()));
-    let unfit = unfit.into_iter().map(|(key, row)| (key, body[row].0)).collect();
-    Ok(HostList { odd: odd.collect(), hosts, ignored, unfit, skipped })
+    let line_of = |row: Option<usize>| row.map(|it| body[it].0).or(heading_line);
+    let unfit = unfit.into_iter().flat_map(|(key, row)| Some((key, line_of(row)?))).collect();
+    Ok(HostList { odd: odd.collect(), hosts, ignored, unfit, skipped, unread })
 }
 
 fn is_full(name: &str) -> bool {
@@ -343,7 +350,10 @@ fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<
         };
         cell(column).map(parse).transpose()
     };
-    let (name, port) = Address::split(cell(Column::Host).context("the host is missing")?)?;
+    let name = cell(Column::Host).context("the host is missing")?;
+    // LibreOffice's errors would pass for HOST:PORT.
+    ensure!(!name.starts_with("Err:"), "{name:?} is a formula that has failed");
+    let (name, port) = Address::split(name)?;
     let region = cell(Column::Region).map_or(REGION_DEFAULT, String::as_str);
     ensure!(
         !region.contains(char::REPLACEMENT_CHARACTER),

@@ -7,11 +7,11 @@ const NAMES: [&str; 3] = [NAME, "site name", "site"];
 /// The roster is no secret, so a column with such a word in its heading is never copied there.
 const SECRETS: [&str; 8] = ["pass", "pwd", "secret", "token", "key", "credential", "pin", "puk"];
 
-/// The key of a label whose column gives none, and the first row whose cell does not fit.
-type Unfit = (String, usize);
+/// The key of a label whose column gives none, and the first row whose cell does not fit, unless the column itself does not.
+type Unfit = (String, Option<usize>);
 
-/// Each row's labels, the headings of the columns that give none, and those of them that a cell has
-/// spoilt. `columns` are the places and headings of those that may give labels.
+/// Each row's labels, the headings of the columns that give none, and those of them that do not
+/// fit. `columns` are the places and headings of those that may give labels.
 pub(crate) fn read(
     columns: &[(usize, &str)],
     rows: &[&[String]],
@@ -35,8 +35,8 @@ pub(crate) fn read(
         let is_fit = cells.iter().chain([&key]).all(is_text) && !is_private(&key);
         if !is_fit || taken.contains(&key) || taken.len() == LABELS_MAX {
             ignored.push(heading.to_owned());
-            let row = cells.iter().position(|it| !is_text(it)).filter(|_| !taken.contains(&key));
-            unfit.extend(row.map(|row| (key, row)));
+            let row = cells.iter().position(|it| !is_text(it));
+            unfit.extend((!taken.contains(&key)).then_some((key, row)));
             continue;
         }
         for (labels, cell) in all.iter_mut().zip(cells).filter(|(_, cell)| !cell.is_empty()) {

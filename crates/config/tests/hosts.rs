@@ -59,6 +59,8 @@ fn mistakes_are_named() {
         ("host,ip\na,10.0.0.1", "two columns"),
         ("a:65535,north,2", "run past 65535"),
         ("a1,north,2\nTotal,,2", "a row of totals"),
+        ("host\na.example\nErr:502", "line 3: \"Err:502\" is a formula"),
+        ("# host,port\na.example,7", "line 1 has the headings in a comment"),
         ("host\n", "lists no host"),
     ] {
         let error = format!("{:#}", read(text).unwrap_err());
@@ -147,6 +149,12 @@ fn a_row_that_would_give_no_site_is_refused_by_its_line() {
         ("host,region\na.example,north\n#HIÁNYZIK,south", 3, "a comment"),
         ("host,region\na.example,north\n#Error,south", 3, "a comment"),
         ("name,owner,host\nquay,\",a.example\nmill,\",b.example", 3, "quotation mark"),
+        ("name,town,host\nquay,York,a.example\n#3 Mill,\"Leeds, UK\",b.example", 3, "a comment"),
+        ("name,town,host\nquay,York,a.example\n#3 Mill,Leeds,b example", 3, "a comment"),
+        ("host\na.example\n########\nb.example", 3, "a comment"),
+        ("host\na.example\n#HIÁNYZIK", 3, "a comment"),
+        ("owner,town,host\n\",York,a.example\n\",\"Leeds, UK\",b.example", 3, "quotation"),
+        ("name\u{fffd},host\nquay,a.example", 1, "UTF-8"),
         ("dune,a.example\nname,host\nquay,b.example", 1, "above the headings"),
         ("10.0.0.1\nhost,region\nquay,north", 1, "above the headings"),
         ("dune\nhost\nquay", 1, "above the headings"),

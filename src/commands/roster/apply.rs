@@ -59,6 +59,11 @@ impl Apply {
         self.fleet.get_or_init(|| (status.slot, Some(live).filter(|it| it.len() >= status.quorum)));
     }
 
+    /// The voters that have just answered, if the node hears a quorum.
+    pub fn live(&self) -> Option<&[NodeId]> {
+        self.fleet.get()?.1.as_deref()
+    }
+
     /// Dead sites leave first, since they only raise the quorum. The node that takes the steps leaves last.
     pub fn order(&self, roster: &Roster, edits: &mut [Edit]) -> Result<()> {
         let Some((asked, live)) = self.fleet.get() else { return Ok(()) };

@@ -412,9 +412,10 @@ fn edits(
         Command::Apply { apply, word, .. } => {
             // It submits what is pending itself, so it needs the word again.
             pending::check_word(roster, fate, word, |cause, _| pending::is_on_a_site(cause))?;
-            let sites =
+            let list =
                 sites::read(&apply.hosts, apply.keys.as_deref(), apply.peer_port, Some(roster))?;
-            let mut edits = plan::edits(roster, &sites, apply.retire, remarks)?;
+            let mut edits = plan::edits(roster, &list.sites, apply.retire, remarks)?;
+            list.check_retirements(roster, &edits, apply.live())?;
             apply.order(roster, &mut edits)?;
             let words = word.edits(roster, roster.number() + 1)?;
             Ok(if edits.is_empty() { edits } else { [edits, words].concat() })

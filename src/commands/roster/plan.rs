@@ -21,6 +21,8 @@ pub fn edits(
     remarks: &mut String,
 ) -> Result<Vec<Edit>> {
     let slots = pair_up(roster, sites);
+    // A list with none may only have a garbled heading, so it erases none.
+    let has_names = sites.iter().any(|it| it.place.labels.contains_key(NAME));
     // Sites move first, since a new one may take an address that they leave.
     let (mut edits, mut additions, mut missing) = (Vec::new(), Vec::new(), Vec::new());
     let mut new_slots = roster.slots() as NodeId..;
@@ -57,8 +59,10 @@ pub fn edits(
             new.region.clone_from(&old.region);
         }
         edits.extend((new != *old).then_some(Edit::Replace(slot, new)));
-        if place.labels != *roster.labels(slot) {
-            edits.push(Edit::Label(slot, place.labels.clone()));
+        let mut labels = place.labels.clone();
+        labels.extend(roster.name(slot).filter(|_| !has_names).map(|it| (NAME.into(), it.into())));
+        if labels != *roster.labels(slot) {
+            edits.push(Edit::Label(slot, labels));
         }
     }
     ensure!(

@@ -1,14 +1,16 @@
 //! Sites as an operator lists them: a table of hosts, and a folder of their public keys.
 
 use std::collections::HashMap;
+use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use stillframe_config::hosts::{Place, places};
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_config::hosts::{HostList, Place, places};
 use stillframe_config::{Address, keys};
-use stillframe_core::Roster;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::roster::{Member, OperatorKey};
+use stillframe_core::roster::labels::NAME;
+use stillframe_core::roster::{Edit, Member, OperatorKey};
+use stillframe_core::{NodeId, Roster};
 
 use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts_for};
 
@@ -36,13 +38,60 @@ pub struct Site {
     pub keeps_port: bool,
 }
 
+/// A host list's nodes.
+pub struct List {
+    pub sites: Vec<Site>,
+    /// The first line that gave no site, and may have been meant to.
+    unread: Option<usize>,
+}
+
+impl List {
+    /// A retirement is for good, so it must be certain that the list lacks the site.
+    pub fn check_retirements(
+        &self,
+        roster: &Roster,
+        edits: &[Edit],
+        live: Option<&[NodeId]>,
+    ) -> Result<()> {
+        for edit in edits {
+            let Edit::Retire(slot) = edit else { continue };
+            let title = roster.title(*slot);
+            if let Some(line) = self.unread {
+                bail!(
+                    "nothing was changed: line {line} gives no site, and could be the row of slot \
+                     {title}, which would be retired. Mend or remove that line. A title can begin \
+                     with \"# \", and a cell must be on one line"
+                );
+            }
+            if let Some(live) = live.filter(|it| it.contains(slot))
+                && let Some((other, Site { key_file, .. })) = self.unconfirmed(roster, live)
+            {
+                bail!(
+                    "nothing was changed: slot {title} runs and would be retired, while slot \
+                     {other} is silent and only {key_file} ties it to its row. If slot {slot} has \
+                     taken that address, put its key in that file, and otherwise remove the file"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A silent voter whose row has no name. Its key file may be left from a site that has closed.
+    fn unconfirmed(&self, roster: &Roster, live: &[NodeId]) -> Option<(NodeId, &Site)> {
+        roster.voters().iter().filter(|slot| !live.contains(slot)).find_map(|slot| {
+            let site = self.sites.iter().find(|it| it.keys.as_ref() == roster.keys(slot))?;
+            (!site.place.labels.contains_key(NAME)).then_some((slot, site))
+        })
+    }
+}
+
 impl Sites {
     /// Each must have its key.
     pub fn read(&self) -> Result<Vec<(Place, Member)>> {
         let (hosts, folder) = (self.hosts.as_ref().zip(self.keys.as_ref()))
             .context("name the sites with --hosts and --keys: --help says how")?;
         let (sites, shown) =
-            (read(hosts, Some(folder), Some(self.peer_port), None)?, folder.display());
+            (read(hosts, Some(folder), Some(self.peer_port), None)?.sites, folder.display());
         let missing = Vec::from_iter(
             sites.iter().filter(|it| it.keys.is_none()).map(|it| it.key_file.as_str()),
         );
@@ -73,22 +122,20 @@ pub fn read(
     folder: Option<&Path>,
     peer_port: Option<u16>,
     known: Option<&Roster>,
-) -> Result<Vec<Site>> {
-    let hosts = read_hosts_for(hosts, known)?;
+) -> Result<List> {
+    let files = folder.map(files_by_name).transpose()?.unwrap_or_default();
+    let is_known = |host: &str| {
+        let mut members = known.iter().flat_map(|it| &it.listing().members);
+        members.any(|it| it.address.starts_with(&format!("{host}:")))
+            || files.keys().any(|it| it.strip_prefix(host).is_some_and(ends_key_file))
+    };
+    let HostList { hosts, unread, .. } = read_hosts_for(hosts, known, is_known)?;
     let (known, peer_port) =
         (known.filter(|_| peer_port.is_none()), peer_port.unwrap_or(PEER_PORT_DEFAULT));
-    let (mut places, mut files) = (places(&hosts, peer_port)?, HashMap::new());
+    let mut places = places(&hosts, peer_port)?;
     let portless = hosts.iter().flat_map(|it| vec![it.port.is_none() && known.is_some(); it.nodes]);
     let portless = Vec::from_iter(portless);
     known.inspect(|roster| keep_ports(&mut places, &portless, roster));
-    if let Some(folder) = folder {
-        for entry in
-            folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?
-        {
-            let entry = entry?;
-            files.insert(entry.file_name().to_string_lossy().to_lowercase(), entry.path());
-        }
-    }
     let site = |(place, keeps_port): (&Place, bool)| {
         let Address { host, port } = &place.address;
         let long = format!("{host}-{port}.key");
@@ -97,7 +144,21 @@ pub fn read(
         let keys = files.get(&long).or(files.get(&key_file)).map(|path| keys::read_public(path));
         Ok(Site { place: place.clone(), keys: keys.transpose()?, key_file, keeps_port })
     };
-    places.iter().zip(portless).map(site).collect()
+    let sites = places.iter().zip(portless).map(site).collect::<Result<_>>()?;
+    Ok(List { sites, unread: unread.first().copied() })
+}
+
+/// Whether it may follow the host in a key file's name.
+fn ends_key_file(rest: &str) -> bool {
+    let port = rest.strip_prefix('-').and_then(|it| it.strip_suffix(".key"));
+    rest == ".key" || port.is_some_and(|it| it.parse::<u16>().is_ok())
+}
+
+/// The names are in lower case.
+fn files_by_name(folder: &Path) -> Result<HashMap<String, PathBuf>> {
+    let entries = folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+    let named = |it: DirEntry| (it.file_name().to_string_lossy().to_lowercase(), it.path());
+    entries.map(|entry| Ok(named(entry?))).collect()
 }
 
 pub fn outline_operator(key: OperatorKey) -> String {
