@@ -13,4 +13,24 @@ An owner also looks for another's entry in both its slot and its annex.
 
 **Tests.** `two_processes_that_run_in_turn_undo_nothing_of_each_others`, `each_entry_of_a_takeover_needs_a_poll_that_began_after_an_update_that_waits`.
 
-**Left.** By reading, a new copy's first entry can erase a claim of the old copy that is on its way at the same moment. To close that, every claim would have to be saved twice.
+## The new copy's first entry erased the old copy's grant
+
+**Found by** reading, and then shown on real processes. Both copies were 600 ms from the voters. The old one was granted 600 of 1,000 while the new one's first value was on its way. That landed without the claim, and a voter was granted 600 too.
+
+**Cause.** The new copy's poll came before the claim had landed, and its entry had the higher seq.
+
+**Fix (C8).** A light site tells of a grant only once a second entry has been acknowledged. That is the one which marks the claim as granted, so the site writes no more than before. It lies above the new copy's first entry, so one of the two sees the other and stops.
+A process that sees another's late entry also drops the claims that it had made before, and its desk begins again from the slot's.
+
+**Cost.** A grant at a light site takes one more acknowledgment. The mark no longer shares an entry with the next call, so a site that calls in turn gets one grant in two gaps, where it got one in each.
+A call that times out between the two has been granted, as its repeat says.
+
+**Wrong at first.** That repeat had no receipt if the pool was full by then. The node now keeps the last few such views.
+
+**Not built.** A new process could sign a few rounds behind, so that a claim which lands within those rounds needs no second entry. A site's first call would take about seven more rounds, and slow sites would still need the second entry.
+
+**Tests.** `new_copy_erases_a_grant`, `claims_that_were_made_before_anothers_late_entry_do_not_replace_it`.
+
+**Left.** Two copies that both reserve can hide each other's entries, if each entry is signed while the other copy's is on its way, twice running. Equal delays cannot do that.
+No number of entries or polls helps: a cell keeps only its highest seq, so each copy sees just what it would see alone on a slow line. Voters would have to refuse an entry that does not name the one before it, and they do not agree on which that is while cuts are live.
+`known_issue_two_copies_that_claim_in_step_erase_a_grant` shows it in the model.

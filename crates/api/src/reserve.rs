@@ -43,7 +43,7 @@ const POOLS_NAMED_MAX: usize = 10;
 #[derive(Default)]
 pub(crate) struct Reservations {
     clerk: OnceLock<Clerk>,
-    receipts: Receipts,
+    receipts: Arc<Receipts>,
     /// One of a light site's calls looks at the rivals for all.
     looking: tokio::sync::Mutex<()>,
     /// The claims in the last scan, most of which the next need not decode again.
@@ -290,7 +290,10 @@ impl<'a> Visit<'a> {
         let contest = patience::contest(&roster, pool_in(&roster, pool)?, asked.elapsed());
         handle.check_limits(0, limit).await?;
         let scanned = fresh.snapshot.clone();
-        let clerk = app.reservations.clerk.get_or_init(|| Clerk::start(handle.clone(), fresh));
+        let clerk = app
+            .reservations
+            .clerk
+            .get_or_init(|| Clerk::start(handle.clone(), fresh, app.reservations.receipts.clone()));
         let answer = async {
             let mut call = clerk.call(name, request, scanned).await;
             let hurried = async {

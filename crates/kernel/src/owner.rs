@@ -220,6 +220,8 @@ impl Owner {
                 std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
                 tenure.effects.push_back(Effect::Displaced { seq, round: snapshot.round() });
             }
+            // C8: this entry has landed late, so the claims that wait may lack one of its own.
+            Some(_) if tenure.floor.is_some() => self.newest.forget_claims(),
             _ => {}
         }
         let Some(shown) = self.shown_in(snapshot) else { return };

@@ -159,6 +159,12 @@ impl Desk {
         self.is_changed |= !is_idle && self.saved == self.written;
     }
 
+    /// Asks for a write in any case, and returns its number.
+    pub fn write_again(&mut self) -> Edition {
+        self.is_changed = true;
+        self.written + 1
+    }
+
     /// An update for the node.
     pub fn poll_write(&mut self) -> Option<(Edition, Bytes)> {
         (std::mem::take(&mut self.is_changed) && !self.is_overfull).then(|| {

@@ -8,7 +8,8 @@ use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
-use crate::claims::Claims;
+use crate::Name;
+use crate::claims::{Claims, Stage};
 
 /// One slot's claims as they were signed, and what they mean.
 struct Listing {
@@ -84,6 +85,13 @@ impl Seen {
     /// Whether it has read all of the pool's sites. Any other counts at its full rating.
     pub fn covers(&self, pool: &Pool) -> bool {
         pool.sites(self.roster.slots()).all(|slot| self.slots.contains_key(&slot))
+    }
+
+    /// Whether the slot has marked that claim as granted.
+    pub fn shows_mark(&self, slot: NodeId, name: Name) -> bool {
+        let page = self.claims(slot).and_then(|it| it.page(name.pool, name.period));
+        let mut claims = page.into_iter().flat_map(|it| &it.claims);
+        claims.any(|it| it.tag == name.tag && it.stage == Stage::Granted)
     }
 
     /// `None` if they were not read, or cannot be believed.

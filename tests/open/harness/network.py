@@ -105,6 +105,6 @@ def delay(lines: Iterable[Line], ms: int) -> None:
         "ip link set lag up txqueuelen 10000",
         "ip route add default dev lag table 7",
         "cd /proc/sys/net/ipv4/conf",
-        "echo 0 | tee all/rp_filter lag/rp_filter",
+        "echo 0 | tee */rp_filter",
         *(f"ip rule add iif {it.device} lookup 7" for it in lines),
     )

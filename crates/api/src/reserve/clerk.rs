@@ -13,8 +13,9 @@ use stillframe_core::roster::number_at;
 use stillframe_reserve::{CallId, Desk, Edition, Haste, Name, Outcome, Request, Seen};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
-use crate::Handle;
-use crate::handle::Stopped;
+use super::receipts::Receipts;
+use crate::handle::{Purpose, Stopped};
+use crate::{Handle, chosen};
 
 /// Further calls wait their turn.
 const CALLS_MAX: usize = 4096;
@@ -59,9 +60,11 @@ pub(super) struct Clerk {
 
 impl Clerk {
     /// `fresh` is a scan.
-    pub(super) fn start(handle: Handle, fresh: Sight) -> Self {
+    pub(super) fn start(handle: Handle, fresh: Sight, receipts: Arc<Receipts>) -> Self {
         let (letters, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(async move { handle.while_member(run(&handle, fresh, inbox)).await });
+        tokio::spawn(
+            async move { handle.while_member(run(&handle, fresh, &receipts, inbox)).await },
+        );
         Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
     }
 
@@ -124,6 +127,7 @@ type Write<'a> = BoxFuture<'a, Result<(Edition, Arc<Snapshot>), Stopped>>;
 async fn run(
     handle: &Handle,
     fresh: Sight,
+    receipts: &Receipts,
     mut inbox: mpsc::UnboundedReceiver<(CallId, Name, Letter)>,
 ) -> Result<(), Stopped> {
     let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
@@ -131,6 +135,8 @@ async fn run(
     let (mut replies, mut letters, mut writes) =
         (HashMap::new(), Vec::new(), VecDeque::<Write>::new());
     let mut saved = 0;
+    // Answers, each with the write that must be saved before it is given.
+    let (mut answers, mut credit) = (HashMap::<CallId, (Edition, Answer)>::new(), None);
     loop {
         tokio::select! {
             count = inbox.recv_many(&mut letters, CALLS_MAX) => if count == 0 { return Ok(()) },
@@ -145,13 +151,16 @@ async fn run(
         for (call, name, letter) in letters.drain(..) {
             match letter {
                 Letter::Call(request, reply, place) => {
-                    replies.insert(call, (reply, place));
+                    replies.insert(call, (reply, name, place));
                     desk.handle_call(call, name, request);
                 }
                 Letter::Show(view) => highest = higher(highest, view),
                 Letter::Hurry(haste) => desk.hurry(name, haste),
                 Letter::Cancel => {
                     replies.remove(&call);
+                    if let Some((_, (_, sight))) = answers.remove(&call) {
+                        receipts.note_unanswered(sight);
+                    }
                     desk.cancel(call, name);
                 }
             }
@@ -170,7 +179,22 @@ async fn run(
         }
         desk.advance(&sight.seen);
         while let Some((call, outcome)) = desk.poll_answer() {
-            replies.remove(&call).map(|(reply, _place)| reply.send((outcome, sight.clone())));
+            let Some((_, name, _)) = replies.get(&call) else { continue };
+            // C8: the first entry of a light site's new copy can erase a claim that is saved only once.
+            let waits = outcome == Outcome::Granted
+                && handle.is_guest()
+                && !sight.seen.shows_mark(handle.slot(), *name);
+            let after = if waits { desk.write_again() } else { 0 };
+            answers.insert(call, (after, (outcome, sight.clone())));
+        }
+        for (call, (_, answer)) in answers.extract_if(|_, (after, _)| *after <= saved) {
+            replies.remove(&call).map(|(reply, ..)| reply.send(answer));
+        }
+        // The call was admitted on the wait for one entry.
+        if answers.is_empty() {
+            credit = None;
+        } else if credit.is_none() {
+            credit = handle.choose(Purpose::Credit, &chosen::none()).await?;
         }
         desk.nudge();
         if let Some((edition, update)) = desk.poll_write() {

@@ -1,7 +1,7 @@
 //! Signs receipts, and keeps the last ones for calls that are repeated when the pool has no room.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use base64_simd::STANDARD as BASE64;
 use stillframe_core::crypto::{SecretKeys, encode};
@@ -10,6 +10,7 @@ use stillframe_reserve::{Grant, Receipt};
 use super::clerk::Sight;
 
 const KEPT_BYTES_MAX: usize = 4 << 20;
+const SIGHTS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Receipts(Mutex<Kept>);
@@ -19,16 +20,30 @@ struct Kept {
     /// The oldest first. The grants have no time.
     texts: VecDeque<(Grant, String)>,
     bytes: usize,
+    /// The last views on which a light site made a grant that its caller did not wait for.
+    sights: VecDeque<Arc<Sight>>,
 }
 
 impl Receipts {
+    /// A repeat of that call may need the view for its receipt.
+    pub fn note_unanswered(&self, sight: Arc<Sight>) {
+        let sights = &mut self.0.lock().unwrap_or_else(PoisonError::into_inner).sights;
+        sights.retain(|it| !Arc::ptr_eq(it, &sight));
+        sights.truncate(SIGHTS_MAX - 1);
+        sights.push_front(sight);
+    }
+
     /// In base64: one on this view if that proves the grant, or else an earlier one.
     pub fn of(&self, grant: Grant, sight: &Sight, keys: &SecretKeys) -> Option<String> {
         let claim = Grant { time_ms: 0, ..grant.clone() };
         let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if !grant.is_proved_by(&sight.seen) {
-            return kept.texts.iter().find(|it| it.0 == claim).map(|it| it.1.clone());
-        }
+        let sight = if grant.is_proved_by(&sight.seen) {
+            sight
+        } else if let Some((_, text)) = kept.texts.iter().find(|it| it.0 == claim) {
+            return Some(text.clone());
+        } else {
+            kept.sights.iter().find(|it| grant.is_proved_by(&it.seen))?
+        };
         let receipt = Receipt::sign(grant, &sight.seen.roster, &sight.snapshot, keys)?;
         let text = BASE64.encode_to_string(encode(&receipt));
         kept.bytes += text.len();

@@ -163,6 +163,11 @@ impl Draft {
         self.value = None;
     }
 
+    /// Later bodies carry on the claims that the slot shows.
+    pub fn forget_claims(&mut self) {
+        self.claims = None;
+    }
+
     /// About how long [`Draft::body`] is.
     pub fn bytes(&self, shown: &[u8]) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)

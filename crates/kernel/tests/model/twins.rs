@@ -68,6 +68,50 @@ struct State {
 }
 
 impl State {
+    fn new() -> Self {
+        let roster = &ROSTERS[0].0;
+        let start = |life| GuestKernel::new(roster.clone(), LIGHT, KEYS.clone(), Nonce([life; 12]));
+        Self {
+            processes: [0, 1].map(|life| Some(Process(start(life)))),
+            roster: 0,
+            round: roster.first_round() + 1,
+            view: View::empty(roster.slots()),
+            items: BTreeMap::new(),
+            steps: Vec::new(),
+            saved: [0; 2],
+        }
+    }
+
+    fn guest(&mut self, who: usize) -> &mut GuestKernel {
+        &mut self.processes[who].as_mut().expect("it has not halted").0
+    }
+
+    fn join(&mut self, held: &Held) {
+        let slot = held.entry().cell();
+        self.view.join(held.entry());
+        self.items.insert(slot, Held::new(Published { slot, ..held.published() }).unwrap());
+    }
+
+    /// The process signs those claims on a fresh view, and two rounds pass without its entry.
+    fn send_claims(&mut self, who: usize, claims: u8) -> Arc<Held> {
+        let (request, roster) = (self.round, ROSTERS[0].0.number());
+        self.guest(who).handle_update(request, Body::setting_claims(roster, &[claims]), None);
+        self.show(who, true);
+        self.round += 2;
+        self.guest(who).sign_update(NOW).unwrap()
+    }
+
+    /// Certifies the entry, and says whether that acknowledges an update of the process.
+    fn land(&mut self, who: usize, held: &Held) -> bool {
+        self.join(held);
+        self.round += 1;
+        self.show(who, false)
+    }
+
+    fn claims(&self) -> u8 {
+        world::parts(self.view.version(self.view.newest_cell(LIGHT)).digest)[1]
+    }
+
     fn certificate(&self) -> Certificate {
         let roster = &ROSTERS[self.roster].0;
         let ballot = Ballot::new(self.round, self.view.hash(), self.view.weight(), None);
@@ -110,9 +154,7 @@ impl State {
                     self.round += 2;
                     self.show(1 - who, true);
                 }
-                let slot = held.entry().cell();
-                self.view.join(held.entry());
-                self.items.insert(slot, Held::new(Published { slot, ..held.published() }).unwrap());
+                self.join(held);
             }
             self.round += Round::from(signed.is_some() || tries > 0);
             if self.show(who, signed.is_none()) {
@@ -147,14 +189,20 @@ impl State {
             Step::Update(who) | Step::Claim(who) | Step::LateClaim(who) => {
                 let claims = Body::setting_claims(ROSTERS[self.roster].0.number(), &[number]);
                 let is_claim = !matches!(step, Step::Update(_));
-                if self.save(who, number, if is_claim { claims } else { vec![number].into() })? {
+                let update = if is_claim { claims } else { vec![number].into() };
+                let mut is_saved = self.save(who, number, update.clone())?;
+                // A desk that finds the earlier claims carried on takes them over, and writes again.
+                if is_saved && is_claim && self.claims() == self.saved[1] {
+                    is_saved = self.save(who, number + 100, update)?;
+                }
+                if is_saved {
                     self.saved[usize::from(is_claim)] = number;
                 }
             }
         }
         let parts = |cell| world::parts(self.view.version(cell).digest);
         ensure(parts(LIGHT)[0] == self.saved[0], "P1: an acknowledged value was replaced")?;
-        ensure(parts(self.view.newest_cell(LIGHT))[1] == self.saved[1], "C1: claims were erased")
+        ensure(self.claims() == self.saved[1], "C1: claims were erased")
     }
 
     /// Returns in how many runs a process halted.
@@ -178,16 +226,50 @@ impl State {
 
 #[test]
 fn two_processes_that_run_in_turn_undo_nothing_of_each_others() {
-    let roster = &ROSTERS[0].0;
-    let start = |life| GuestKernel::new(roster.clone(), LIGHT, KEYS.clone(), Nonce([life; 12]));
-    let first = State {
-        processes: [0, 1].map(|life| Some(Process(start(life)))),
-        roster: 0,
-        round: roster.first_round() + 1,
-        view: View::empty(roster.slots()),
-        items: BTreeMap::new(),
-        steps: Vec::new(),
-        saved: [0; 2],
-    };
-    assert!(first.search(5) > 0);
+    assert!(State::new().search(5) > 0);
+}
+
+/// Process 0 holds the slot, and has claims on their way. Process 1 has started since, and may sign.
+fn overlapping() -> (State, Arc<Held>) {
+    let mut state = State::new();
+    state.take(Step::Claim(0)).unwrap();
+    let sent = state.send_claims(0, 7);
+    state.show(1, true);
+    state.round += 1;
+    (state, sent)
+}
+
+#[test]
+fn claims_that_were_made_before_anothers_late_entry_do_not_replace_it() {
+    let (mut state, late) = overlapping();
+    assert!(state.land(0, &late));
+    let first = state.send_claims(1, 8);
+    state.land(1, &first);
+    assert_eq!(state.claims(), 7);
+}
+
+#[test]
+#[should_panic(expected = "C8: claims that were saved twice were erased")]
+fn known_issue_two_copies_that_claim_in_step_erase_a_grant() {
+    let (mut state, first) = overlapping();
+    let hides_first = state.send_claims(1, 8);
+    assert!(state.land(0, &first));
+    let second = state.send_claims(0, 7);
+    state.land(1, &hides_first);
+    let hides_second = state.send_claims(1, 8);
+    assert!(state.land(0, &second));
+    state.land(1, &hides_second);
+    assert_eq!(state.claims(), 7, "C8: claims that were saved twice were erased");
+}
+
+/// The server takes fences only from that round on.
+#[test]
+fn a_light_site_rejoins_only_above_the_round_of_its_first_scan() {
+    let mut state = State::new();
+    let has_rejoined = [true, false].map(|polls| {
+        state.show(0, polls);
+        state.round += 1;
+        state.guest(0).is_past_earlier_lives()
+    });
+    assert_eq!(has_rejoined, [false, true]);
 }
