@@ -15,4 +15,15 @@ Early tickets first lapsed even before the node had caught up, which failed a cl
 
 **Tests.** `two_processes_that_run_in_turn_undo_nothing_of_each_others`, `a_value_that_has_waited_since_before_a_standbys_is_dropped`, `nothing_from_before_a_standbys_update_is_queued_after_it`, `what_was_given_up_before_the_node_caught_up_is_not_queued_after_that`.
 
-**Left.** A request that reaches a node before it has ever caught up, and whose connection stays open, is saved afterwards, whatever a standby did meanwhile.
+## Before the first floor
+
+**How it showed.** On real processes, a voter started while it was cut off, and got an update with a long timeout. Its standby saved a value and stopped. The update then replaced that.
+
+**Fix (R19).** A voter whose key a peer has met elsewhere signs nothing until it has caught up. If the slot then has an entry from after its disk's last vote, and a value has waited for over 3 s, the waiting values get 504 and are never signed.
+
+**Test.** `early_update_replaces_standbys`.
+
+**Cost.** A reboot looks like another place. So such an update also fails if the machine's last entry was certified only after its last vote, or if it has lost its disk.
+
+**Left.** A light site has neither sign, and nor has a voter whose peers have all restarted since they met its standby. It sees the same as after a plain start with no line, where the slot holds its own last value and the update must be saved.
+The two updates overlap in time, so scans stay linearizable. `early_update_replaces_light_spares` is expected to fail.

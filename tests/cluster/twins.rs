@@ -102,3 +102,32 @@ async fn a_node_halts_once_a_copy_of_it_has_signed() {
     cluster.update(0, "unharmed").await;
     assert_eq!(cluster.scan(1).await, ["unharmed", "", "", "copy"]);
 }
+
+#[tokio::test]
+async fn one_goes_on_although_a_displaced_original_writes_before_it_meets_its_standby() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "first").await;
+    let mut original = cluster.nodes[3].take().unwrap();
+    original.signal(Signal::STOP);
+    cluster.operate("roster set cutter_rounds=7").unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    let mut standby = start_copy(&cluster);
+    cluster.ready(COPY).await;
+    cluster.client(COPY).update("standby").await.unwrap();
+
+    standby.signal(Signal::STOP);
+    original.signal(Signal::CONT);
+    until("the original writes, or has met its standby's card first", async || {
+        cluster.client(3).update("again").await.is_ok() || has_exited(&mut original)
+    })
+    .await;
+    standby.signal(Signal::CONT);
+    until("one of the two halts", async || has_exited(&mut original) || has_exited(&mut standby))
+        .await;
+    let survivor = if has_exited(&mut original) { COPY } else { 3 };
+    cluster.client(survivor).update("last").await.unwrap();
+}
+
+fn has_exited(process: &mut Process) -> bool {
+    process.child.try_wait().unwrap().is_some()
+}

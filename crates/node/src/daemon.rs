@@ -27,7 +27,7 @@ use crate::clients;
 use crate::crossing::crossing;
 use crate::datagram::Endpoint;
 use crate::disk::Store;
-use crate::driver::{Driver, Orders, Threads, Timer};
+use crate::driver::{Arrival, Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
 use crate::files::Shares;
 use crate::guests::{GatewayThread, Meddler};
@@ -169,6 +169,7 @@ fn serve<P: Machine + Send>(
         "started"
     );
 
+    let arrival = Some(Arrival::after(site.voted_round()));
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
     transport.set_door(gateway.spawn(clock, [wakes_reader.clone(), wakes_rounds.clone()])?);
@@ -200,6 +201,7 @@ fn serve<P: Machine + Send>(
         wakes_rounds,
         orders: Orders::new(transport.waker()),
         greeter: transport.greeter(),
+        arrival,
         is_away: false,
         surveys: Default::default(),
         outcome: None,

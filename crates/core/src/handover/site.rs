@@ -133,6 +133,11 @@ impl Site {
         crate::Gateway::new(self.node.board.clone(), cx.me, cx.tuning.clone(), waker)
     }
 
+    /// The round of its last vote.
+    pub fn voted_round(&self) -> crate::lattice::Round {
+        self.node.base.kernel.voted().round
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.node.base.cx.roster
     }

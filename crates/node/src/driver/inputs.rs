@@ -127,18 +127,23 @@ impl<P: Machine> Driver<P> {
     /// Returns whether more can come.
     pub(super) fn take_commands(&mut self, now: Time) -> bool {
         let (core, me, saved) = (&mut self.core, self.config.me, self.evidence.saved());
-        self.requests.take(now, |inbox, command| match command {
-            Command::Update { request, value } => core.handle_update(now, request, value),
-            Command::Scan { request } => core.handle_scan(now, request),
-            Command::Choose { .. } => unreachable!("a voter holds every slot"),
-            Command::Cancel { request } => core.handle_cancel(request),
-            Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
-            Command::Status { request } => {
-                let mut status = core.status(now);
-                self.surveys.complete(&mut status);
-                let slot = |proof: &Equivocation| proof.0.entry.slot;
-                status.equivocations.retain(|proof| saved.iter().any(|it| slot(it) == slot(proof)));
-                inbox.status(request, status)
+        self.requests.take(now, |inbox, command| {
+            self.arrival.iter_mut().for_each(|it| it.note(now, &command));
+            match command {
+                Command::Update { request, value } => core.handle_update(now, request, value),
+                Command::Scan { request } => core.handle_scan(now, request),
+                Command::Choose { .. } => unreachable!("a voter holds every slot"),
+                Command::Cancel { request } => core.handle_cancel(request),
+                Command::Submit(next) => core.handle_message(now, me, Note::Next(next).into()),
+                Command::Status { request } => {
+                    let mut status = core.status(now);
+                    self.surveys.complete(&mut status);
+                    let slot = |proof: &Equivocation| proof.0.entry.slot;
+                    status
+                        .equivocations
+                        .retain(|proof| saved.iter().any(|it| slot(it) == slot(proof)));
+                    inbox.status(request, status)
+                }
             }
         })
     }

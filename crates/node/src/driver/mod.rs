@@ -1,5 +1,6 @@
 //! Feeds the core its events and carries out its outputs, on two [`threads`].
 
+mod arrival;
 mod bulk;
 mod inputs;
 mod orders;
@@ -13,13 +14,14 @@ use anyhow::Result;
 use stillframe_api::Clock;
 use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
-use stillframe_core::lattice::Equivocation;
+use stillframe_core::lattice::{Equivocation, Round};
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::{Errand, Nat, Router, margin};
 use stillframe_core::roster::Edit;
 use stillframe_core::{Machine, Message, NodeId, Output, Roster, Time};
 
+pub use self::arrival::Arrival;
 pub use self::inputs::ForDriver;
 use self::orders::Order;
 pub use self::orders::Orders;
@@ -43,6 +45,7 @@ pub struct Driver<P> {
     pub wakes_rounds: Waker,
     pub orders: Orders,
     pub greeter: Greeter,
+    pub arrival: Option<Arrival>,
     pub router: Router,
     pub allowances: Allowances,
     pub store: Store,
@@ -103,7 +106,8 @@ impl<P: Machine> Driver<P> {
         }
         self.survey_if_wanted(now);
         self.greeter.check_for_twin()?;
-        self.core.hold_updates(self.greeter.is_on_probation());
+        let is_unsure = self.arrival.is_some() && self.greeter.has_rival();
+        self.core.hold_updates(is_unsure || self.greeter.is_on_probation());
         self.core.advance(self.clock.now());
         self.greeter.note_signed(self.core.signed_seq());
         self.carry_out()?;
@@ -126,6 +130,7 @@ impl<P: Machine> Driver<P> {
 
     fn report(&mut self, now: Time) {
         let mut status = self.core.status(now);
+        status.quorum_heard_ago.inspect(|ago| self.greeter.note_quorum(*ago, status.round_trip));
         self.survey_a_loner(now);
         self.surveys.complete(&mut status);
         self.remind_of_evidence(now, &status.equivocations);
@@ -158,6 +163,9 @@ impl<P: Machine> Driver<P> {
     fn carry_out(&mut self) -> Result<()> {
         let now = self.clock.now();
         while let Some(output) = self.core.poll_output() {
+            if let (Output::Advanced { snapshot, .. }, Some(it)) = (&output, &mut self.arrival) {
+                it.shown_seq = snapshot.view.version(self.config.me).seq;
+            }
             match output {
                 Output::Send { to, message } if matches!(message.bare(), Message::Skipping) => {
                     self.orders.push(Order::Skip(to, message))
@@ -179,8 +187,11 @@ impl<P: Machine> Driver<P> {
                 }
                 Output::Advanced { .. } => {}
                 Output::Expected(batch) => self.requests.inbox.expect(batch),
-                Output::Rejoined(round) => self.requests.inbox.rejoined(round),
-                Output::Displaced(round) => self.requests.inbox.displaced(round),
+                Output::Rejoined(round) => self.rejoin(now, round),
+                Output::Displaced(round) => {
+                    self.greeter.note_displaced();
+                    self.requests.inbox.displaced(round);
+                }
                 Output::Roster(roster) => self.change_roster(roster),
                 Output::Tidings(tidings) => self.set_tidings(tidings),
                 Output::Equivocation(proof) => self.evidence.learn(*proof),
@@ -192,6 +203,16 @@ impl<P: Machine> Driver<P> {
         self.to_reads.flush();
         self.store.flush();
         Ok(())
+    }
+
+    fn rejoin(&mut self, now: Time, round: Round) {
+        let arrival = self.arrival.take().filter(|_| self.greeter.has_rival());
+        let overtaken = arrival.map(|it| it.overtaken(now)).unwrap_or_default();
+        if !overtaken.is_empty() {
+            self.requests.inbox.displaced(round);
+        }
+        overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
+        self.requests.inbox.rejoined(round);
     }
 
     /// Sends `message` to each recipient directly, or through another member.

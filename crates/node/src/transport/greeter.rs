@@ -65,6 +65,21 @@ impl Greeter {
         self.0.lock().twins.note_signed(seq);
     }
 
+    /// Another process has written the slot, and this one goes on (R2).
+    pub fn note_displaced(&self) {
+        self.0.lock().twins.note_displaced();
+    }
+
+    /// A quorum last answered so long `ago`, and peers are that `round_trip` away.
+    pub fn note_quorum(&self, ago: Duration, round_trip: Duration) {
+        self.0.lock().twins.note_quorum(ago, round_trip);
+    }
+
+    /// Whether a peer has met this key in another place.
+    pub fn has_rival(&self) -> bool {
+        self.0.lock().twins.has_rival()
+    }
+
     /// Fails if this process must give way to another.
     pub fn check_for_twin(&self) -> Result<(), Twin> {
         self.0.lock().twins.check()

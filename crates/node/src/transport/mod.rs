@@ -64,7 +64,7 @@ pub(crate) use self::resolver::saved_addresses;
 use self::roster::Directory;
 use self::stream::Stream;
 pub use self::tls::Tls;
-pub use self::twins::Twin;
+pub use self::twins::{PROBATION, Twin};
 use self::visit::Visit;
 use crate::datagram::Silence;
 use crate::metrics::PeerMetrics;

@@ -6,6 +6,7 @@
 //! life on another's card knows that the other ran after it began. Both compare the same [`Title`]s,
 //! so just one stops. Only the key makes cards, so no peer can stop a node that has no twin.
 
+mod absence;
 mod title;
 
 use std::collections::{BTreeSet, HashMap};
@@ -14,16 +15,18 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_api::Clock;
 use stillframe_config::Config;
 use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::lattice::Seq;
 
+use self::absence::Absence;
 use self::title::Title;
 
 /// After a process first meets a peer, a twin that runs has this long to be found out.
-const PROBATION: Duration = Duration::from_secs(3);
+pub const PROBATION: Duration = Duration::from_secs(3);
 /// If that twin is far from the peers, it has time to poll them and to shake hands again instead.
 const POLLS_WITHIN: Duration = Duration::from_secs(2);
 const ROUND_TRIPS: u32 = 4;
@@ -100,6 +103,10 @@ pub struct Twins {
     /// This process's title by age against each other life with its key, and its title once it has signed.
     ages: HashMap<Life, Title>,
     signed: Option<Title>,
+    /// Another process has written the slot since, so the next entry gives a new title.
+    is_displaced: bool,
+    clock: Clock,
+    absence: Absence,
     /// Which of those each peer handed back last.
     returned: HashMap<NodeId, Life>,
     /// Whether one of them began in another place, and so may still run.
@@ -136,6 +143,9 @@ impl Twins {
             probation: PROBATION,
             must_give_way: false,
             signed: None,
+            is_displaced: false,
+            clock: Clock::start(),
+            absence: Absence::default(),
             moved_at: HashMap::new(),
             held: HashMap::new(),
             in_session: HashMap::new(),
@@ -155,8 +165,8 @@ impl Twins {
 
     /// This process's card, and the one that goes back to `peer`.
     pub fn cards_for(&self, peer: NodeId) -> [Card; 2] {
-        let (other, age) =
-            self.returned.get(&peer).map(|life| (*life, self.ages[life])).unwrap_or_default();
+        let named = self.returned.get(&peer).filter(|_| !self.absence.is_wary(self.clock.now()));
+        let (other, age) = named.map(|life| (*life, self.ages[life])).unwrap_or_default();
         let face = self.face(other, age);
         let own = Card { face, tag: self.tag(&face).into(), round_trip_ms: 0 };
         let mut theirs = self.held.get(&peer).copied().unwrap_or_default();
@@ -168,7 +178,23 @@ impl Twins {
 
     /// Takes the seq of this process's last entry, or 0.
     pub fn note_signed(&mut self, seq: Seq) {
-        self.signed = self.signed.or((seq > 0).then(|| Title::signed(seq)));
+        if seq > 0 && (std::mem::take(&mut self.is_displaced) || self.signed.is_none()) {
+            self.signed = Some(Title::signed(seq));
+        }
+    }
+
+    pub fn note_displaced(&mut self) {
+        self.is_displaced = true;
+    }
+
+    /// A quorum last answered so long `ago`, and peers are that `round_trip` away.
+    pub fn note_quorum(&mut self, ago: Duration, round_trip: Duration) {
+        let now = self.clock.now();
+        self.absence.note_quorum(now, now.saturating_sub(ago), probation_at(round_trip));
+    }
+
+    pub fn has_rival(&self) -> bool {
+        self.has_rival
     }
 
     /// Takes what `peer` made with [`Twins::cards_for`]. Returns whether it is another process than
@@ -183,6 +209,9 @@ impl Twins {
         self.round_trips_ms.entry(peer).or_default();
         let Card { face, tag, round_trip_ms } = returned;
         if self.tag(&face) == tag && face.life != self.life {
+            if !self.ages.contains_key(&face.life) {
+                self.absence.note_new_life(self.clock.now());
+            }
             let age = Title::aged(self.began.elapsed(), in_touch);
             let age = *self.ages.entry(face.life).or_insert(age);
             self.returned.insert(peer, face.life);
@@ -237,8 +266,11 @@ impl Twins {
 /// It goes by the median, so liars cannot hold up a process that has met a quorum.
 fn probation(mut round_trips_ms: Vec<u16>) -> Duration {
     let middle = (round_trips_ms.len() - 1) / 2;
-    let median = Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into());
-    (POLLS_WITHIN + median * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
+    probation_at(Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into()))
+}
+
+fn probation_at(round_trip: Duration) -> Duration {
+    (POLLS_WITHIN + round_trip * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
 }
 
 #[cfg(test)]
@@ -315,6 +347,30 @@ mod tests {
             (0..4).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
             assert_eq!(twins.map(|twin| twin.check().is_err()), [true, false]);
         }
+    }
+
+    #[test]
+    fn an_original_that_signs_again_once_it_is_displaced_goes_on_since_its_standby_must_stop() {
+        let (mut peer, mut twins) = (process(0, 60), [process(1, 60), process(1, 0)]);
+        twins[0].note_signed(10);
+        twins[1].note_signed(20);
+        twins[0].note_displaced();
+        [0, 30].into_iter().for_each(|seq| twins[0].note_signed(seq));
+        (0..6).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
+        assert_eq!(twins.map(|twin| twin.check().is_err()), [false, true]);
+    }
+
+    #[test]
+    fn a_process_that_has_been_away_does_not_name_its_standby_at_once() {
+        let names_it = |is_away: bool| {
+            let (mut peer, mut original) = (process(0, 60), process(1, 60));
+            let probation = if is_away { Duration::ZERO } else { Duration::from_secs(3600) };
+            original.absence.note_quorum(Duration::ZERO, Duration::ZERO, probation);
+            meet(&mut peer, &mut process(1, 0));
+            meet(&mut peer, &mut original);
+            original.cards_for(0)[0].face.other != Life::default()
+        };
+        assert_eq!([false, true].map(names_it), [true, false]);
     }
 
     #[test]

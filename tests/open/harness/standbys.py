@@ -1,0 +1,33 @@
+"""Cases in which a copy of a site's folder runs in its place."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.fleet import Site, on_lines, start, value
+from harness.network import Line
+from harness.steps import CONTROL, Verdict, reach
+
+
+def early_update(is_light: bool) -> Verdict:
+    """Site 3 gets an update before it has ever caught up, and its standby then saves another."""
+    *lines, spare = (Line(it) for it in range(5))
+    sites = on_lines(lines[:3], light=lines[3:]) if is_light else on_lines(lines)
+    original, standby = sites[3], Site(4, spare.host)
+    start(sites)
+    original.save(b"before")
+    original.kill()
+    shutil.copytree(original.dir, standby.dir)
+    original.host.drop("ip daddr != 127.0.0.1")
+    original.start()
+    reach(original.status, "the original answers")
+    with ThreadPoolExecutor() as threads:
+        path = "/v1/slot?timeout_ms=60000"
+        early = threads.submit(original.call, "PUT", path, b"early")
+        if not CONTROL:
+            standby.start()
+            standby.save(b"later")
+            standby.kill()
+        original.host.drop()
+    shown = value(sites[0].view(), 3)
+    is_wrong = shown != (b"early" if CONTROL else b"later")
+    return is_wrong, f"the update got {early.result()[0]}, and the slot has {shown!r}"
