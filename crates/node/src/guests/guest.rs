@@ -16,7 +16,8 @@ use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, ToGateway};
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::net::lookup_host;
 
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
@@ -144,6 +145,7 @@ struct Driver {
 impl Driver {
     async fn run(&mut self, mut arrived: mpsc::Receiver<(LinkId, Arrival)>) -> Result<()> {
         self.recall_marks();
+        self.learn_addresses();
         loop {
             let status_at = self.report();
             self.core.advance(self.clock.now());
@@ -250,6 +252,13 @@ impl Driver {
         Ok(())
     }
 
+    fn learn_addresses(&self) {
+        let (roster, routes) = (self.core.roster(), self.dialler.routes.clone());
+        let name = |id| roster.listing().members[usize::from(id)].address.clone();
+        let names = roster.voters().iter().map(name).collect();
+        spawn_local(async move { routes.learn(names, lookup_host).await });
+    }
+
     fn recall_marks(&mut self) {
         self.core.recall(evidence::recall(&self.config.folder, &self.config.keys));
     }
@@ -301,6 +310,7 @@ impl Driver {
             self.reporter.retire();
         }
         self.inbox.set_roster(roster);
+        self.learn_addresses();
         self.recall_marks();
     }
 }

@@ -1,17 +1,19 @@
 //! How a guest reaches a voter: at which address, and with packets of what size.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, Result};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use futures_util::future::select_ok;
 use socket2::SockRef;
 use stillframe_config::replace_text;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::transport::{LEAST_SEGMENT_BYTES, SAFE_SEGMENT_BYTES, saved_addresses};
@@ -20,36 +22,78 @@ use crate::transport::{LEAST_SEGMENT_BYTES, SAFE_SEGMENT_BYTES, saved_addresses}
 const HEAD_START: Duration = Duration::from_millis(250);
 /// After so many connections on end have brought no full packet, the path may be losing those.
 const UNPROVEN_MAX: u32 = 4;
+/// So many are remembered for one host. Stale ones each put a new one off by [`HEAD_START`].
+const ADDRESSES_MAX: usize = 4;
+/// So many names are looked up at once, each on a thread.
+const LOOKUPS_MAX: usize = 8;
 
 pub struct Routes {
-    /// By host name, where a voter last proved its key.
-    worked: RefCell<BTreeMap<String, IpAddr>>,
+    /// By host name: where a voter last proved its key, and then where DNS last said that it is.
+    known: RefCell<BTreeMap<String, Vec<IpAddr>>>,
     /// Keeps that across a restart, in the form that a voter does.
     file: PathBuf,
+    /// Keeps its writes in order.
+    saving: Arc<Mutex<()>>,
     unproven: Cell<u32>,
 }
 
 impl Routes {
     pub fn new(file: PathBuf) -> Self {
-        let saved =
-            saved_addresses(&file).into_iter().flat_map(|(host, ips)| Some((host, *ips.first()?)));
-        Self { worked: RefCell::new(saved.collect()), file, unproven: Cell::new(0) }
+        let (known, saving) = (saved_addresses(&file).into(), Arc::default());
+        Self { known, file, saving, unproven: Cell::new(0) }
     }
 
-    fn remember(&self, host: &str, ip: IpAddr) {
-        let mut worked = self.worked.borrow_mut();
-        if worked.insert(host.into(), ip) != Some(ip) {
-            let text = String::from_iter(worked.iter().map(|(host, ip)| format!("{host} {ip}\n")));
-            let file = self.file.clone();
-            tokio::task::spawn_blocking(move || {
+    /// Says whether `change` made a difference to the host's addresses.
+    fn edit(&self, host: &str, change: impl FnOnce(&mut Vec<IpAddr>)) -> bool {
+        let mut known = self.known.borrow_mut();
+        let ips = known.entry(host.into()).or_default();
+        let before = ips.clone();
+        change(ips);
+        *ips != before
+    }
+
+    fn save(&self) {
+        let line = |(host, ips): (&String, &Vec<_>)| {
+            ips.iter().fold(host.clone(), |line, ip| format!("{line} {ip}")) + "\n"
+        };
+        let text = String::from_iter(self.known.borrow().iter().map(line));
+        let (file, saving) = (self.file.clone(), self.saving.clone());
+        tokio::spawn(async move {
+            let _turn = saving.lock().await;
+            let write = move || {
                 file.parent().map(std::fs::create_dir_all);
                 replace_text(&file, &text)
                     .inspect_err(|it| tracing::warn!("a restart will need DNS: {it:#}"))
-            });
+            };
+            tokio::task::spawn_blocking(write).await
+        });
+    }
+
+    /// Looks up all the voters' `names`, since DNS may be down by the time that one of them is needed.
+    pub async fn learn<Found: Iterator<Item = SocketAddr>>(
+        &self,
+        names: Vec<String>,
+        lookup: impl AsyncFn(String) -> Result<Found>,
+    ) {
+        let learn_one = async |name: &String| {
+            let found = BTreeSet::from_iter(lookup(name.clone()).await.ok()?.map(|it| it.ip()));
+            Some(self.edit(name.rsplit_once(':')?.0, |ips| {
+                // A wrong answer must not erase the address that has worked.
+                let first = ips.first().copied();
+                ips.truncate(1);
+                ips.extend(found.into_iter().filter(|ip| Some(*ip) != first));
+                ips.truncate(ADDRESSES_MAX);
+            }))
+        };
+        let hosts = names.iter().filter(|it| it.parse::<SocketAddr>().is_err());
+        let changes: Vec<_> =
+            stream::iter(hosts).map(&learn_one).buffer_unordered(LOOKUPS_MAX).collect().await;
+        if changes.contains(&Some(true)) {
+            self.save();
         }
     }
 
-    /// Tries the address that worked last time, which needs no DNS, and then those that `lookup` finds.
+    /// Tries the addresses that it knows, which need no DNS, and then those that `lookup` finds.
     pub async fn race<T>(
         &self,
         name: &str,
@@ -57,25 +101,31 @@ impl Routes {
         greet: impl AsyncFn(SocketAddr) -> Result<T>,
     ) -> Result<T> {
         let (host, port) = name.rsplit_once(':').unwrap_or_default();
-        let known =
-            self.worked.borrow().get(host).copied().zip(port.parse().ok()).map(SocketAddr::from);
+        let ips = self.known.borrow().get(host).cloned().unwrap_or_default();
+        let at_port = |ip| Some(SocketAddr::new(ip, port.parse().ok()?));
+        let known = Vec::from_iter(ips.into_iter().flat_map(at_port));
         let attempt = async |place: u32, address| {
             sleep(HEAD_START * place).await;
             Ok::<_, Error>((address, greet(address).await?))
         };
         let found = async {
-            let new = (known.is_some().into()..).zip(lookup.await?.filter(|it| Some(*it) != known));
+            let new = (known.len() as u32..).zip(lookup.await?.filter(|it| !known.contains(it)));
             let attempts = Vec::from_iter(new.map(|(place, it)| attempt(place, it).boxed_local()));
             if attempts.is_empty() {
                 return Err(Error::other("its name has no further address"));
             }
             Ok(select_ok(attempts).await?.0)
         };
-        let first = known.map(|address| attempt(0, address).boxed_local());
+        let first = (0..).zip(&known).map(|(place, it)| attempt(place, *it).boxed_local());
         let ((address, stream), _) =
-            select_ok(first.into_iter().chain([found.boxed_local()])).await?;
-        if name.parse::<SocketAddr>().is_err() {
-            self.remember(host, address.ip());
+            select_ok(first.chain([found.boxed_local()])).await?;
+        let put_first = |ips: &mut Vec<_>| {
+            ips.retain(|ip| *ip != address.ip());
+            ips.insert(0, address.ip());
+            ips.truncate(ADDRESSES_MAX);
+        };
+        if name.parse::<SocketAddr>().is_err() && self.edit(host, put_first) {
+            self.save();
         }
         Ok(stream)
     }
@@ -129,6 +179,17 @@ mod tests {
         let routes = Routes::new(routes.file);
         assert!(reaches(&routes, pending(), 2).await);
         assert!(reaches(&routes, ready(Ok(vec![at(3)].into_iter())), 3).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_voter_that_was_never_dialled_is_reached_without_dns() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Routes::new(folder.path().join("addresses"));
+        for (answer, live) in [(1, 1), (9, 1), (2, 2)] {
+            open().learn(vec!["quay:0".into()], async |_| Ok([at(answer)].into_iter())).await;
+            sleep(HEAD_START).await;
+            assert!(reaches(&open(), pending(), live).await, "after the answer {answer}");
+        }
     }
 
     #[tokio::test]
