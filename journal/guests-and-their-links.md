@@ -26,8 +26,7 @@ We did not use the present roster's limits, since a value outlasts them. The thi
 The audit had a light site on 200 kbit/s scan four values of 64 KiB, which takes 10.5 s at the line's rate. The scan never ended: each gateway seemed late, so more were asked, and each gave way to the next.
 Now the view that has come furthest keeps its link. It shares the line with one rival, which gets half as long as the race has lasted.
 
-That is only a partial cure. The audit's scan took 45 s and 4.4 times its bytes, where the scripted test takes twice the line's time. At 64 kbit/s it still did not end in 100 s.
-The audit saw seven connections at once there, so dials probably multiply while their handshakes wait in the line's queue.
+That was only a partial cure. The audit's scan took 45 s and 4.4 times its bytes, and at 64 kbit/s it did not end in 100 s. [The rest](bugs/large-scan-jams-thin-guest.md) came later.
 
 ## Tunnels and DNS
 
@@ -36,4 +35,4 @@ The audit saw seven connections at once there, so dials probably multiply while 
 | A path silently loses packets of over 1,280 bytes | Three guests finished 10 calls in 70 s | The run holds. Guests offer the voters' segment size, and 536 bytes after four connections have brought no full packet |
 | DNS is down, and the voter or the guest restarts | The guest never found a voter again | It first tries the address at which that voter last proved its key, which it keeps in `data/addresses` |
 
-A guest remembers only the voters that it has dialled. If all of those are gone, it needs DNS.
+A guest now also [looks up the voters that it has not dialled](bugs/guest-needs-dns-for-next-voter.md).

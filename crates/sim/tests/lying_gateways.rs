@@ -224,3 +224,54 @@ fn a_view_that_has_no_room_is_asked_for_again_only_if_it_is_true() {
         }
     }
 }
+
+/// The first gateway's view comes slowly and never ends, and no other handshake ends. Gives when the guest
+/// dialled, and when it closed that first link. `client` acts every 100 ms.
+fn on_a_full_link(mut client: impl FnMut(&mut Guest, u64)) -> (Vec<Time>, Option<Time>) {
+    let (mut guest, certificate) = scanning(4, None);
+    guest.handle_opened(FIRST);
+    guest.handle_message(ms(0), FIRST, view(&certificate));
+    let mut dials = Vec::new();
+    for step in 0..600 {
+        let now = ms(step * 100);
+        client(&mut guest, step);
+        guest.handle_part(now, FIRST);
+        for output in outputs(&mut guest, now) {
+            match output {
+                GuestOutput::Dial { .. } => dials.push(now),
+                GuestOutput::Close(FIRST) => return (dials, Some(now)),
+                _ => {}
+            }
+        }
+    }
+    (dials, None)
+}
+
+#[test]
+fn a_view_whose_bytes_arrive_keeps_its_link_and_gets_ever_fewer_rivals() {
+    let (mut dials, closed_at) = on_a_full_link(|_, _| {});
+    dials.dedup();
+    dials.retain(|at| *at >= ms(20_000));
+    assert!(closed_at.is_none() && (1..=3).contains(&dials.len()), "{closed_at:?}, {dials:?}");
+}
+
+#[test]
+fn a_view_that_nobody_waits_for_stops() {
+    let (_, closed_at) = on_a_full_link(|guest, step| {
+        if step == 50 {
+            guest.handle_cancel(1);
+            guest.handle_scan(2, Some((0..1).collect()));
+        }
+    });
+    assert_eq!(closed_at, Some(ms(7000)));
+}
+
+#[test]
+fn a_client_that_asks_again_keeps_its_view_coming() {
+    let (_, closed_at) = on_a_full_link(|guest, step| match step % 60 {
+        49 => guest.handle_cancel(step / 60 + 1),
+        59 => guest.handle_scan(step / 60 + 2, None),
+        _ => {}
+    });
+    assert_eq!(closed_at, None);
+}

@@ -7,8 +7,8 @@ use std::time::Duration;
 use stillframe_kernel::{Certified, Chosen, GuestKernel};
 
 use super::coming::{Coming, Ended, Items, UNPROVEN_BYTES_MAX};
-use super::links::{LinkId, Links};
-use super::pace::{Pace, Race, poll_gathering};
+use super::links::{HANDSHAKE_MAX, LinkId, Links};
+use super::pace::{Pace, Race, WAIT_MAX, poll_gathering};
 use crate::lattice::{Height, Path, Places, annex_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
 use crate::{NodeId, Roster, Time};
@@ -42,6 +42,8 @@ pub(super) struct Job {
     pub errand: Errand,
     pub chosen: Chosen,
     pub began_at: Time,
+    /// Since when no client has had a use for its slots.
+    pub unwanted_since: Option<Time>,
     ask: Ask,
     /// What the ask says that the guest holds.
     held: Items,
@@ -86,6 +88,7 @@ impl Job {
             errand,
             chosen,
             began_at: now,
+            unwanted_since: None,
             ask,
             held,
             proven_bytes,
@@ -128,15 +131,18 @@ impl Job {
         })
     }
 
-    /// Two views that are both slow to come suggest a thin link, which any further ask would only fill. So
-    /// each rival gets half as long as the race has lasted.
-    pub fn races_until(&self) -> Option<Time> {
-        let starts = || self.sending().flat_map(|(_, it)| it.began_at);
-        starts()
-            .min()
-            .zip(starts().max())
-            .filter(|(first, last)| first < last)
-            .map(|(first, last)| last + (last - first) / 2)
+    /// A view that is slow to come suggests a thin link, which any further ask or handshake would only fill. So
+    /// each rival gets half as long as the race has lasted, while any of their bytes still arrive.
+    fn races_until(&self, links: &Links) -> Option<Time> {
+        let began_at = self.sending().flat_map(|(_, it)| it.began_at).min()?;
+        let heard_at = self.sending().flat_map(|(link, _)| links.heard_at(*link)).max()?;
+        let hedged_at = self.due_since?;
+        Some((hedged_at + hedged_at.saturating_sub(began_at) / 2).min(heard_at + HANDSHAKE_MAX))
+    }
+
+    /// Whether a view is on its way.
+    pub fn is_receiving(&self) -> bool {
+        self.attempts.values().any(|it| it.coming.is_some())
     }
 
     fn send(&self, links: &mut Links, link: LinkId) {
@@ -168,14 +174,14 @@ impl Job {
         &mut self,
         now: Time,
         links: &mut Links,
-        (spare, races_until): (Option<LinkId>, Time),
+        spare: Option<LinkId>,
         pace: &Pace,
         height: Height,
     ) -> Time {
         // The leader shares the link with only the newest rival.
         let leader = Self::leader([&*self]);
         let mut rivals = Vec::from_iter(self.sending().filter(|(link, _)| Some(**link) != leader));
-        rivals.sort_by_key(|(_, it)| Reverse(it.began_at));
+        rivals.sort_by_key(|(link, it)| (Reverse(it.asked_at), **link));
         for (link, _) in rivals.into_iter().skip(1) {
             if !links.is_kept(*link) {
                 links.close(*link);
@@ -186,8 +192,7 @@ impl Job {
         if !matches!(self.errand, Errand::Watch(from) if from > height) {
             self.due_since.get_or_insert(now);
         }
-        let late_at =
-            if self.attempts.is_empty() { now } else { self.late_at(links, pace).max(races_until) };
+        let late_at = if self.attempts.is_empty() { now } else { self.late_at(links, pace) };
         let is_enough = |link| self.attempts.is_empty() || links.is_answered(link);
         let unused = links.ids().find(|link| !self.uses(*link) && is_enough(*link));
         let due_at = if unused.is_some() { late_at } else { late_at.max(links.may_dial_at()) };
@@ -223,6 +228,7 @@ impl Job {
         let bytes = bytes.min(self.proven_bytes + GROWTH_BYTES_MAX);
         self.due_since
             .map_or(Time::MAX, |since| since + self.kept_back + pace.patience(self.hedges, bytes))
+            .max(self.races_until(links).unwrap_or_default())
     }
 
     /// `None` if the link's last view has not ended.
@@ -275,6 +281,16 @@ impl Job {
 
     /// Tells the gateways that are still at it to stop, and learns from the `winner`.
     pub fn end(&self, now: Time, winner: Option<LinkId>, links: &mut Links, pace: &mut Pace) {
+        // What a gateway has handed to TCP cannot be called back, and would fill a thin link for long.
+        let began_at =
+            self.attempts.iter().filter(|(link, it)| it.coming.is_some() || Some(**link) == winner);
+        if began_at.flat_map(|(_, it)| it.began_at).any(|at| now >= at + WAIT_MAX) {
+            for (link, it) in &self.attempts {
+                if Some(*link) != winner && !it.has_news && !links.is_kept(*link) {
+                    links.close(*link);
+                }
+            }
+        }
         let goes_on = matches!(self.errand, Errand::Poll { singly: true, .. });
         for link in self.attempts.keys().filter(|link| goes_on || Some(**link) != winner) {
             links.send(*link, ToGateway::Cancel(self.ask.number));

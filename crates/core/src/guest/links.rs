@@ -20,7 +20,7 @@ const LINKS_MAX: usize = 3;
 pub const DIALLED_MAX: usize = 256;
 /// The same once one has answered. Handshakes may then be under way, which could fill a thin link.
 const DIALLED_WITH_LINK_MAX: usize = 32;
-const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
+pub(super) const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
 const DIAL_EVERY: Duration = Duration::from_millis(250);
 const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
@@ -39,7 +39,7 @@ pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
 struct Link {
     id: LinkId,
     voter: NodeId,
-    /// When it was dialled, or last brought a message.
+    /// When it was dialled, or last brought bytes.
     heard_at: Time,
     is_answered: bool,
     /// What the changes that it has sent make of the guest's roster.
@@ -131,6 +131,10 @@ impl Links {
             self.close(id);
         }
         self.open.iter_mut().for_each(|link| link.is_answered |= link.id == id);
+    }
+
+    pub fn heard_at(&self, id: LinkId) -> Option<Time> {
+        self.open.iter().find(|link| link.id == id).map(|link| link.heard_at)
     }
 
     pub fn note_heard(&mut self, now: Time, id: LinkId) {

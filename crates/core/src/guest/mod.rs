@@ -23,8 +23,8 @@ use self::job::Job;
 use self::links::Links;
 pub(crate) use self::links::distance;
 pub use self::links::{DIALLED_MAX, LinkId};
-use self::pace::Pace;
 pub(crate) use self::pace::poll_gathering;
+use self::pace::{Pace, WAIT_MAX};
 use crate::context::Budget;
 use crate::crypto::SecretKeys;
 use crate::io::Halt;
@@ -186,6 +186,11 @@ impl Guest {
         self.links.close(link);
     }
 
+    /// More of a message has come. On a thin link one value can take many seconds.
+    pub fn handle_part(&mut self, now: Time, link: LinkId) {
+        self.links.note_heard(now, link);
+    }
+
     /// So many more bytes of a [`ToGuest::Change`] have come. On a thin link one can take many seconds.
     pub fn handle_part_of_change(&mut self, now: Time, link: LinkId, bytes: usize) {
         self.links.note_heard(now, link);
@@ -316,6 +321,7 @@ impl Guest {
 
     fn finish(&mut self, now: Time, lane: usize, winner: Option<LinkId>) -> Option<Job> {
         let job = self.jobs[lane].take()?;
+        self.links.keep(now, Job::leader(self.jobs.iter().flatten()));
         job.end(now, winner, &mut self.links, &mut self.paces[lane]);
         Some(job)
     }
@@ -361,17 +367,16 @@ impl Guest {
             return;
         }
         self.stall = (self.wait_by(now), now);
+        self.give_up_poll(now);
         self.plan_poll(now);
         self.plan_update(now);
         self.plan_watch(now);
         self.links.keep(now, Job::leader(self.jobs.iter().flatten()));
-        let races_until =
-            self.jobs.iter().flatten().flat_map(Job::races_until).fold(now, Time::max);
         for lane in 0..Errand::LANES {
             let spare = Job::least_useful(&self.jobs, &self.links);
             if let Some(job) = &mut self.jobs[lane] {
                 let (pace, height) = (&self.paces[lane], self.kernel.height());
-                let due_at = job.advance(now, &mut self.links, (spare, races_until), pace, height);
+                let due_at = job.advance(now, &mut self.links, spare, pace, height);
                 self.deadline = self.deadline.min(due_at);
             }
         }
@@ -390,6 +395,23 @@ impl Guest {
     fn begin(&mut self, now: Time, errand: Errand, chosen: Chosen) {
         let (lane, number) = (errand.lane(), self.links.next_number());
         self.jobs[lane] = Some(Job::new(now, number, errand, chosen, &self.kernel, &self.held));
+    }
+
+    /// Stops a poll's view once no client has wanted its slots for a while. A client that asks again at once
+    /// keeps it coming, so that a view which takes longer than one call is not begun again from nothing.
+    fn give_up_poll(&mut self, now: Time) {
+        let Some(job) = &mut self.jobs[SCANS] else { return };
+        let both = self.kernel.chosen_by_scans().zip(self.kernel.chosen_by_watches());
+        let is_wanted = both.is_none_or(|(scanned, watched)| {
+            let is_in = |slot| scanned.contains(slot) || watched.contains(slot);
+            job.chosen.as_ref().is_some_and(|slots| slots.iter().all(is_in))
+        });
+        job.unwanted_since = (!is_wanted).then(|| job.unwanted_since.unwrap_or(now));
+        let since = job.unwanted_since.filter(|_| job.is_receiving());
+        if since.is_some_and(|since| self.is_due(now, since + WAIT_MAX)) {
+            self.finish(now, SCANS, None);
+            self.wants_poll = true;
+        }
     }
 
     /// One poll is out at a time. Scans that begin meanwhile share the next.

@@ -10,7 +10,7 @@ use crate::context::doubled;
 
 const SLACK: Duration = Duration::from_millis(50);
 const USUAL_MAX: Duration = Duration::from_millis(600);
-const WAIT_MAX: Duration = Duration::from_secs(2);
+pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A third of the voters may be silent, so this many are tried before the waits double.
 const TRIES_PER_DOUBLING: u32 = 4;
 /// Fewer bytes say more about the round trip than about the link's rate.

@@ -159,7 +159,7 @@ async fn ask(
     let mut roster = known.follow(&[]).ok()?;
     loop {
         let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
-            Arrival::Opened | Arrival::PartOfChange(_) => {
+            Arrival::Opened | Arrival::PartOfChange(_) | Arrival::Part => {
                 *has_answered = true;
                 continue;
             }

@@ -13,9 +13,7 @@ use tokio::net::TcpStream;
 pub const PATIENCE: Duration = Duration::from_secs(10);
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 /// A longer message is read, and paid for, in several pieces.
-const PIECE_BYTES: usize = 2048;
-/// Each write of this much gets [`PATIENCE`], so a long message may take as long as a thin link needs.
-const RECORD_BYTES: usize = 16 << 10;
+pub const PIECE_BYTES: usize = 2048;
 /// What TLS adds to a record, for the counts of bytes.
 const TLS_BYTES: usize = 22;
 
@@ -31,13 +29,9 @@ pub async fn write(
     messages: impl IntoIterator<Item = impl BorshSerialize>,
 ) -> Result<u64> {
     let frames = Vec::from_iter(messages.into_iter().map(|it| encode(&encode(&it)))).concat();
-    for record in frames.chunks(RECORD_BYTES) {
-        let write = async {
-            stream.write_all(record).await?;
-            stream.flush().await
-        };
-        tokio::time::timeout(PATIENCE, write).await??;
-    }
+    // A thin link may take any time. TCP itself gives up on an end that takes nothing for [`PATIENCE`].
+    stream.write_all(&frames).await?;
+    stream.flush().await?;
     Ok((frames.len() + TLS_BYTES) as u64)
 }
 

@@ -28,6 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use self::budgets::processor_time;
 use self::hall::{Event, Hall, Payer, Seat};
 use self::porch::Porch;
+use super::frames::PIECE_BYTES;
 use crate::daemon::lower_priority;
 use crate::files::Shares;
 use crate::metrics::add;
@@ -86,10 +87,13 @@ impl GatewayThread {
         };
         let (bell, tls) = (Arc::<Bell>::default(), Tls::new(&config.roster, &config.keys)?);
         let gateway = site.gateway(bell.clone().into()).with_seats(files.seats);
+        // A guest can read only whole records, and on a thin link it must see that an answer is coming.
+        let mut tls = Arc::unwrap_or_clone(tls.server);
+        tls.max_fragment_size = Some(PIECE_BYTES * 2);
         Ok(Self {
             gateway,
             bell,
-            tls: tls.server.into(),
+            tls: Arc::new(tls).into(),
             metrics,
             meddler,
             nice: config.bulk_nice,

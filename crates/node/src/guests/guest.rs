@@ -15,9 +15,9 @@ use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, ToGateway};
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
+use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
-use tokio::net::lookup_host;
 
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
@@ -162,6 +162,7 @@ impl Driver {
                 Some((link, message)) = arrived.recv() => match message {
                     Arrival::Opened => self.core.handle_opened(link),
                     Arrival::PartOfChange(bytes) => self.core.handle_part_of_change(self.clock.now(), link, bytes),
+                    Arrival::Part => self.core.handle_part(self.clock.now(), link),
                     Arrival::Message(message) => self.core.handle_message(self.clock.now(), link, message),
                     Arrival::Closed => self.core.handle_closed(link),
                 },

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::frames::{self, PATIENCE};
+use super::frames::{self, PATIENCE, PIECE_BYTES};
 use super::routes::Routes;
 use crate::metrics::PeerMetrics;
 use crate::transport::Tls;
@@ -28,6 +28,8 @@ pub enum Arrival {
     Opened,
     /// So many more bytes of a change have come.
     PartOfChange(usize),
+    /// More of another long message has.
+    Part,
     Message(ToGuest),
     Closed,
 }
@@ -98,6 +100,8 @@ impl Dialler {
         let note_piece = async |body: &[u8], bytes| {
             if ToGuest::begins_change(body) {
                 self.arrivals.send((id, Arrival::PartOfChange(bytes))).await.ok();
+            } else if bytes == PIECE_BYTES {
+                self.arrivals.try_send((id, Arrival::Part)).ok();
             }
         };
         let read = async {

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{FutureExt, StreamExt, stream};
 use futures_util::future::select_ok;
+use futures_util::{FutureExt, StreamExt, stream};
 use socket2::SockRef;
 use stillframe_config::replace_text;
 use tokio::net::{TcpSocket, TcpStream};
@@ -117,8 +117,7 @@ impl Routes {
             Ok(select_ok(attempts).await?.0)
         };
         let first = (0..).zip(&known).map(|(place, it)| attempt(place, *it).boxed_local());
-        let ((address, stream), _) =
-            select_ok(first.chain([found.boxed_local()])).await?;
+        let ((address, stream), _) = select_ok(first.chain([found.boxed_local()])).await?;
         let put_first = |ips: &mut Vec<_>| {
             ips.retain(|ip| *ip != address.ip());
             ips.insert(0, address.ip());

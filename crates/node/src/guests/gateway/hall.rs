@@ -9,7 +9,7 @@ use stillframe_core::SeatId;
 use stillframe_core::message::guest::{TO_GATEWAY_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 
 use super::Metrics;
@@ -25,7 +25,7 @@ const PIECES_SAVED: u32 = 1000;
 const RETIRED_DIVIDED_BY: u32 = 20;
 /// The tags, the certificate and the slots of one answer.
 const MESSAGES_PER_WRITE_MAX: usize = 3;
-/// An idle guest polls once a minute.
+/// A connection ends after this long with no message either way. An idle guest polls once a minute.
 const SILENCE_MAX: Duration = Duration::from_secs(150);
 
 /// Whose turns a connection is read in.
@@ -106,12 +106,14 @@ impl Hall {
             (mpsc::unbounded_channel(), watch::channel(Payer::Unknown));
         self.tell(seat, Event::Seated(key, Seat { outbox, payer }));
         let (input, output) = tokio::io::split(stream);
-        let read = self.read(seat, input, verdict.clone());
+        let traffic = Notify::new();
+        let read = self.read(seat, input, verdict.clone(), &traffic);
         let outcome = tokio::select! {
             biased;
-            outcome = self.write(seat, output, unsent) => outcome,
+            outcome = self.write(seat, output, unsent, &traffic) => outcome,
             () = async { while verdict.changed().await.is_ok() {} } => Ok(()),
             outcome = read => outcome,
+            () = async { while timeout(SILENCE_MAX, traffic.notified()).await.is_ok() {} } => Ok(()),
         };
         self.unfinished.borrow_mut().end(seat);
         self.tell(seat, Event::Closed);
@@ -123,6 +125,7 @@ impl Hall {
         seat: SeatId,
         mut input: impl AsyncRead + Unpin,
         mut payer: watch::Receiver<Payer>,
+        traffic: &Notify,
     ) -> Result<()> {
         payer.wait_for(|it| *it != Payer::Unknown).await.map_err(Error::other)?;
         let pay = async |body: &[u8], _| {
@@ -132,8 +135,8 @@ impl Hall {
             if is_listed { &self.listed } else { &self.retired }.take().await;
         };
         loop {
-            let next = frames::read(&mut input, TO_GATEWAY_BYTES_MAX, &pay);
-            let (message, bytes) = timeout(SILENCE_MAX, next).await??;
+            let (message, bytes) = frames::read(&mut input, TO_GATEWAY_BYTES_MAX, &pay).await?;
+            traffic.notify_one();
             self.unfinished.borrow_mut().end(seat);
             self.metrics.bytes_received.inc_by(bytes as u64);
             self.tell(seat, Event::Message(message, bytes));
@@ -145,11 +148,13 @@ impl Hall {
         seat: SeatId,
         mut output: impl AsyncWrite + Unpin,
         mut unsent: mpsc::UnboundedReceiver<(ToGuest, usize)>,
+        traffic: &Notify,
     ) -> Result<()> {
         let mut next = Vec::new();
         while unsent.recv_many(&mut next, MESSAGES_PER_WRITE_MAX).await > 0 {
             let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).unzip();
             let sent = frames::write(&mut output, messages).await?;
+            traffic.notify_one();
             self.metrics.bytes_sent.inc_by(sent);
             self.tell(seat, Event::Sent(bytes.iter().sum()));
         }
