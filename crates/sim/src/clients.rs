@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -49,6 +50,8 @@ pub struct Clients {
     pending: BTreeSet<RequestId>,
     /// Each member's steady load. A change applies at its next request or start.
     pub loads: Vec<Load>,
+    /// The steady loads' clients give up after this long.
+    pub timeout: Option<Duration>,
     pub(crate) values: Values,
     /// The processes that save only claims from now on, whatever their load becomes.
     pub claimers: BTreeSet<Pid>,
@@ -63,6 +66,7 @@ impl Clients {
             operations: Vec::new(),
             pending: BTreeSet::new(),
             loads: vec![Load::default(); members],
+            timeout: None,
             values: Values::new(rng.fork()),
             claimers: BTreeSet::new(),
             views: BTreeMap::new(),
@@ -301,6 +305,9 @@ impl World {
             if self.clients.rng.f64() < load.impatience {
                 let patience = crate::any_ms(&mut self.clients.rng, 1.0, 2000.0);
                 self.schedule(self.now + patience, pid, Event::GiveUp(request));
+            }
+            if let Some(timeout) = self.clients.timeout {
+                self.schedule(self.now + timeout, pid, Event::GiveUp(request));
             }
             self.plan_request(pid, kind);
         }

@@ -145,6 +145,7 @@ impl Options {
             visitors.for_each(|visitor| visitor.one_way = self.round_trip / 2);
         }
         world.processes.iter_mut().for_each(|process| process.disk.forgetful = !self.blackout);
+        world.clients.timeout = self.timeout;
         world.network.noise.jitter = self.jitter;
         world.network.noise.packet_loss = self.loss / 100.0;
         world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };

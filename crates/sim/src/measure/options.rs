@@ -238,6 +238,9 @@ pub struct Options {
     /// The warm-up has this many times the load
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub(super) surge: f64,
+    /// Clients give up after this long [default: never]
+    #[arg(long, value_parser = parse_duration)]
+    pub(super) timeout: Option<Duration>,
     /// All members lose power after the warm-up, and start again as the measured span begins
     #[arg(long, conflicts_with = "lie")]
     pub(super) blackout: bool,
