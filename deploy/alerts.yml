@@ -47,7 +47,7 @@ groups:
           runbook: A node is down or not ready
 
       - alert: StillframeEquivocation
-        expr: count(group by (instance) (stillframe_members_equivocating > 0)) > stillframe:half{instance=""}
+        expr: count(group by (instance) (stillframe_members_equivocating > 0) unless stillframe:guest) > stillframe:half{instance=""}
         labels: { severity: critical }
         annotations:
           summary: A member's key has signed two values for one seq
@@ -55,7 +55,7 @@ groups:
 
       # Each roster has 2^36 rounds, and seqs for the first half of them.
       - alert: StillframeSeqsLow
-        expr: count(group by (instance) (stillframe_round % 2^36 > 2^34)) > stillframe:half{instance=""}
+        expr: count(group by (instance) (stillframe_round % 2^36 > 2^34) unless stillframe:guest) > stillframe:half{instance=""}
         labels: { severity: warning }
         annotations:
           summary: The roster has used over half of its seqs
@@ -63,7 +63,7 @@ groups:
 
       - alert: StillframeMemberSlow
         expr: >
-          count by (slot) (group by (instance, slot) (stillframe_member_slow > 0))
+          count by (slot) (group by (instance, slot) (stillframe_member_slow > 0) unless on (instance) stillframe:guest)
           > on () group_left () stillframe:half{instance=""}
         for: 5m
         labels: { severity: warning }
@@ -123,9 +123,8 @@ groups:
           summary: "Requests at {{ $labels.instance }} run past their deadline"
           runbook: Slow scans
 
-      # The metric times a write, which takes two syncs: of the log, and of its receipt.
       - alert: StillframeDiskSlow
-        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 1.024)
+        expr: topk by (instance) (1, histogram_quantile(0.99, rate(stillframe_disk_sync_seconds_bucket[5m])) > 0.512)
         for: 10m
         labels: { severity: warning }
         annotations:

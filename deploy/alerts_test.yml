@@ -239,6 +239,34 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="StillframeEquivocation"}', value: 1 }]
 
+  - name: a liar that passes for a guest gives up its vote
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1x9 }
+      - { series: 'stillframe_ready{instance="b"}', values: 1x9 }
+      - { series: 'stillframe_ready{instance="c"}', values: 1x9 }
+      - { series: 'stillframe_build_info{instance="d"}', values: 1x9 }
+      - { series: 'stillframe_members_equivocating{instance="d"}', values: 1x9 }
+      - { series: 'stillframe_round{instance="d"}', values: 34359738368x9 }
+      - { series: 'stillframe_member_slow{instance="d",slot="0"}', values: 1x9 }
+      - { series: 'stillframe_build_info{instance="e"}', values: 1x9 }
+      - { series: 'stillframe_members_equivocating{instance="e"}', values: 1x9 }
+      - { series: 'stillframe_round{instance="e"}', values: 34359738368x9 }
+      - { series: 'stillframe_member_slow{instance="e",slot="0"}', values: 1x9 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+
+  - name: a few syncs just over the bound raise the alert
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+6x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="1.024"}', values: 0+7x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+7x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="StillframeDiskSlow",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: one site silences no alert, by infinite values or by series that a rule's labels make equal
     interval: 1m
     input_series:
@@ -262,8 +290,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'stillframe_ready{instance="a"}', values: 1x20 }
-      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+0x20 }
-      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="1.024"}', values: 0+9x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
+      - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }
       - { series: 'stillframe_disk_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
       - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.256"}', values: 0+0x20 }
       - { series: 'stillframe_scan_seconds_bucket{instance="a",le="0.512"}', values: 0+9x20 }

@@ -146,7 +146,8 @@ fn commit_all(
                 }
                 metrics.bytes_written.inc_by(bytes);
                 metrics.bytes_used.set(log.bytes() as i64);
-                metrics.sync_seconds.observe(start.elapsed().as_secs_f64());
+                let first_took = start.elapsed().saturating_sub(log.receipt_took);
+                metrics.sync_seconds.observe(first_took.max(log.receipt_took).as_secs_f64());
                 Ok(last.number)
             });
         let has_failed = outcome.is_err();

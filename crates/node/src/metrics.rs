@@ -98,7 +98,11 @@ impl DiskMetrics {
         Self {
             bytes_written: add(r, "disk_bytes_written", "Bytes written to the log"),
             bytes_used: add(r, "disk_bytes_used", "The size of the log's two files"),
-            sync_seconds: add_seconds(r, "disk_sync_seconds", "Time to write and sync a group"),
+            sync_seconds: add_seconds(
+                r,
+                "disk_sync_seconds",
+                "Time of the slower of a write's two syncs",
+            ),
             damaged: add(r, "disk_damaged", "1 if this start found the log damaged"),
             volatile: add(r, "disk_volatile", "1 if a blackout would erase the log"),
         }

@@ -1,6 +1,7 @@
 //! The log of a running node. Every call blocks.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
@@ -17,6 +18,8 @@ pub struct Log {
     confirmed: Option<u64>,
     was_copy: bool,
     is_outdated: bool,
+    /// How long the second sync of the last commit took.
+    pub receipt_took: Duration,
 }
 
 /// What [`Log::open`] found.
@@ -36,13 +39,22 @@ impl Log {
     }
 
     fn begin(folder: Locked, tail: Tail, was_copy: bool) -> Result<Self> {
-        let mut log = Self { folder, tail, confirmed: None, was_copy, is_outdated: false };
+        let mut log = Self {
+            folder,
+            tail,
+            confirmed: None,
+            was_copy,
+            is_outdated: false,
+            receipt_took: Duration::ZERO,
+        };
         log.confirm().with_context(|| log.folder.failure())?;
         Ok(log)
     }
 
     fn confirm(&mut self) -> io::Result<()> {
+        let start = Instant::now();
         self.tail.written += self.folder.confirm(&self.tail)?;
+        self.receipt_took = start.elapsed();
         self.confirmed = Some(self.tail.end);
         Ok(())
     }
