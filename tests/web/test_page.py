@@ -2,10 +2,13 @@
 
 import http.server
 import json
+import os
 import re
 import shutil
 import signal
+import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -535,3 +538,77 @@ def test_a_reservation_does_not_make_a_value_younger(
         assert site.reserve("line", 7, 1)
         slot = page.request.get(f"{fleet.urls[0]}/v1/overview").json()["slots"][0]
         assert slot["age_min_ms"] >= 900
+
+
+def test_nor_does_it_make_a_value_older_that_changed_and_changed_back(
+    tmp_path: Path, page: Page
+) -> None:
+    with (
+        harness.Cluster(
+            tmp_path / "fleet", 1, *harness.WITH_POOL, "--observers=1", guests=1
+        ).serving() as fleet,
+        fleet.client(0) as site,
+    ):
+        site.update("idle")
+        page.request.get(f"{fleet.urls[1]}/v1/overview")
+        page.wait_for_timeout(1000)
+        began = time.monotonic()
+        site.update("selling")
+        assert site.reserve("line", 7, 1)
+        site.update("idle")
+        slot = page.request.get(f"{fleet.urls[1]}/v1/overview").json()["slots"][0]
+        assert (slot["age_min_ms"] or 0) <= (time.monotonic() - began) * 1000
+
+
+def test_a_name_as_it_was_spelt_comes_first(cluster: Cluster, page: Page) -> None:
+    show_names(cluster, page, ["Munster", "Münster", "Zürich", "Zurich"])
+    for name in "Münster", "Zurich":
+        page.locator("#query").fill(name)
+        expect(page.locator("#found button").first).to_contain_text(name)
+
+
+def test_a_light_site_is_found_by_its_region(tmp_path: Path, page: Page) -> None:
+    ports, claims = harness.claim_ports(2)
+    (tmp_path / "voters.csv").write_text("host,region\n127.0.0.1,north\n")
+    (tmp_path / "homes.csv").write_text(
+        "host,region\n127.0.0.2,south\n127.0.0.3,north\n"
+    )
+    program = os.environ["STILLFRAME"]
+    lists = "--hosts=voters.csv", "--light-hosts=homes.csv"
+    places = "--dir=fleet", f"--api-port={ports[0]}", f"--peer-port={ports[1]}"
+    subprocess.check_call([program, "init", *lists, *places], cwd=tmp_path)
+    with (
+        claims,
+        subprocess.Popen([program, "node", "--dir=fleet/node-0"], cwd=tmp_path) as node,
+    ):
+        try:
+            status = [program, "status", f"--node=127.0.0.1:{ports[0]}"]
+            harness.wait_for(
+                "the node",
+                lambda: subprocess.run(status, check=False, capture_output=True).stdout,
+            )
+            page.goto(f"http://127.0.0.1:{ports[0]}")
+            expect(page.get_by_text("Light sites · south")).to_be_visible()
+            page.locator("#query").fill("north")
+            expect(page.locator("#found-note")).to_have_text("2 of 3 found")
+        finally:
+            node.kill()
+
+
+def test_an_observer_that_has_lost_its_quorum_never_turns_green_again(
+    tmp_path: Path, page: Page
+) -> None:
+    with harness.Cluster(
+        tmp_path / "fleet", 1, "--observers=1", guests=1
+    ).serving() as fleet:
+        page.goto(fleet.urls[1])
+        expect(page.locator("#state")).to_have_text("Serving")
+        with fleet.paused(0):
+            page.evaluate("""() => {
+                const state = document.querySelector("#state");
+                window.shown = [];
+                const note = () => window.shown.push(state.textContent);
+                new MutationObserver(note).observe(state, {childList: true});
+            }""")
+            expect(page.locator("#state")).to_have_text("No quorum")
+            assert "Serving" not in page.evaluate("window.shown")[1:]

@@ -4,6 +4,8 @@ const POLL_MS = 500;
 /** A large fleet's answer is large, so it is asked for less often. */
 const POLL_MS_A_SLOT = 0.2;
 const LATE_MS = 2000;
+/** An observer may wait for a poll and for a scan before it answers. */
+const OBSERVER_LATE_MS = 5000;
 const SURVEY_MS = 5000;
 const TREND_POINTS = 120;
 const FOUND_MAX = 8;
@@ -159,7 +161,9 @@ function search() {
   const isSlot = (id) => String(id) === words.at(-1);
   const named = words.length ? [...sites.keys()].filter(isNamed) : [];
   const found = named.length ? named : [...sites.keys()].filter(hasWords);
-  found.sort((a, b) => isSlot(b) - isSlot(a) || sites[a].isRetired - sites[b].isRetired);
+  const spelt = (text) => text.normalize().toLowerCase().trim();
+  const isSpelt = (id) => spelt([sites[id].name, sites[id].region, ...sites[id].tags].join(" ")).includes(spelt($("query").value));
+  found.sort((a, b) => isSlot(b) - isSlot(a) || isSpelt(b) - isSpelt(a) || sites[a].isRetired - sites[b].isRetired);
   const wanted = new Set(found);
   cells.forEach((cell, id) => cell.classList.toggle("unwanted", !wanted.has(id)));
   const label = (id) => [id, sites[id].name, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
@@ -304,7 +308,7 @@ async function refresh() {
   if (!response.ok) return drawStale("No answer", body.message);
   main.classList.remove("lost");
   draw(body, asked);
-  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + LATE_MS);
+  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + (body.status.kind === "observer" ? OBSERVER_LATE_MS : LATE_MS));
 }
 
 /** Sites in trouble come first. */

@@ -12,6 +12,7 @@ use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use stillframe_client::wire::{Kind, Problem};
 use stillframe_client::{Slot, Status};
+use stillframe_core::roster::labels::REGION;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -103,19 +104,23 @@ pub(crate) async fn overview(
     State(app): State<Arc<App>>,
     Params(query): Params<OverviewQuery>,
 ) -> Result<Json<Overview>, Failure> {
-    let report = app.status().await?;
+    let mut report = app.status().await?;
+    // An observer holds every slot only while it is asked for them. A light site shows those that it has.
+    let mut whole = None;
+    if report.ready && report.kind == Kind::Observer {
+        whole = timeout(SCAN_WAIT, app.handle.scan()).await.ok().and_then(Result::ok);
+        if whole.is_none() {
+            // It may have lost its quorum meanwhile.
+            report = app.status().await?;
+        }
+    } else if report.ready {
+        app.handle.refresh_ages();
+    }
     let state = match app.handle.retirement() {
         Some(_) => "retired",
         None if report.is_serving() => "serving",
         None => diagnosis(&report).0,
     };
-    // An observer holds every slot only while it is asked for them. A light site shows those that it has.
-    let mut whole = None;
-    if report.ready && report.kind == Kind::Observer {
-        whole = timeout(SCAN_WAIT, app.handle.scan()).await.ok().and_then(Result::ok);
-    } else if report.ready {
-        app.handle.refresh_ages();
-    }
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
     let shown = whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence));
@@ -123,6 +128,8 @@ pub(crate) async fn overview(
     let members = rows.zip(&roster.listing().members);
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot, seq);
+        let mut labels = roster.labels(slot).clone();
+        let region = member.region.is_empty().then(|| labels.remove(REGION)).flatten();
         Outline {
             seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),
             bytes: value.map_or(0, |value| value.len()),
@@ -131,8 +138,8 @@ pub(crate) async fn overview(
             age_min_ms: least.map(|age| age.as_millis() as u64),
             light: roster.guest(slot).is_some(),
             address: member.address.clone(),
-            region: member.region.clone(),
-            labels: roster.labels(slot).clone(),
+            region: region.unwrap_or_else(|| member.region.clone()),
+            labels,
         }
     });
     let chosen = shown.slots().find(|row| newest.is_known() && Some(row.slot) == query.slot);

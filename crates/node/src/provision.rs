@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use stillframe_config::hosts::Place;
+use stillframe_config::hosts::{Host, Place};
 use stillframe_config::keys::{create_secret, random, read_secret};
 use stillframe_config::{
     Config, Folder, OPERATOR_KEY_FILE, ROSTER_FILE, SECRET_KEY_FILE, read_proof, read_roster,
@@ -16,6 +16,7 @@ use stillframe_config::{
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::lattice::Equivocation;
+use stillframe_core::roster::labels::{LABELS_MAX, REGION, is_label};
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
 use stillframe_core::{Node, Roster, Salvage};
@@ -250,8 +251,14 @@ pub fn create_cluster(
     }
     stage.fill(|dir| {
         replace_text(&dir.join(TABLE_FILE), &table)?;
-        let sites = &places[..places.len() - guests.observers];
-        create_members(dir, voters, guests, &apis, founding(sites, pools))
+        let mut sites = places[..places.len() - guests.observers].to_vec();
+        let unnamed = Host::loopback(0).region;
+        for Place { region, labels, .. } in &mut sites[voters.len()..] {
+            if *region != unnamed && is_label(region) && labels.len() < LABELS_MAX {
+                labels.insert(REGION.into(), region.clone());
+            }
+        }
+        create_members(dir, voters, guests, &apis, founding(&sites, pools))
     })
 }
 

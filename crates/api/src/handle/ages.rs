@@ -68,6 +68,10 @@ impl Ages {
             if seq != change.seq && has(snapshot, slot) {
                 if change.seq > 0 && has_only_claimed(last, snapshot, (slot, change.seq)) {
                     change.seq = seq;
+                    // A round that it has not seen may have had another value.
+                    if snapshot.round() > last.round() + 1 {
+                        change.seen_at = seen_at;
+                    }
                     continue;
                 }
                 let lacking = (fresh.iter().flat_map(|it| [&it.0].into_iter().chain(&it.1)))

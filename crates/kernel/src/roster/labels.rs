@@ -8,6 +8,8 @@ use super::{Edition, NodeId, Roster, RosterError};
 pub type Labels = BTreeMap<String, String>;
 
 pub const NAME: &str = "name";
+/// A light site has no region of its own, so this label keeps it.
+pub const REGION: &str = "region";
 pub const LABELS_MAX: usize = 16;
 pub const LABEL_CHARACTERS_MAX: usize = 64;
 
