@@ -20,6 +20,9 @@ What the node has not read cannot be dated: a pipelined HTTP/1.1 request, or one
 **The gap also held up the opening** if it shared the steps' connection, as behind a proxy. The steps went first, and one with a later ticket had it refused again. The same tester suspected this.
 A step that waits in the gap now gives up its turn (`steps_that_wait_in_the_gap_let_an_opening_pass_on_their_own_connection`).
 
-**Cost.** A late opening that was given up on holds the writer's updates up for 2 s. A client whose scan and ticket take over 2 s still cannot take over from a fast writer.
+**Cost.** A late opening that was given up on holds the writer's updates up for 2 s.
+
+**A client whose scan and ticket took over 2 s** still never got in. The gap now doubles, up to 32 s, for each refused opening that began after the last was refused
+(`the_gap_doubles_for_an_opening_that_has_come_again_too_late`). A client that keeps giving up holds the writer up for that long.
 
 **Dropped,** on paper: taking an opening with `keep` whatever its ticket. It changes no value, but a late one would shut out a program that does not open again.

@@ -67,6 +67,22 @@ def test_a_saved_value_over_a_lowered_limit_blocks_no_claim(market: Cluster, sit
     assert sites[0].scan().slots[4].value == bytes(256)
     with pytest.raises(Refused, match="256 bytes"):
         sites[4].update(bytes(256))
+    sites[4].update(bytes(100))
+    assert sites[4].reserve("line", NOW, 1)
+
+
+def test_an_idle_light_site_that_missed_a_lowered_limit_refuses_for_good(
+    market: Cluster, sites: Sites
+) -> None:
+    seq = sites[4].update("short").seq
+    market.change(0, "limit", "4", "--value-bytes=100")
+    with pytest.raises(Refused, match="256 bytes"):
+        sites[4].update(bytes(256))
+    market.change(0, "limit", "4", "--value-bytes=256")
+    own = sites[4].scan().slots[4]
+    assert own.seq == seq
+    sites[4].update("short", stamp=(seq, 0), keep=True)
+    assert sites[0].scan().slots[4].value == b"short"
 
 
 def test_an_idle_light_site_reserves_after_a_rival_joins(market: Cluster, sites: Sites) -> None:

@@ -27,7 +27,7 @@ use crate::probe::{Probe, probe};
 use crate::reserve::{self, Reservations};
 use crate::sent::SentViews;
 use crate::waits::Waits;
-use crate::{Handle, fleet, monitor, operations, page, roster, status};
+use crate::{Handle, fleet, floor, monitor, operations, page, roster, status};
 
 /// How long the driver may take to describe itself.
 const STATUS_WAIT: Duration = Duration::from_secs(2);
@@ -105,6 +105,7 @@ pub(crate) fn routers(handle: Handle, challenges: Challenges) -> Routers {
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    floor::describe(&mut description);
     let description = Bytes::from(description.to_json().expect("a description is JSON"));
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),

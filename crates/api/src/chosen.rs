@@ -25,16 +25,18 @@ pub(crate) fn has(chosen: &Chosen, slot: u16) -> bool {
     chosen.as_ref().is_none_or(|chosen| chosen.contains(slot))
 }
 
-/// Refuses the choice of a request that waits for `limit`, unless the cluster has all of it.
+/// Refuses the choice of a request that waits for `limit`, unless the cluster has all of it. Returns it,
+/// and what is left of `limit`.
 pub(crate) async fn read(
     handle: &Handle,
     choice: Option<&str>,
     limit: Duration,
-) -> Result<Chosen, Failure> {
-    let Some(text) = choice else { return Ok(None) };
+) -> Result<(Chosen, Duration), Failure> {
+    let Some(text) = choice else { return Ok((None, limit)) };
     let choice: Choice = text.parse().map_err(no_such_slot)?;
-    handle.by_roster(limit, |it| check_last(it.slots(), choice.iter().next_back())).await?;
-    Ok(Some(Arc::new(choice.iter().collect())))
+    let left =
+        handle.by_roster(limit, |it| check_last(it.slots(), choice.iter().next_back())).await?;
+    Ok((Some(Arc::new(choice.iter().collect())), left))
 }
 
 /// A view can be from before the roster that added a chosen slot.

@@ -11,6 +11,8 @@ use axum::http::request::Parts;
 use stillframe_client::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Round;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
+use utoipa::openapi::{HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
 
 use crate::app::App;
 use crate::chosen::{self, Chosen};
@@ -20,6 +22,32 @@ use crate::line::Turn;
 
 /// The header of an answer that names its cluster and its round.
 pub(crate) type Naming = [(&'static str, String); 1];
+
+/// Adds the header to the routes that take a [`Demand`].
+pub(crate) fn describe(api: &mut OpenApi) {
+    let one = "[0-9a-fA-F]{32}\\.[0-9]{1,19}";
+    let text = |pattern| {
+        ObjectBuilder::new().schema_type(Type::String).min_length(Some(34)).pattern(Some(pattern))
+    };
+    let asked = (ParameterBuilder::new().name(FLOOR_HEADER).parameter_in(ParameterIn::Header))
+        .description(Some(
+            "The highest `CLUSTER.ROUND` that this address has given, for each cluster",
+        ))
+        .schema(Some(text(format!("^{one}(,{one}){{0,{}}}$", FLOORS_MAX - 1))))
+        .build();
+    let named = (HeaderBuilder::new().schema(Some(text(format!("^{one}$")))))
+        .description(Some("`CLUSTER.ROUND`, which the node has reached"))
+        .build();
+    for route in ["slot", "scan", "update-then-scan", "watch", "reserve", "give-back", "free"] {
+        let path = api.paths.paths.get_mut(&format!("/v1/{route}")).expect("the route exists");
+        for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(RefOr::T(asked.clone()));
+            if let Some(RefOr::T(answer)) = operation.responses.responses.get_mut("200") {
+                answer.headers.insert(FLOOR_HEADER.into(), RefOr::T(named.clone()));
+            }
+        }
+    }
+}
 
 /// The lowest round that a request accepts.
 pub(crate) struct Demand {

@@ -9,7 +9,7 @@
 //! It forgets all and does the same if a standby has written the slot, which begins a new [`Run`].
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -31,6 +31,8 @@ use crate::ticket::{Position, Ticket, Tickets, stale};
 
 /// Time for a refused opening's client to scan, take a ticket and come again.
 const OPENING_GAP: Duration = Duration::from_secs(2);
+/// The gap doubles each time that a client has come again too late, up to so many times its length.
+const GAPS_MAX: u32 = 16;
 
 /// Where an update says that it stands among the others.
 #[derive(Clone, Copy)]
@@ -76,7 +78,13 @@ struct Queued {
     highest_stamped: Position,
     /// Steps wait until then, or a fast writer's would pass every opening on its way.
     gap_until: Option<Instant>,
+    /// The last gap's length in [`OPENING_GAP`]s, and the highest stamped position before it.
+    last_gap: (u32, Position),
     value: Bytes,
+    /// The value's update was refused after all, so nothing may queue it again.
+    is_refused: bool,
+    /// At a light site, the lengths of the values that updates wait for.
+    awaited: Vec<Weak<usize>>,
     /// The value's digest, once it has been queued again.
     repeated: Arc<OnceLock<Digest>>,
 }
@@ -112,6 +120,8 @@ pub(crate) struct Passed<'a> {
     run: Run,
     pending: Pending<'a, Saved>,
     unsaved: Unsaved<'a>,
+    /// That of the value which it waits for.
+    length: Arc<usize>,
     /// Present if its own value was queued.
     repeated: Option<Arc<OnceLock<Digest>>>,
     fence: Option<Fence<'a>>,
@@ -285,6 +295,27 @@ impl Gate {
         }
     }
 
+    /// A light site may hear of a lower limit only once it has queued a value. This then refuses the update,
+    /// or gives `None` if it may yet have an effect.
+    pub fn refusal_of(&self, length: usize) -> impl Future<Output = Option<Failure>> {
+        let before = self.seq_in(&self.handle.newest().borrow().snapshot);
+        async move {
+            self.handle.limit_below(length).await;
+            let fresh = self.certified_scan().await.ok()?;
+            let (mut queued, roster) = (self.queued().await, self.handle.roster());
+            let check = |length| self.handle.check_length(&roster, length);
+            // An update that goes on waiting would have the newest value signed if the limit rose again.
+            let is_awaited =
+                queued.awaited.iter().flat_map(Weak::upgrade).any(|it| check(*it).is_ok());
+            let is_unsaved = fresh.round() >= roster.first_round() && self.seq_in(&fresh) == before;
+            let refusal = check(length).err().filter(|_| is_unsaved && !is_awaited)?;
+            if check(queued.value.len()).is_err() {
+                (queued.is_refused, queued.values) = (true, Arc::default());
+            }
+            Some(refusal)
+        }
+    }
+
     async fn save_again(&self, run: Run) -> Result<Saved, Stopped> {
         let (handle, queued) = (&self.handle, self.queued().await);
         let pending = handle.during(run, queued.repeat(handle)).await?;
@@ -294,6 +325,17 @@ impl Gate {
 }
 
 impl Queued {
+    /// An opening from `position` has been refused.
+    fn begin_gap(&mut self, position: Position) {
+        let (now, (gaps, before)) = (Instant::now(), self.last_gap);
+        // Openings that were held up together do not show that a client is still there.
+        let is_retry = position > before
+            && self.gap_until.is_some_and(|end| now < end + OPENING_GAP * GAPS_MAX);
+        let gaps = if is_retry { GAPS_MAX.min(2 * gaps) } else { 1 };
+        (self.gap_until, self.last_gap) =
+            (Some(now + OPENING_GAP * gaps), (gaps, self.highest_stamped));
+    }
+
     fn has_value(&self) -> bool {
         self.values.load(Ordering::SeqCst) > 0
     }
@@ -332,8 +374,10 @@ impl<'a> Admitted<'a> {
         };
         let is_stale = cannot_give_way && position < queued.highest_stamped;
         if stamp.as_ref().is_some_and(|(stamp, _)| stamp.opens()) {
-            queued.gap_until = is_stale.then(|| Instant::now() + OPENING_GAP);
-            if !is_stale {
+            if is_stale {
+                queued.begin_gap(position);
+            } else {
+                queued.gap_until = None;
                 gate.gap_ended.notify_waiters();
             }
         }
@@ -355,10 +399,15 @@ impl<'a> Admitted<'a> {
             return Err(stale());
         }
         let (pending, repeated) = if is_overtaken {
+            match handle.check_length(&handle.roster(), queued.value.len()) {
+                Err(too_long) if keeps => return Err(too_long),
+                Ok(()) if !queued.is_refused => {}
+                _ => return Err(stale()),
+            }
             (handle.during(run, queued.repeat(handle)).await?, None)
         } else {
             let pending = handle.during(run, handle.update(value.clone())).await?;
-            (queued.value, queued.repeated) = (value, Arc::default());
+            (queued.value, queued.repeated, queued.is_refused) = (value, Arc::default(), false);
             queued.highest = queued.highest.max(position);
             queued.values.fetch_add(1, Ordering::SeqCst);
             (pending, Some(queued.repeated.clone()))
@@ -376,13 +425,23 @@ impl<'a> Admitted<'a> {
         }
         let opening = stamp.filter(|(stamp, _)| stamp.opens());
         let unsaved = Unsaved { handle, values: (!is_overtaken).then(|| queued.values.clone()) };
-        Ok(Passed { gate, run, pending, unsaved, repeated, fence, opening })
+        let length = Arc::new(queued.value.len());
+        if handle.is_guest() {
+            queued.awaited.retain(|it| it.strong_count() > 0);
+            queued.awaited.push(Arc::downgrade(&length));
+        }
+        Ok(Passed { gate, run, pending, unsaved, length, repeated, fence, opening })
     }
 }
 
 impl Passed<'_> {
+    pub fn length(&self) -> usize {
+        *self.length
+    }
+
     pub async fn answer(self) -> Result<Saved, Stopped> {
-        let Self { gate, run, pending, mut unsaved, repeated, fence, opening } = self;
+        let Self { gate, run, pending, mut unsaved, length: _awaited, repeated, fence, opening } =
+            self;
         let mut saved = gate.handle.during(run, pending.answer()).await?;
         unsaved.values.take();
         gate.note_fresh(&saved.snapshot);

@@ -163,10 +163,15 @@ pub(crate) async fn update(
 #[utoipa::path(
     get,
     path = "/v1/scan",
-    params(ScanQuery),
+    params(
+        ScanQuery,
+        ("Stillframe-Held" = Option<String>, Header, nullable = false, pattern = "^(none|[0-9a-fA-F]{32})$",
+            description = "Asks for values ahead: `none`, or the `held` of the last view. With CBOR, a large \
+                view then comes as `application/cbor-seq`"),
+    ),
     responses(
         (status = 200, description = "A view that shows every update acknowledged before the request",
-            content((Answer = "application/json"), ("application/cbor"))),
+            content((Answer = "application/json"), ("application/cbor"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = "5XX", description = "No fresh view could be had", body = Problem),
     )
@@ -178,8 +183,9 @@ pub(crate) async fn scan(
     wish: Option<Wish>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let (limit, proof) = (query.timeout_ms.0, query.proof);
-    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let proof = query.proof;
+    let (chosen, limit) =
+        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && is_large()
@@ -248,11 +254,12 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let (chosen, limit) =
+        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let _interest = app.handle.choose(Purpose::Updates, &chosen).await?;
-    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
+    let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;
     let query = ScanQuery { timeout_ms, since, slots, proof };
     Ok((
         demand.naming(snapshot.round()),
@@ -278,8 +285,8 @@ pub(crate) async fn watch(
     mut demand: Demand,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let limit = query.timeout_ms.0;
-    let chosen = chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let (chosen, limit) =
+        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
     // A guest holds no recent view of these slots until it asks for one.
     let interest = app.handle.choose(Purpose::Watch, &chosen).await?;
     if interest.is_some() {
@@ -344,8 +351,13 @@ async fn save(
     })??;
     drop((turn, charge, backlog));
 
-    // From here on the update may take effect, so every failure is a 504.
-    let saved = timeout_at(deadline, passed.answer()).await;
+    // From here on the update may take effect, so every other failure is a 504.
+    let refusal = app.gate.refusal_of(passed.length());
+    let saved = tokio::select! {
+        biased;
+        saved = timeout_at(deadline, passed.answer()) => saved,
+        Some(refusal) = refusal, if app.handle.is_guest() => return Err(refusal),
+    };
     app.updates.record(start.elapsed());
     match saved {
         Ok(Ok(saved)) => {

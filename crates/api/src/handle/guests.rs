@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use stillframe_core::roster::FIRST_OBSERVER;
 use stillframe_core::{RequestId, Roster};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Command, Handle, Inbox, Letter, Reply, Stopped};
 use crate::chosen::{self, Chosen};
@@ -68,16 +68,17 @@ impl Handle {
         Ok(request.map(|request| Interest(self.clone(), request)))
     }
 
-    /// What `check` says of the roster, for a request that waits for `limit`. The node may have missed
-    /// a change, so it refuses only after a scan.
-    pub(crate) async fn by_roster<T>(
+    /// Puts the roster to `check`, for a request that waits for `limit`, and returns what is left of that.
+    /// The node may have missed a change, so it refuses only after a scan.
+    pub(crate) async fn by_roster(
         &self,
         limit: Duration,
-        check: impl Fn(&Roster) -> Result<T, Failure>,
-    ) -> Result<T, Failure> {
-        if let Ok(allowed) = check(&self.roster()) {
-            return Ok(allowed);
+        check: impl Fn(&Roster) -> Result<(), Failure>,
+    ) -> Result<Duration, Failure> {
+        if check(&self.roster()).is_ok() {
+            return Ok(limit);
         }
+        let start = Instant::now();
         let unsure = |_| {
             let message = "this node's roster does not allow the request, and no quorum said in time \
                            whether there is a later one: `stillframe status` says why";
@@ -86,7 +87,23 @@ impl Handle {
         timeout(limit.mul_f64(ROSTER_SHARE), self.scan_of(&chosen::none()))
             .await
             .map_err(unsure)??;
-        check(&self.roster())
+        check(&self.roster()).map(|()| limit.saturating_sub(start.elapsed()))
+    }
+
+    pub(crate) fn check_length(&self, roster: &Roster, bytes: usize) -> Result<(), Failure> {
+        let most = roster.limits(self.slot()).map(|it| it.value_bytes);
+        let Some(most) = most.filter(|most| bytes > usize::from(*most)) else { return Ok(()) };
+        let message = format!(
+            "the value has {bytes} bytes, and the roster allows this light site {most}: \
+             `stillframe roster limit` changes that"
+        );
+        Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message))
+    }
+
+    /// Waits for a roster that does not allow this light site so many bytes.
+    pub(crate) async fn limit_below(&self, bytes: usize) {
+        let mut rosters = self.0.roster.clone();
+        rosters.wait_for(|it| self.check_length(it, bytes).is_err()).await.ok();
     }
 
     /// Refuses an update of that many bytes, which waits for `limit`, if this node cannot save it.
@@ -99,17 +116,7 @@ impl Handle {
             let message = "this node is an observer, and has no slot: send updates to a site";
             return Err(Failure::new(StatusCode::FORBIDDEN, "no_slot", message));
         }
-        let fits = |roster: &Roster| match roster.limits(slot).map(|it| it.value_bytes) {
-            Some(most) if bytes > most.into() => {
-                let message = format!(
-                    "the value has {bytes} bytes, and the roster allows this light site {most}: \
-                     `stillframe roster limit` changes that"
-                );
-                Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message))
-            }
-            _ => Ok(()),
-        };
-        self.by_roster(limit, fits).await?;
+        self.by_roster(limit, |roster| self.check_length(roster, bytes)).await?;
         let pause = || self.0.newest.borrow().paused_until.saturating_sub(since_boot());
         if pause() >= limit {
             // A later roster may have cut the gap. The refusal is not final, so it needs no quorum.

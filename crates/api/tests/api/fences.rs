@@ -278,6 +278,22 @@ async fn steps_leave_a_gap_for_an_opening_that_they_have_passed() {
 }
 
 #[tokio::test]
+async fn the_gap_doubles_for_an_opening_that_has_come_again_too_late() {
+    let mut node = with_writer_eight().await;
+    let (client, address) = (node.client.clone(), node.address);
+    let mut began = Instant::now();
+    for step in 1..3 {
+        let head = format!("PUT /v1/slot?stamp=9.0&ticket={}", ticket(&node).await);
+        save(&mut node, client.stamped(8, step), "sale", "sale").await;
+        began = Instant::now();
+        let refusal = drive(&mut node, &mut 10, ask(address, &head, b"late")).await.0;
+        assert_eq!(refusal.1["error"], "stale_ticket");
+    }
+    save(&mut node, client.stamped(8, 3), "goes on", "goes on").await;
+    assert!(began.elapsed() >= Duration::from_secs(4));
+}
+
+#[tokio::test]
 async fn an_update_with_no_ticket_is_as_old_as_its_arrival_though_it_has_waited() {
     // Each number is ahead of the node's view, so the update waits for a scan.
     for (query, saves) in [("fence=10", 1), ("stamp=10.0", 2)] {
