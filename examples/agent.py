@@ -74,7 +74,12 @@ class Agent:
             answers.append(await self.node.reserve(POOL, period, kw, id=bid))
 
         async def give_back() -> None:
-            await self.node.give_back(POOL, period, bid)
+            try:
+                await self.node.give_back(POOL, period, bid)
+            except stillframe.Refused as refusal:
+                # The site no longer lists the claim, so nothing can be given back.
+                if refusal.code not in ("unknown_claim", "dropped", "lying"):
+                    raise
 
         await self.insist(reserve)
         # A give-back that got no answer may still land, so the claim is never repeated after one.

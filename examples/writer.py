@@ -1,11 +1,15 @@
 """Writes a site's slot until another program takes over. docs/api.md describes stamps."""
 
 import itertools
+from collections import deque
 
 import stillframe
 
-OPENING_SECONDS = 600
-"""An opening takes two writes, and a light site may have to wait long before each."""
+OPENING_SECONDS, OPENING_SECONDS_MAX = 30, 600
+"""An opening takes two writes, and a light site may have to wait long before each. But its
+connection may also be dead, so the wait doubles with each failure."""
+REMEMBERED_VALUES = 100_000
+SEQS_A_ROSTER = 1 << 36
 
 
 class Displaced(Exception):
@@ -25,6 +29,9 @@ class Writer:
         self._steps = itertools.count(1)
         self._sent: dict[int, int] = {}
         """By step, the hash of each of its values that the slot may hold."""
+        self._past = deque[int](maxlen=REMEMBERED_VALUES)
+        """The hashes of values that the slot has held before."""
+        self._opening_seconds = OPENING_SECONDS
         self._has_written = False
         self._restarted: int | None = None
 
@@ -35,8 +42,17 @@ class Writer:
             await self._ask_for_successor(value)
         seq = await self._look(slot)
         self._sent[next(self._steps)] = hash(value)
-        # With `keep`, an opening that arrives after its program has died replaces no one.
-        self._number = (await self._send(value, (seq, 0), keep=True)).seq
+        seconds = self._opening_seconds
+        self._opening_seconds = min(2 * seconds, OPENING_SECONDS_MAX)
+        try:
+            # With `keep`, an opening that arrives after its program has died replaces no one.
+            ack = await self._send(value, (seq, 0), seconds, keep=True)
+        except stillframe.Refused as refusal:
+            # A light site's limit may have fallen below the value that was to be kept.
+            if refusal.code != "value_too_large":
+                raise
+            ack = await self._send(value, (seq, 0), seconds)
+        self._number, self._opening_seconds = ack.seq, seconds
         if self._has_written:
             # A successor may have written since the first look.
             await self._look(slot)
@@ -44,6 +60,7 @@ class Writer:
     async def update(self, value: bytes) -> None:
         step = next(self._steps)
         self._sent[step] = hash(value)
+        self._past.append(hash(value))
         await self._send(value, None if self._number is None else (self._number, step))
         self._sent = {later: it for later, it in self._sent.items() if later >= step}
         self._has_written = True
@@ -59,9 +76,13 @@ class Writer:
     async def _look(self, slot: int) -> int:
         """The slot's seq, unless another program has overwritten this one's value."""
         view = await self.node.scan()
-        # A restart after a disaster can bring back any earlier value.
-        self._has_written &= view.restarted == self._restarted
-        self._restarted, own = view.restarted, view.slots[slot]
+        own = view.slots[slot]
+        if view.restarted != self._restarted:
+            # A disaster can bring back any earlier value, and the node may sign it again.
+            is_signed_since = own.seq >= (view.restarted or 0) * SEQS_A_ROSTER
+            self._has_written &= is_signed_since and hash(own.value) not in self._past
+        self._restarted = view.restarted
+        self._past.append(hash(own.value))
         if (
             self._has_written
             and own.value is not None
@@ -71,10 +92,13 @@ class Writer:
         return own.seq
 
     async def _send(
-        self, value: bytes, stamp: tuple[int, int] | None, keep: bool = False
+        self,
+        value: bytes,
+        stamp: tuple[int, int] | None,
+        timeout: float | None = None,
+        keep: bool = False,
     ) -> stillframe.Ack:
         try:
-            timeout = OPENING_SECONDS if keep else None
             return await self.node.update(value, stamp=stamp, keep=keep, timeout=timeout)
         except stillframe.Refused as refusal:
             if refusal.code in ("fenced", "writer_forgotten"):

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -12,7 +13,7 @@ from harness import PATIENCE, Cluster, reply, scripted
 from test_order import restart
 from writer import Displaced, Replaced, Writer
 
-from stillframe import AsyncClient, Slot, View
+from stillframe import AsyncClient, OutcomeUnknown, Slot, View
 
 pytestmark = pytest.mark.anyio
 
@@ -170,6 +171,85 @@ async def test_an_agent_goes_on_although_a_disaster_set_its_slot_back(cluster: C
         await asyncio.to_thread(cluster.restart, saved)
         assert (await node.scan()).slots[0].value == b"old"
         await open_again(new)
+
+
+async def test_the_latest_agent_goes_on_although_a_disaster_set_its_seq_back(
+    cluster: Cluster,
+) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        await writing(node, b"first")
+        saved = await node.scan(proof=True)
+        old = await writing(node, b"old")
+        await asyncio.to_thread(cluster.restart, saved)
+        await node.scan()
+        new = await writing(node, b"new")
+        await asyncio.to_thread(restart, cluster, False)
+        with pytest.raises(Replaced):
+            await open_again(old)
+        await open_again(new)
+
+
+async def test_a_restored_value_that_is_signed_again_is_no_successors(cluster: Cluster) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        await writing(node, b"old")
+        saved = await node.scan(proof=True)
+        new = await writing(node, b"new")
+        await asyncio.to_thread(cluster.restart, saved)
+        await node.update((await node.scan()).slots[0].value or b"")
+        await open_again(new)
+
+
+@pytest.mark.xfail(raises=Replaced, strict=True, reason="docs/limits.md lists it")
+async def test_an_agent_that_slept_through_its_replacement_and_a_disaster_loses(
+    cluster: Cluster,
+) -> None:
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        old = await writing(node, b"old")
+        saved = await node.scan(proof=True)
+        new = await writing(node, b"new")
+        await asyncio.to_thread(cluster.restart, saved)
+        await node.scan()
+        with suppress(Replaced):
+            await open_again(old)
+        await open_again(new)
+
+
+async def test_it_opens_though_the_limit_has_fallen_below_the_slots_value(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", 1, "--light=1", guests=1).serving() as cluster:
+        async with (
+            AsyncClient(cluster.urls[1], timeout=PATIENCE) as node,
+            asyncio.timeout(PATIENCE),
+        ):
+            await node.update(bytes(200))
+            cluster.change(0, "limit", "1", "--value-bytes=100")
+            await writing(node, b"short")
+
+
+async def test_an_opening_waits_longer_only_after_one_has_failed(
+    monkeypatch: pytest.MonkeyPatch, cluster: Cluster
+) -> None:
+    waits = []
+
+    async def hang(*_: object, timeout: float, **__: object) -> None:
+        waits.append(timeout)
+        raise OutcomeUnknown("no_answer", "its connection is dead")
+
+    async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
+        monkeypatch.setattr(node, "update", hang)
+        agent = Agent(node, bytes)
+        for _ in range(7):
+            assert not await agent.attempt(agent.open)
+    assert waits == [30, 60, 120, 240, 480, 600, 600]
+
+
+@pytest.mark.parametrize(("status", "code"), [(404, "unknown_claim"), (409, "dropped")])
+async def test_an_unsure_claim_that_cannot_be_given_back_is_no_sale(status: int, code: str) -> None:
+    claim = {"slot": 0, "pool": "line", "period": PERIOD, "amount": 600, "id": "bid"}
+    unsure = reply(200, msgspec.json.encode(claim | {"granted": False, "reason": "unsure"}))
+    gone = reply(status, msgspec.json.encode({"error": code, "message": "too late"}))
+    with scripted(unsure, gone) as (url, _):
+        async with AsyncClient(url, timeout=PATIENCE) as node:
+            assert not await Agent(node, bytes).reserve(PERIOD, 600)
 
 
 async def test_of_two_agents_that_start_at_once_one_stops(cluster: Cluster) -> None:
