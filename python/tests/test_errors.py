@@ -2,6 +2,7 @@
 
 import json
 import pickle
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -114,7 +115,7 @@ def test_bad_arguments_send_nothing() -> None:
 @pytest.mark.parametrize(
     ("settings", "cause"),
     [
-        ({"url": "127.0.0.1:7400"}, "looks like"),
+        ({"url": "http://127.0.0.1:7400/v1"}, "looks like"),
         ({"ca_file": "ca.pem"}, "https"),
         ({"token": "one\r\nX-Two: three"}, "one word"),
         ({"token": "a", "token_file": "b"}, "not both"),
@@ -137,3 +138,21 @@ def test_a_value_that_is_too_large_for_a_proxy_is_refused() -> None:
         pytest.raises(Refused, match="a proxy"),
     ):
         node.update("long")
+
+
+def test_errors_and_urls_are_judged_as_in_rust() -> None:
+    cases = json.loads((Path(__file__).parents[2] / "tests/fixtures/clients.json").read_text())
+    for status, code, kind in cases["updates"]:
+        refusal = reply(status, json.dumps({"error": code, "message": ""}).encode())
+        with (
+            scripted(refusal) as (url, _),
+            stillframe.Client(url) as node,
+            pytest.raises(getattr(stillframe, kind)),
+        ):
+            node.update("refused")
+    for url, name in cases["urls"].items():
+        if name is None:
+            with pytest.raises(ValueError, match="looks like"):
+                stillframe.AsyncClient(url)
+        else:
+            assert f"/{name} " in stillframe.AsyncClient(url)._transport.floors.advice()

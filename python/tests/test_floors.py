@@ -111,3 +111,46 @@ def test_an_update_that_scans_other_slots_guards_its_own() -> None:
         node.update_then_scan("lost", slots="1")
         with pytest.raises(Unavailable, match="has shown seq 9"):
             node.scan()
+
+
+def test_a_later_program_knows_the_seqs_until_the_floors_are_deleted(state: Path) -> None:
+    ack = naming(OLD, 1, b'{"slot": 2, "seq": 9, "superseded": false}')
+    lost = naming(
+        OLD, 2, b'{"round": 2, "id": "ab", "slots": [{"slot": 2, "seq": 8, "value": ""}]}'
+    )
+    with scripted(ack, lost, lost, lost) as (url, _):
+        with stillframe.Client(url) as node:
+            node.update("lost")
+        with stillframe.Client(url) as node, pytest.raises(Unavailable, match="has shown seq 9"):
+            node.scan()
+        [floor] = state.glob("stillframe/floors/*/*")
+        floor.unlink()
+        for _ in range(2):
+            with stillframe.Client(url) as node:
+                node.scan()
+
+
+def test_the_commands_share_the_seqs(cluster: Cluster, state: Path) -> None:
+    url = cluster.urls[0]
+    subprocess.run(
+        [cluster.program, "update", f"--node={url}", "--scan", "--json", "a"], check=True
+    )
+    [file] = state.glob("stillframe/floors/*@seqs")
+    written = file.read_bytes()
+    file.unlink()
+    with stillframe.Client(url) as node:
+        node.scan()
+    assert file.read_bytes() == written[:24]
+    file.write_bytes(written[:16] + (999).to_bytes(8))
+    refused = subprocess.run(
+        [cluster.program, "scan", f"--node={url}", "--json"], capture_output=True
+    )
+    assert (refused.stdout, b"has shown seq 999" in refused.stderr) == (b"", True)
+
+
+@pytest.mark.xfail(raises=Unavailable, strict=True, reason="docs/limits.md lists it")
+def test_a_node_that_once_gave_a_false_round_can_be_used_again() -> None:
+    with scripted(naming(OLD, (1 << 64) - 1), naming(OLD, 7)) as (url, _):
+        for _ in range(2):
+            with stillframe.Client(url) as node:
+                node.scan()

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
 use crate::order::Order;
-use crate::sink::Sink;
+use crate::sink::{Relay, Sink};
 use crate::stock::Stock;
 use crate::transport::{Payload, Transport};
 use crate::wire::{
@@ -163,17 +163,31 @@ impl Client {
         move |view| self.floors.accept_seqs(&demand, &view).map(|()| view)
     }
 
+    /// The same, for an answer as the node encoded it.
+    fn encoded_check(&self) -> impl FnOnce(&Bytes) -> Result<(), Error> {
+        let check = self.seq_check();
+        move |bytes| {
+            let answer = Answer::decode(self.format, bytes)?;
+            self.floors.raise_seqs(answer.update.map(|ack| (ack.slot, ack.seq)));
+            check(answer.view).map(drop)
+        }
+    }
+
     /// A scan exactly as the node encoded it, to save or pass on. [`Answer::decode`] reads it.
     pub async fn scan_encoded(&self) -> Result<Bytes, Error> {
-        let target = self.scan_target("/v1/scan", None);
-        self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await
+        let (target, check) = (self.scan_target("/v1/scan", None), self.encoded_check());
+        let body = self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await?;
+        check(&body).map(|()| body)
     }
 
     /// Like [`scan_encoded`](Self::scan_encoded), but passes each part on as it arrives. After an
     /// error, the parts are no whole answer.
     pub async fn scan_into(&self, parts: impl FnMut(Bytes) + Send + 'static) -> Result<(), Error> {
         let (target, accept) = (self.scan_target("/v1/scan", None), self.format.media_type());
-        self.call_into(Method::GET, &target, accept, Payload::NONE, parts).await.map(drop)
+        let check = self.encoded_check();
+        self.call_into(Method::GET, &target, accept, Payload::NONE, Relay::to(parts))
+            .await?
+            .end(check)
     }
 
     /// [`update_then_scan`](Self::update_then_scan), answered as [`scan_into`](Self::scan_into) is.
@@ -184,7 +198,10 @@ impl Client {
     ) -> Result<(), Error> {
         let target = |rest: &Self| rest.scan_target("/v1/update-then-scan", None);
         let accept = self.format.media_type();
-        self.send_update(Method::POST, target, accept, value.into(), parts).await.map(drop)
+        let check = self.encoded_check();
+        let relay =
+            self.send_update(Method::POST, target, accept, value.into(), Relay::to(parts)).await?;
+        relay.end(check).map_err(Error::after_update)
     }
 
     /// An update and a scan that shows it, in the time of the update alone.
@@ -208,7 +225,7 @@ impl Client {
             self.slots
         );
         let deadline = Instant::now() + self.timeout;
-        // Views that are not read fill their connection's window.
+        // Large views must not hold up other calls.
         let alone = Self { transport: Arc::new(self.transport.another()), ..self.clone() };
         let (body, named) =
             alone.open(Method::GET, &target, CBOR_SEQUENCE, Payload::NONE, deadline).await?;

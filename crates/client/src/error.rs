@@ -25,6 +25,19 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the call has had no effect, and may succeed if it is simply made again. For these the
+    /// Python client raises `Unavailable`.
+    pub fn is_unavailable(&self) -> bool {
+        match self {
+            // Another call takes another ticket.
+            Self::Refused { status, code, .. } => {
+                matches!(status, 408 | 500..) || code == "stale_ticket"
+            }
+            Self::Unreachable { .. } | Self::TimedOut(_) | Self::Broken(_) => true,
+            Self::OutcomeUnknown(_) | Self::Settings(_) => false,
+        }
+    }
+
     pub(crate) fn broken(error: impl std::error::Error) -> Self {
         Self::Broken(format!("the connection to the node failed: {}", causes(&error)))
     }
@@ -46,4 +59,31 @@ impl Error {
 pub(crate) fn causes(error: &dyn std::error::Error) -> String {
     let chain = std::iter::successors(Some(error), |&error| error.source());
     chain.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// python/tests/test_errors.py reads the same cases.
+    #[test]
+    fn errors_and_urls_are_judged_as_in_python() {
+        let cases: serde_json::Value =
+            serde_json::from_str(include_str!("../../../tests/fixtures/clients.json")).unwrap();
+        let errors: Vec<(u16, String, String)> =
+            serde_json::from_value(cases["updates"].clone()).unwrap();
+        for (status, code, class) in errors {
+            let found =
+                match (Error::Refused { status, code, message: String::new() }).after_update() {
+                    Error::OutcomeUnknown(_) => "OutcomeUnknown",
+                    error if error.is_unavailable() => "Unavailable",
+                    _ => "Refused",
+                };
+            assert_eq!(found, class, "{status}");
+        }
+        for (url, name) in cases["urls"].as_object().unwrap() {
+            let found = crate::transport::Transport::new(url, None).ok().map(|it| it.file_name());
+            assert_eq!(found.as_deref(), name.as_str(), "{url}");
+        }
+    }
 }

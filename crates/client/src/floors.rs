@@ -8,6 +8,8 @@
 //! Nothing signs those names. A floor therefore binds only the address that it came from, and a node
 //! that reports a huge round shuts its clients out of no other node.
 
+mod seq_file;
+
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -30,7 +32,7 @@ pub enum FloorKeeping {
     InMemory,
     /// Also in this folder, for later programs. It is written once for each new roster.
     EachRoster(PathBuf),
-    /// The same, but written for each new round. Only a new roster is synced to the disk.
+    /// The same, but written for each new round and seq. Only a new roster is synced to the disk.
     EachRound(PathBuf),
 }
 
@@ -69,8 +71,12 @@ impl Floors {
             FloorKeeping::EachRoster(all) | FloorKeeping::EachRound(all) => Some(all.join(address)),
             FloorKeeping::Off | FloorKeeping::InMemory => None,
         };
-        let saved = folder.as_deref().map(list).unwrap_or_default();
-        Self { keeping, folder, known: Mutex::new(highest(saved).into()), seqs: Mutex::default() }
+        let saved = || folder.as_deref().map(list).unwrap_or_default();
+        let cluster = saved().first().map(|it| it.cluster);
+        let by_slot = folder.as_deref().zip(cluster).map(|(at, it)| seq_file::read(at, it));
+        let seqs = Mutex::new(Seqs { cluster, by_slot: by_slot.unwrap_or_default().into() });
+        // The rounds are read last, so that none of the seqs is from a round above them.
+        Self { keeping, known: Mutex::new(highest(saved()).into()), folder, seqs }
     }
 
     fn known(&self) -> MutexGuard<'_, Arc<[Floor]>> {
@@ -106,11 +112,12 @@ impl Floors {
     }
 
     pub fn raise_seqs(&self, shown: impl IntoIterator<Item = (u16, u64)>) {
-        let Seqs { cluster: Some(_), by_slot } = &mut *self.seqs() else { return };
-        let by_slot = Arc::make_mut(by_slot);
-        for (slot, seq) in shown.into_iter().map(|(slot, seq)| (usize::from(slot), seq)) {
-            by_slot.resize(by_slot.len().max(slot + 1), 0);
-            by_slot[slot] = by_slot[slot].max(seq);
+        let Seqs { cluster: Some(cluster), by_slot } = &mut *self.seqs() else { return };
+        if seq_file::raise(Arc::make_mut(by_slot), shown)
+            && let (Some(folder), FloorKeeping::EachRound(_)) = (&self.folder, &self.keeping)
+        {
+            // The answer is right, so a folder that cannot be written must not fail the call.
+            seq_file::save(folder, *cluster, by_slot).ok();
         }
     }
 
@@ -209,6 +216,10 @@ fn list(folder: &Path) -> Vec<Floor> {
 
 /// Adds `floor` to a folder, and only then deletes what it outdates.
 fn save(folder: &Path, floor: Floor, syncs: bool) -> io::Result<()> {
+    // Whoever has deleted the floors wants the seqs forgotten too.
+    if list(folder).is_empty() {
+        seq_file::remove(folder);
+    }
     fs::create_dir_all(folder)?;
     let file = File::create(folder.join(floor.to_string()))?;
     if syncs {
@@ -253,6 +264,21 @@ mod tests {
         assert!(
             takes(2, 7, Some(1)) && takes(2, 1 << ROUND_BITS, Some(1)) && !takes(2, 7, Some(1))
         );
+    }
+
+    #[test]
+    fn a_later_program_knows_the_seqs_until_the_floors_are_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let takes = |round, slot, seq| {
+            let floors = Floors::new(FloorKeeping::EachRound(folder.path().into()), "node");
+            let (demand, slots) =
+                (floors.demand(), vec![crate::Slot { slot, seq, ..Default::default() }]);
+            floors.accept(&demand, floor(1, round)).unwrap();
+            floors.accept_seqs(&demand, &View { slots, ..View::default() }).is_ok()
+        };
+        assert!(takes(5, 3, 9) && takes(6, 1, 4) && !takes(7, 3, 8));
+        fs::remove_dir_all(folder.path().join("node")).unwrap();
+        assert!(takes(2, 1, 2) && takes(3, 3, 2));
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 
+use crate::Error;
+
 /// A stated length is believed only this far before the bytes arrive.
 const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
 
@@ -22,8 +24,34 @@ impl Sink for Vec<u8> {
     }
 }
 
-impl<F: FnMut(Bytes) + Send + 'static> Sink for F {
+/// Passes on all parts but the last, so that the answer is whole only once it has been checked.
+pub(crate) struct Relay<F> {
+    pass: F,
+    /// The last part that is more than a line end, and those after it.
+    last: Vec<Bytes>,
+    whole: Vec<u8>,
+}
+
+impl<F: FnMut(Bytes)> Relay<F> {
+    pub fn to(pass: F) -> Self {
+        Self { pass, last: Vec::new(), whole: Vec::new() }
+    }
+
+    pub fn end(self, check: impl FnOnce(&Bytes) -> Result<(), Error>) -> Result<(), Error> {
+        check(&self.whole.into()).map(|()| self.last.into_iter().for_each(self.pass))
+    }
+}
+
+impl<F: FnMut(Bytes) + Send + 'static> Sink for Relay<F> {
+    fn expect(&mut self, bytes: u64) {
+        self.whole.expect(bytes);
+    }
+
     fn take(&mut self, part: Bytes) {
-        self(part);
+        self.whole.extend_from_slice(&part);
+        if !part.trim_ascii().is_empty() {
+            self.last.drain(..).for_each(&mut self.pass);
+        }
+        self.last.push(part);
     }
 }

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -199,13 +199,14 @@ impl Transport {
     }
 
     async fn connect(&self, deadline: Instant) -> Result<Sender, Failure> {
-        let stream = dial(self.origin.parse()?, deadline).await?;
-        match &self.tls {
-            Some(tls) => {
-                let name = ServerName::try_from(self.host().to_owned())?;
-                handshake(tls.connect(name, stream).await.map_err(explain_tls)?).await
+        loop {
+            let stream = dial(self.origin.parse()?, deadline).await?;
+            let Some(tls) = &self.tls else { return handshake(stream).await };
+            let name = ServerName::try_from(self.host().to_owned())?;
+            // No ping guards a connection yet, and every other call waits for this one.
+            if let Ok(secured) = timeout(PING_GAP, tls.connect(name, stream)).await {
+                return handshake(secured.map_err(explain_tls)?).await;
             }
-            None => handshake(stream).await,
         }
     }
 }

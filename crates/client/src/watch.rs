@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use http_body_util::BodyExt;
 use hyper::body::{Frame, Incoming};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::cbor::Item;
@@ -26,13 +27,19 @@ const SILENT_SECONDS_MAX: u32 = 15;
 /// A node's certified views, each covering the last. They are not fresh scans: a node that is cut
 /// off just stops sending. A watch has a connection of its own, so an unread one holds up nothing.
 pub struct Watch {
+    views: watch::Receiver<Option<View>>,
+    /// It reads all the while. Otherwise a late caller would get old views from the connection's buffers.
+    reader: JoinSet<Error>,
+    floors: Arc<Floors>,
+    cluster: Option<u128>,
+}
+
+struct Stream {
     body: Incoming,
     items: Items,
     /// The node sends only the slots that differ from this view.
     last: Option<Held>,
-    floors: Arc<Floors>,
-    cluster: Option<u128>,
-    /// Ticks only while `next` waits, so a reader or a runtime that was busy is not taken for silence.
+    /// It skips the ticks that it has missed, so a runtime that was busy is not taken for silence.
     seconds: Interval,
     silent_seconds: u32,
 }
@@ -41,15 +48,18 @@ impl Watch {
     pub(crate) fn new(body: Incoming, floors: Arc<Floors>, cluster: Option<u128>) -> Self {
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self {
-            body,
-            items: Items::default(),
-            last: None,
-            floors,
-            cluster,
-            seconds,
-            silent_seconds: 0,
-        }
+        let mut stream =
+            Stream { body, items: Items::default(), last: None, seconds, silent_seconds: 0 };
+        let (newest, views) = watch::channel(None);
+        let read = async move {
+            loop {
+                match stream.next().await {
+                    Ok(view) => drop(newest.send_replace(Some(view))),
+                    Err(error) => return error,
+                }
+            }
+        };
+        Self { views, reader: JoinSet::from_iter([read]), floors, cluster }
     }
 
     /// Waits for a view, and skips to the newest that has arrived. The stream ends only by an
@@ -70,7 +80,16 @@ impl Watch {
     }
 
     async fn newest(&mut self) -> Result<View, Error> {
-        let mut newest = None;
+        if self.views.changed().await.is_ok() {
+            return Ok(self.views.borrow_and_update().clone().expect("only views are sent"));
+        }
+        let ended = self.reader.join_next().await.and_then(Result::ok);
+        Err(ended.unwrap_or_else(|| Error::Broken("the watch has ended".into())))
+    }
+}
+
+impl Stream {
+    async fn next(&mut self) -> Result<View, Error> {
         loop {
             let unless_heartbeat = |item: Item, bytes: &Bytes| {
                 (bytes[0] != CBOR_NULL).then(|| item.answer(bytes)).transpose()
@@ -78,19 +97,11 @@ impl Watch {
             while let Some(item) = self.items.next(unless_heartbeat)? {
                 if let Some(answer) = item {
                     let (view, held) = Held::complete(self.last.as_ref(), answer)?;
-                    (newest, self.last) = (Some(view), Some(held));
+                    self.last = Some(held);
+                    return Ok(view);
                 }
             }
-            let frame = match newest {
-                None => self.frame().await?,
-                Some(view) => match tokio::task::unconstrained(self.body.frame()).now_or_never() {
-                    Some(frame @ Some(Ok(_))) => {
-                        newest = Some(view);
-                        frame
-                    }
-                    _ => return Ok(view),
-                },
-            };
+            let frame = self.frame().await?;
             let frame = frame.ok_or_else(|| Error::Broken("the node has stopped".into()))?;
             let data = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
             self.items.push(data);

@@ -6,12 +6,14 @@ answer names, so a floor binds only the address that it came from. Once such a n
 rounds, a client can still tell by a slot whose seq has fallen.
 
 The files are those of the Rust client and the commands. Each floor is the name of an empty file, so
-programs that share the folder need no lock, and a power cut tears nothing.
+programs that share the folder need no lock, and a power cut tears nothing. A file beside the folder
+has a cluster's id, and then each slot's seq. Programs that race there write only true seqs.
 """
 
 import itertools
 import os
 import re
+import struct
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -40,9 +42,12 @@ class Floors:
 
     def __init__(self, url: URL, saves: bool) -> None:
         self._folder = _folder_of(url) if saves else None
-        # It is replaced and never changed, so a call can keep the floors that it began with.
-        self.known: Mapping[str, int] = _highest(_list(self._folder) if self._folder else [])
         self.seqs: Seqs = ("", {})
+        if self._folder and (saved := _list(self._folder)):
+            self.seqs = saved[0][0], dict(enumerate(_read_seqs(self._folder, saved[0][0])))
+        # The rounds are read last, so that none of the seqs is from a round above them. Both are
+        # replaced and never changed, so a call can keep those that it began with.
+        self.known: Mapping[str, int] = _highest(_list(self._folder) if self._folder else [])
 
     def raise_to(self, cluster: str, round_: int) -> None:
         if cluster != self.seqs[0]:
@@ -61,6 +66,9 @@ class Floors:
         if cluster:
             risen = {it.slot: it.seq for it in shown if it.seq > seqs.get(it.slot, 0)}
             self.seqs = cluster, {**seqs, **risen}
+            if risen and self._folder:
+                with suppress(OSError):
+                    _save_seqs(self._folder, cluster, risen)
 
     def fallen(self, view: View, before: Seqs) -> str | None:
         """Names a slot that is below its seq in `before`."""
@@ -145,6 +153,9 @@ def _save(folder: Path, floor: Floor, before: int) -> None:
         with suppress(FileNotFoundError):
             (folder / _text((floor[0], before))).replace(folder / _text(floor))
             return
+    # Whoever has deleted the floors wants the seqs forgotten too.
+    if not _list(folder):
+        _seq_file(folder).unlink(missing_ok=True)
     folder.mkdir(parents=True, exist_ok=True)
     (folder / _text(floor)).touch()
     for path in (folder / _text(floor), folder) if is_new_roster else ():
@@ -156,3 +167,25 @@ def _save(folder: Path, floor: Floor, before: int) -> None:
     saved = _list(folder)
     for outdated in set(saved) - _highest([floor, *saved]).items():
         (folder / _text(outdated)).unlink()
+
+
+def _seq_file(folder: Path) -> Path:
+    return folder.with_name(f"{folder.name}@seqs")
+
+
+def _read_seqs(folder: Path, cluster: str) -> list[int]:
+    with suppress(OSError):
+        if (data := _seq_file(folder).read_bytes())[:16].hex() == cluster:
+            return list(struct.unpack_from(f">{len(data) // 8 - 2}Q", data, 16))
+    return []
+
+
+def _save_seqs(folder: Path, cluster: str, risen: Mapping[int, int]) -> None:
+    seqs = _read_seqs(folder, cluster)
+    # Another cluster's seqs must not stay behind this one's.
+    with _seq_file(folder).open("r+b" if seqs else "wb", buffering=0) as file:
+        for slot, seq in risen.items():
+            if 0 <= slot < 1 << 16 and seq < 1 << 64:
+                seqs += [0] * (slot + 1 - len(seqs))
+                seqs[slot] = max(seqs[slot], seq)
+        file.write(bytes.fromhex(cluster) + struct.pack(f">{len(seqs)}Q", *seqs))

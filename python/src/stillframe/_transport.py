@@ -4,7 +4,7 @@ import math
 import os
 import ssl
 from collections.abc import Awaitable, Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import TypeVar
@@ -38,9 +38,7 @@ class Transport:
         ca_file: FilePath | None,
         save_floors: bool,
     ) -> None:
-        self._url = URL(url)
-        if self._url.scheme not in ("http", "https") or not self._url.host:
-            raise ValueError(f"a node's URL looks like http://127.0.0.1:7400, not {url!r}")
+        self._url = _node_url(url)
         if ca_file is not None and self._url.scheme != "https":
             raise ValueError(f"ca_file needs an https:// URL, not {url!r}")
         self._tls = _trusting(ca_file) if ca_file is not None else True
@@ -202,6 +200,22 @@ def _keep_freed_memory() -> None:
     It keeps twice the largest block that was ever freed. This one is never touched.
     """
     bytes(8 << 20)
+
+
+def _node_url(text: str) -> URL:
+    """A proxy may serve the node under a path, but the node's own routes are no part of its URL."""
+    has_scheme = "://" in text
+    with suppress(ValueError):
+        url = URL(text.strip() if has_scheme else f"http://{text.strip()}")
+        is_plain = not url.query_string and "@" not in url.raw_authority and "v1" not in url.parts
+        if (
+            url.scheme in ("http", "https")
+            and url.host
+            and is_plain
+            and (has_scheme or "/" not in text)
+        ):
+            return url
+    raise ValueError(f"a node's URL looks like http://127.0.0.1:7400, not {text!r}")
 
 
 def _trusting(ca_file: FilePath) -> ssl.SSLContext:

@@ -42,6 +42,43 @@ async fn watches_that_are_not_read_hold_up_no_other_call_of_their_client() {
 }
 
 #[tokio::test]
+async fn a_watch_that_is_read_late_returns_no_view_from_full_buffers() {
+    let mut node = Served::start(16).await;
+    let (client, mut snapshot) = (node.client.clone(), refilled(&node.genesis, 0));
+    let mut late = client.watch(Duration::ZERO).await.unwrap();
+    // Each view has 1 MiB, and a stream's window 8.
+    for _ in 0..60 {
+        snapshot = refilled(&snapshot, 65_536);
+        node.inbox.advanced(snapshot.clone());
+        node.showing(&snapshot, client.scan()).await.unwrap();
+    }
+    assert!(late.next().await.unwrap().round > 30);
+}
+
+#[tokio::test]
+async fn a_handshake_that_hangs_is_begun_again() {
+    let line = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let pem = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+    let client =
+        Client::trusting(&format!("https://{}", line.local_addr().unwrap()), pem.as_bytes());
+    let client = client.unwrap().with_timeout(Duration::from_secs(60));
+    let two_hellos = async {
+        let mut silent = Vec::new();
+        while silent.len() < 2 {
+            let stream = line.accept().await.unwrap().0;
+            // A dial that has lost its race says nothing.
+            if stream.peek(&mut [0]).await.is_ok_and(|it| it > 0) {
+                silent.push(stream);
+            }
+        }
+    };
+    tokio::select! {
+        () = two_hellos => {}
+        outcome = client.metrics() => panic!("{outcome:?}"),
+    }
+}
+
+#[tokio::test]
 async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread() {
     let node = Served::start(4).await;
     let first = refilled(&node.genesis, 8);
