@@ -171,6 +171,18 @@ fn a_dead_sites_claim_counts_and_nobody_waits_for_it_for_ever() {
 }
 
 #[test]
+#[should_panic = "it stays unsold"]
+fn known_issue_a_claim_that_a_crash_left_undecided_is_never_freed() {
+    let mut fleet = Fleet::new(3, terms());
+    for step in [reserve(0, 1, 0, 6), Step::Sign(0), Step::Certify(0), Die(0)] {
+        fleet.take(step);
+    }
+    assert_eq!((fleet.world.sold(1, |_| true), fleet.free(1)), (0, LIMIT - 6));
+    (0..100).for_each(|_| fleet.wave());
+    assert_eq!(fleet.free(1), LIMIT, "it stays unsold");
+}
+
+#[test]
 fn a_caller_that_gives_up_frees_its_claim() {
     let mut fleet = Fleet::new(3, terms());
     for step in [reserve(0, 1, 0, 6), Step::Sign(0), Step::Certify(0)] {
