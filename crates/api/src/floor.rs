@@ -12,7 +12,7 @@ use stillframe_client::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Round;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
-use utoipa::openapi::{HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
+use utoipa::openapi::{ArrayBuilder, HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
 
 use crate::app::App;
 use crate::chosen::{self, Chosen};
@@ -25,17 +25,15 @@ pub(crate) type Naming = [(&'static str, String); 1];
 
 /// Adds the header to the routes that take a [`Demand`].
 pub(crate) fn describe(api: &mut OpenApi) {
-    let one = "[0-9a-fA-F]{32}\\.[0-9]{1,19}";
-    let text = |pattern| {
-        ObjectBuilder::new().schema_type(Type::String).min_length(Some(34)).pattern(Some(pattern))
-    };
+    let one = ObjectBuilder::new().schema_type(Type::String);
+    let one = one.pattern(Some("^[0-9a-fA-F]{32}\\.[0-9]{1,19}$")).build();
+    let list =
+        ArrayBuilder::new().items(one.clone()).min_items(Some(1)).max_items(Some(FLOORS_MAX));
     let asked = (ParameterBuilder::new().name(FLOOR_HEADER).parameter_in(ParameterIn::Header))
-        .description(Some(
-            "The highest `CLUSTER.ROUND` that this address has given, for each cluster",
-        ))
-        .schema(Some(text(format!("^{one}(,{one}){{0,{}}}$", FLOORS_MAX - 1))))
+        .description(Some("For each cluster, the highest `CLUSTER.ROUND` from this address"))
+        .schema(Some(list))
         .build();
-    let named = (HeaderBuilder::new().schema(Some(text(format!("^{one}$")))))
+    let named = (HeaderBuilder::new().schema(Some(one)))
         .description(Some("`CLUSTER.ROUND`, which the node has reached"))
         .build();
     for route in ["slot", "scan", "update-then-scan", "watch", "reserve", "give-back", "free"] {
