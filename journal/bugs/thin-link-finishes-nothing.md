@@ -35,5 +35,5 @@ What is left is the backlog of datagrams in the test's proxies, which takes abou
 **Wrong guesses.** We kept the small messages' connections open, so that the word could get out where UDP does not. A reset by the peer does not empty a proxy's buffer, and only the thin end's does.
 A node that came back because a quorum needed it left again at once, since an old certificate made it look passed over. It now takes the view first, and leaves only while rounds go on.
 
-**Open.** When a quorum needs such a node, it is back and voting within seconds. The stand-ins' recaps then fill its link, and each round takes seconds (`known_issue_a_quorum_that_needs_a_very_thin_link_stalls`).
+**Open.** When a quorum needs such a node, it is back and voting within seconds. The stand-ins' recaps then filled its link, which [has since been fixed](needed-thin-voter-is-flooded.md).
 A node at 3 Mbit/s among 600 may still get its polls answered, and then skips the waves and does not go away.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use stillframe_core::message::{Lane, Read};
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::load::{Load, ValueKind};
@@ -164,4 +165,39 @@ fn liars_that_say_they_are_behind_do_not_keep_it_in_the_rounds() {
     world.run_for(ms(1000)).unwrap();
     world.set_link_rate(99, Some(400_000));
     assert!(sends_within(&mut world, 99, |it| matches!(it, Message::Away(true)), ms(12_000)));
+}
+
+/// Such a view comes in no time, though the link cannot carry the rounds.
+#[test]
+fn small_values_do_not_lure_it_back_while_its_link_is_thin() {
+    [10, 300].into_par_iter().for_each(|bytes| {
+        let mut world = World::new(Setup::new(16));
+        world.clients.loads.fill(Load { values: ValueKind::Random(bytes), ..load(1.5) });
+        world.start_all();
+        world.run_for(ms(5000)).unwrap();
+        world.set_link_rate(15, Some(200_000));
+        assert!(sends_within(&mut world, 15, |it| matches!(it, Message::Away(true)), ms(20_000)));
+        let is_back = |it: &Message| matches!(it, Message::Away(false));
+        assert!(!sends_within(&mut world, 15, is_back, ms(70_000)), "{bytes} bytes");
+        world.set_link_rate(15, None);
+        assert!(votes_within(&mut world, 15, ms(5000)), "{bytes} bytes");
+    });
+}
+
+/// A real link that is full drops most small messages, and leaves TCP nothing. Polls are repeated, and so still succeed.
+#[test]
+fn one_whose_pings_and_values_are_lost_leaves_although_its_polls_are_answered() {
+    let mut world = World::new(Setup::new(16));
+    world.clients.loads.fill(load(1.5));
+    world.start_all();
+    world.run_for(ms(5000)).unwrap();
+    let has_left = Rc::new(Cell::new(false));
+    let seen = has_left.clone();
+    world.filter(move |parcel, to| {
+        seen.set(seen.get() || matches!(parcel.message, Message::Away(true)));
+        let is_lost = parcel.message.lane() == Lane::Bulk
+            || matches!(parcel.message, Message::Read(Read::Pong(_)));
+        if to == 15 && is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+    assert!(world.run_until(ms(3000), |_| has_left.get()).unwrap());
 }

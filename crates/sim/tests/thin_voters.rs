@@ -111,12 +111,53 @@ fn it_comes_back_and_votes_when_a_quorum_needs_it() {
     assert!(world.status(0).unwrap().round > round);
 }
 
-/// It votes, but the stand-ins' recaps then fill its link, and each round takes seconds.
+#[test]
+fn a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry() {
+    let mut world = needed();
+    let longest = longest_wait(&mut world, ms(3000), |pid| pid < 11);
+    assert!(longest < ms(4750), "an operation took {longest:?}");
+    let longest = longest_wait(&mut world, ms(90_000), |pid| pid < 11);
+    assert!(longest < ms(4750), "a later one took {longest:?}");
+}
+
+#[test]
+fn the_fleet_is_quick_again_once_it_is_needed_no_more() {
+    let mut world = needed();
+    world.run_for(ms(10_000)).unwrap();
+    (11..16).for_each(|pid| world.start(pid));
+    world.set_link_rate(THIN, None);
+    world.run_for(ms(25_000)).unwrap();
+    let longest = longest_wait(&mut world, ms(5000), |_| true);
+    assert!(longest < ms(200), "{longest:?}");
+}
+
+/// Under a light load, f members have died, and then the link has become thin.
+fn needed_from_the_start() -> World {
+    let mut world = World::new(Setup::new(16));
+    let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
+    world.clients.loads.fill(load);
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    (11..16).for_each(|pid| world.crash(pid));
+    world.run_for(ms(5000)).unwrap();
+    world.set_link_rate(THIN, Some(THIN_BITS));
+    world
+}
+
+#[test]
+fn a_bare_quorum_finds_its_pace_after_one_link_has_become_thin() {
+    let mut world = needed_from_the_start();
+    world.run_for(ms(45_000)).unwrap();
+    let longest = longest_wait(&mut world, ms(60_000), |pid| pid < 11);
+    assert!(longest < ms(4750), "{longest:?}");
+}
+
+/// Stand-ins fill the link's queue of 5 s before its pings show that it is thin.
 #[test]
 #[should_panic(expected = "an operation took")]
-fn known_issue_a_quorum_that_needs_a_very_thin_link_stalls() {
-    let longest = longest_wait(&mut needed(), ms(3000), |pid| pid < 11);
-    assert!(longest < ms(10_000), "an operation took {longest:?}");
+fn known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin() {
+    let longest = longest_wait(&mut needed_from_the_start(), ms(3000), |pid| pid < 11);
+    assert!(longest < ms(5000), "an operation took {longest:?}");
 }
 
 #[test]

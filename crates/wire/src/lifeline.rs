@@ -15,7 +15,8 @@ pub enum Lifeline {
     /// come unbidden. The slots come only after [`Lifeline::More`], in pieces of about `piece_bytes`.
     /// An ask to watch is for the pieces of the view with just that height.
     Ask { ask: Ask, entry: Option<Published>, piece_bytes: u16 } = 0,
-    /// Send these pieces for the ask with this number.
+    /// Send these pieces for the ask with this number. Each `u16::MAX` asks for an answer of zeros, to time the link.
+    /// With the number 0, they need no ask.
     More { number: u32, pieces: Vec<u16> } = 1,
     /// A number and a list of what a gateway would send a guest, compressed. With a certificate the number is
     /// how many pieces its view has, and with slots it is which piece they are.

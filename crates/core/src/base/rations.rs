@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::NodeId;
 use crate::context::{Budget, Context};
+use crate::read::LOOK_EVERY;
 
 /// One that is refused is as good as lost on the way, which its sender copes with.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +24,8 @@ pub(crate) enum Chore {
     Proofs,
     /// A pairing and a fetch, for a seal that never lapses and so can be shown for ever.
     LastingSeal,
+    /// 2 KiB of zeros, by which a peer times its link.
+    Ballast,
 }
 
 #[derive(Default)]
@@ -39,6 +42,7 @@ impl Rations {
             Chore::Recap => (Duration::from_millis(20), 8),
             Chore::Proofs => (Duration::from_secs(1), 0),
             Chore::LastingSeal => (Duration::from_secs(5), 2),
+            Chore::Ballast => (LOOK_EVERY, 32),
         };
         peer == cx.me
             || self.0.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)

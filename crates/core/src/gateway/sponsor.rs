@@ -15,7 +15,7 @@ use crate::base::Base;
 use crate::context::Budget;
 use crate::guest::distance;
 use crate::lattice::{Published, Seq, may_cut};
-use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW_MAX, pack};
+use crate::lifeline::{AWAY_FOR, HEADER_WITHIN, PIECE_BYTES_MIN, WINDOW_MAX, ballast, pack};
 use crate::message::guest::{Ask, Errand, ToGuest};
 use crate::read::Board;
 use crate::spread::{can_raise_view, light_cost};
@@ -203,10 +203,17 @@ impl Seat {
             && !self.wanted.is_empty()
             && is_paid(base, self.budgets.1)
             && let Some(piece) = self.wanted.pop_front()
-            && let Some(slots) = pieces.get(usize::from(piece))
         {
-            base.cx.send(peer, pack(piece, std::slice::from_ref(slots)));
-            self.spend(base, borsh::object_length(slots).unwrap_or_default().max(PIECE_BYTES_MIN));
+            let (answer, bytes) = match pieces.get(usize::from(piece)) {
+                Some(slots) => (
+                    pack(piece, std::slice::from_ref(slots)),
+                    borsh::object_length(slots).unwrap_or_default(),
+                ),
+                None if piece == ballast::PIECE => (ballast::answer(), 0),
+                None => continue,
+            };
+            base.cx.send(peer, answer);
+            self.spend(base, bytes.max(PIECE_BYTES_MIN));
         }
     }
 

@@ -16,7 +16,7 @@ pub(crate) struct Signs {
     /// The rounds of its snapshot, and of the best certificate that it has seen.
     pub held: Round,
     pub certified: Round,
-    /// Its bundles come rounds late, or its polls go unanswered.
+    /// Its bundles come rounds late, or its polls or pings get no answer in time.
     pub is_clogged: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
@@ -48,12 +48,17 @@ pub(super) struct Departure {
     newest: (Round, Time),
     wait: Option<Wait>,
     /// The link's round trip without the queue that the rounds build up when they overfill it.
-    trip: Duration,
+    pub trip: Duration,
     /// When values last came.
     pub fed_at: Time,
 }
 
 impl Departure {
+    /// Goes on under another roster, on the same link.
+    pub fn succeed(&self) -> Self {
+        Self { trip: self.trip, ..Self::default() }
+    }
+
     /// Call this at each look. Returns why the node should go, if it should.
     pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use stillframe_kernel::{Certified, Kernel};
 
+use super::ballast;
 use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lattice::{Places, Published};
@@ -64,8 +65,16 @@ impl Errand {
         }
     }
 
-    /// Begins to fetch the view that `sponsor` has shown.
-    pub fn choose(&mut self, cx: &mut Context, sponsor: NodeId, helpers: &Members) {
+    /// Begins to fetch the view that `sponsor` has shown, behind so many bytes of [`ballast`].
+    pub fn choose(
+        &mut self,
+        cx: &mut Context,
+        (sponsor, helpers): (NodeId, &Members),
+        ballast_bytes: usize,
+    ) {
+        if ballast_bytes > 0 {
+            cx.send(sponsor, ballast::ask(self.number(), ballast_bytes));
+        }
         let ((certified, pieces), piece_bytes) = (self.shown[&sponsor].clone(), self.piece_bytes);
         let ask = Ask { errand: guest::Errand::Watch(certified.height()), ..self.ask.clone() };
         let ask = Lifeline::Ask { ask, entry: None, piece_bytes: piece_bytes as u16 };

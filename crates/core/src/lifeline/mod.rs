@@ -7,7 +7,9 @@
 //! whatever it has measured, since a distant or lying sponsor makes a good link look slow.
 
 mod absences;
+pub(crate) mod ballast;
 mod departure;
+mod draft;
 mod errand;
 mod race;
 mod transfer;
@@ -22,12 +24,13 @@ use self::absences::announce;
 pub(crate) use self::absences::{AWAY_FOR, Absences};
 pub(crate) use self::departure::Signs;
 use self::departure::{Cause, Departure};
+use self::draft::Draft;
 use self::errand::Errand;
 use self::race::Race;
 pub(crate) use self::transfer::WINDOW_MAX;
 use self::transfer::{Fetched, Progress, Transfer, WINDOW};
 use crate::base::Base;
-use crate::context::{doubled, shuffle};
+use crate::context::{Context, doubled, shuffle};
 use crate::crypto::encode;
 use crate::gateway::SLOTS_BYTES;
 use crate::guest::{TAGS_PER_VOTER_MAX, distance};
@@ -36,6 +39,7 @@ use crate::members::Members;
 use crate::message::guest::{MARKS_MAX, TO_GUEST_BYTES_MAX, ToGuest};
 use crate::message::{self, Proof};
 use crate::read::{Board, Carried, LOOK_EVERY};
+use crate::samples::SLOW_BY;
 use crate::{Message, NodeId, Output, Time};
 
 /// A node is starved once its snapshot is this far behind the certificates that it sees.
@@ -72,6 +76,7 @@ pub(crate) struct Lifeline {
     away: Option<Away>,
     /// It last went only for want of processor time.
     has_good_link: bool,
+    pub draft: Draft,
     /// When it last went or came back, and how often it has said so.
     moved: Option<(Time, u32)>,
     said_at: Time,
@@ -94,10 +99,19 @@ struct Away {
     /// How many errands on end have found no sponsor, and how many of them since the last stale message.
     failures: u32,
     silences: u32,
+    /// How many views on end were quick, and how many took only what distance explains while a trial was due.
     quick: u32,
+    only_far: u32,
+    /// Those counts rest until then, so that ballast takes little of a thin link.
+    rests_until: Time,
+    /// The round trip to the sponsor, as the last view's first piece showed it.
+    trip: Duration,
+    /// When the last view came that was large enough to judge the link by, and whether it was quick.
+    verdict: Option<(Time, bool)>,
     is_needed: bool,
     /// Those that have said so since its last view.
     callers: Members,
+    called_at: Option<Time>,
     /// One of those has shown a view and not sent it. Liars could take turns at that, so none is asked out of turn again.
     distrusts_callers: bool,
     /// When it last got what peers had sent before they heard that it is away. Answers queue behind that.
@@ -152,12 +166,13 @@ impl Lifeline {
         let known = Members::from_iter(order.iter().copied());
         order.extend(base.cx.others().filter(|id| !known.contains(*id)));
         let away = away.map(|Away { piece_bytes, .. }| Away { piece_bytes, ..Away::default() });
-        Self { away, order, departure: Departure::default(), ..self }
+        Self { away, order, departure: self.departure.succeed(), ..self }
     }
 
     /// Call this at each look, unless it is away. `signers` have signed the best certificate.
     pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
         let cause = self.departure.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
+        self.draft.look(base, signs.trip, self.departure.trip);
         if cause.is_some_and(|it| !is_common(base, it)) && !base.kernel.is_rebuilding() {
             self.has_good_link = cause == Some(Cause::Processor);
             self.leave(base, signers);
@@ -180,10 +195,21 @@ impl Lifeline {
         // When a load has only just begun, the snapshot does not show its values yet.
         let piece_bytes = view_bytes.max(cx.roster.voters().len() * PIECE_BYTES_MIN) / WINDOW / 2;
         self.away = Some(Away { piece_bytes, reminded_at: cx.now, ..Away::default() });
-        self.moved = Some((cx.now, 0));
+        (self.moved, self.draft) = (Some((cx.now, 0)), Draft::default());
     }
 
     fn come_back(&mut self, base: &mut Base, board: &Board) {
+        let now = base.cx.now;
+        let was_called = |it: &Away| it.called_at.is_some_and(|at| now < at + AWAY_FOR / 6);
+        if let Some(away) = self.away.as_ref().filter(|it| it.is_needed || was_called(it))
+            && !self.has_good_link
+        {
+            match away.verdict.filter(|(at, _)| now < *at + HEADER_WITHIN * 3 / 2) {
+                Some((_, true)) => {}
+                Some((_, false)) => self.draft.begin(now),
+                None => self.draft.test(base, self.order.front().copied()),
+            }
+        }
         (self.away, self.moved) = (None, Some((base.cx.now, 0)));
         base.cx.away = Members::default();
         announce(&mut base.cx, board, Members::default());
@@ -213,6 +239,9 @@ impl Lifeline {
     }
 
     pub fn handle_answer(&mut self, base: &mut Base, board: &Board, from: NodeId, packed: &[u8]) {
+        if !self.is_away() && packed == ballast::CONTENT {
+            return self.draft.note_ballast(base, from);
+        }
         let Some(Away { errand, tardy, helpers, race, .. }) = &mut self.away else { return };
         if let Some(late) = race.late.as_ref().filter(|it| it.sources().any(|id| id == from))
             && let Some((piece, mut messages)) = unpack(packed)
@@ -234,6 +263,9 @@ impl Lifeline {
                 errand.ask(&mut base.cx, from);
             }
             return;
+        }
+        if packed == ballast::CONTENT {
+            return errand.transfer.iter_mut().for_each(|it| it.note_ballast(base.cx.now, from));
         }
         let (own, is_new) = (errand.number(), !errand.shown.contains_key(&from) && !is_helper);
         let mut left = base.cx.roster.voters().len() * TAGS_PER_VOTER_MAX;
@@ -259,6 +291,7 @@ impl Lifeline {
                 ToGuest::Slots { number, slots, .. } if number == own => {
                     let Some(transfer) = &mut errand.transfer else { return };
                     let node = (&mut base.cx, &base.kernel);
+                    transfer.packed_bytes += packed.len();
                     return match transfer.take(node, from, (piece, slots)) {
                         Progress::Open => {}
                         Progress::Done(contents) => self.finish(base, board, None, &contents),
@@ -274,6 +307,7 @@ impl Lifeline {
     pub fn handle_call(&mut self, base: &mut Base, board: &Board, from: NodeId) {
         let Some(away) = self.away.as_mut().filter(|it| !it.is_needed) else { return };
         away.callers.insert(from);
+        away.called_at = Some(base.cx.now);
         // A caller is up, and its poll will show whether it is right.
         let errand =
             away.errand.as_mut().filter(|it| it.transfer.is_none() && !it.asked.contains(from));
@@ -320,7 +354,7 @@ impl Lifeline {
         let is_unanswered = u32::from(errand.transfer.is_none());
         (away.failures, away.silences) =
             (away.failures + is_unanswered, away.silences + is_unanswered);
-        away.quick = 0;
+        (away.quick, away.only_far) = (0, 0);
         away.distrusts_callers |=
             errand.transfer.as_ref().is_some_and(|it| away.callers.contains(it.sponsor));
         if away.is_needed || away.silences >= ERRANDS_ON_END || away.failures >= FAILURES_MAX {
@@ -358,8 +392,9 @@ impl Lifeline {
         let pieces_a_second = f64::from(transfer.pieces) / (now - transfer.began_at).as_secs_f64();
         let growth = (pieces_a_second / WINDOW as f64).min(4.0);
         away.piece_bytes = (away.piece_bytes as f64 * growth) as usize;
-        away.quick =
-            if transfer.was_quick(&base.cx, base.pace.trips.least) { away.quick + 1 } else { 0 };
+        let left_at = self.moved.map_or(now, |(at, _)| at);
+        let is_trial_due = now >= left_at + doubled(AWAY_FOR, self.trials, TRIAL_GAP_MAX);
+        away.judge_link(&base.cx, &transfer, self.departure.trip, is_trial_due);
         (away.tardy, away.failures, away.silences) = Default::default();
         away.callers = Members::default();
         let shown = base.kernel.snapshot().view.seq(base.cx.me);
@@ -368,10 +403,8 @@ impl Lifeline {
         self.order.rotate_left(usize::from(away.misses > 0 && away.misses.is_multiple_of(2)));
         // Each move is told to every voter, so in a large fleet they must be rare.
         let least = HEADER_WITHIN * (1 + base.cx.roster.voters().len() as u32 / 32);
-        let left_at = self.moved.map_or(now, |(at, _)| at);
         let stays_until = left_at + doubled(least, self.relapses * 2, AWAY_FOR);
-        let first_gap = if transfer.was_only_far(&base.cx) { AWAY_FOR } else { TRIAL_GAP_MAX };
-        let is_trial = now >= left_at + doubled(first_gap, self.trials, TRIAL_GAP_MAX);
+        let is_trial = now >= left_at + TRIAL_GAP_MAX || away.only_far >= ERRANDS_ON_END;
         // A liar can make a good link look thin, so no sponsor is kept for over a minute.
         let minute = |at: Time| at.saturating_sub(left_at).as_secs() / AWAY_FOR.as_secs();
         let is_new_minute = minute(std::mem::replace(&mut away.served_at, now)) < minute(now);
@@ -406,7 +439,10 @@ impl Lifeline {
         let Some(nonce) = nonce else { return };
         if away.errand.is_none() {
             // The updates that waited while it fell behind have no time for a second view.
-            away.last.is_none().then(|| sign(base, None));
+            // Nor have those whose entry lapsed on its way, as entries soon do in a roster's first rounds.
+            let has_lapsed =
+                base.entry_in_flight().is_some_and(|it| !may_cut(it.entry().seq, base.round()));
+            (away.last.is_none() || has_lapsed).then(|| sign(base, None));
             self.last_number += 1;
             let (poll, entry) = (
                 (self.last_number, nonce, 1 + away.failures as u8),
@@ -447,7 +483,10 @@ impl Lifeline {
                 certified,
                 count.saturating_sub(1),
             );
-            errand.choose(&mut base.cx, sponsor, &away.helpers);
+            let to_show = ballast::bytes_to_show(away.quick.max(away.only_far));
+            let lacking = away.last.as_ref().map(|it| to_show.saturating_sub(it.packed_bytes));
+            let lacking = lacking.filter(|_| !away.is_needed).unwrap_or_default();
+            errand.choose(&mut base.cx, (sponsor, &away.helpers), lacking);
             if away.patience.is_zero() {
                 let took = base.cx.now - errand.began_at.max(away.stale_at.unwrap_or_default());
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
@@ -460,11 +499,15 @@ impl Lifeline {
                 sign(base, Some(sponsor));
             }
             // Pieces queue behind what is stale. But they may also be lost, and a liar can send that for ever.
+            let stale_at = away.stale_at.filter(|_| away.last.is_none() || !away.is_needed);
             let drained_at =
-                away.stale_at.unwrap_or_default().clamp(heard_at, heard_at + DATE_HOLDS_FOR);
-            // A call suggests that members have died, and the sponsor may be among them.
-            let is_pressed = !away.callers.is_empty() && !longest_gap.is_zero();
-            let most = if is_pressed { HEADER_WITHIN + longest_gap * 3 / 2 } else { AWAY_FOR };
+                stale_at.unwrap_or_default().clamp(heard_at, heard_at + DATE_HOLDS_FOR);
+            // A call suggests that members have died or gone deaf, and the sponsor may be among them.
+            let most = match longest_gap.is_zero() {
+                true if away.is_needed => HEADER_WITHIN * 2,
+                false if !away.callers.is_empty() => HEADER_WITHIN + longest_gap * 3 / 2,
+                _ => AWAY_FOR,
+            };
             // Only the first view can really be behind what is stale.
             let stale_at = away.stale_at.filter(|_| away.last.is_none()).unwrap_or_default();
             let free_at = stale_at.clamp(began_at, began_at + DATE_HOLDS_FOR);
@@ -490,6 +533,32 @@ impl Lifeline {
 }
 
 impl Away {
+    /// Takes a view that has come. `least_trip` is to the nearest peer, with no queue.
+    fn judge_link(
+        &mut self,
+        cx: &Context,
+        view: &Transfer,
+        least_trip: Duration,
+        is_trial_due: bool,
+    ) {
+        // Pieces that are sent together are also read together, so ballast holds the first one up.
+        let took = view.first_took.unwrap_or_default();
+        self.trip = if view.has_ballast() { self.trip.min(took) } else { took };
+        let counts = |streak: u32, is_in_time: bool| {
+            let is_telling = view.carried() * 4 >= ballast::bytes_to_show(streak) * 3;
+            if is_in_time && is_telling && cx.now >= self.rests_until { streak + 1 } else { 0 }
+        };
+        let was_quick = view.was_quick(cx, self.trip.min(least_trip + SLOW_BY));
+        if view.carried() >= ballast::bytes_to_show(1) {
+            self.verdict = Some((cx.now, was_quick));
+        }
+        self.quick = counts(self.quick, was_quick);
+        self.only_far = counts(self.only_far, is_trial_due && view.was_only_far(cx, self.trip));
+        if view.has_ballast() && self.quick + self.only_far == 0 {
+            self.rests_until = cx.now + ((cx.now - view.began_at) * 4).min(AWAY_FOR / 6);
+        }
+    }
+
     fn is_draining(&self, now: Time) -> bool {
         self.stale_at.is_some_and(|at| now < at + HEADER_WITHIN)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Certified, Contents, Held, Kernel};
 
-use super::{HEADER_WITHIN, PIECE_BYTES_MIN};
+use super::{HEADER_WITHIN, PIECE_BYTES_MIN, ballast};
 use crate::context::Context;
 use crate::crypto::{Digest, hash_of};
 use crate::gateway::{SLOT_BYTES, SLOTS_BYTES};
@@ -19,7 +19,6 @@ use crate::members::Members;
 use crate::message::Lifeline;
 use crate::message::guest::Shown;
 use crate::read::LOOK_EVERY;
-use crate::samples::SLOW_BY;
 use crate::{NodeId, Time};
 
 /// So many pieces may be on their way from each sender.
@@ -36,8 +35,11 @@ pub(super) struct Transfer {
     pub heard_at: Time,
     pub longest_gap: Duration,
     /// How long the first piece took, and the bytes of all.
-    first_took: Option<Duration>,
+    pub first_took: Option<Duration>,
     pub bytes: usize,
+    /// What the link has carried of the view, and of ballast.
+    pub packed_bytes: usize,
+    ballast_bytes: usize,
     pub pieces: u16,
     piece_bytes: usize,
     /// How often each piece that has yet to come has been asked for.
@@ -54,6 +56,7 @@ pub(super) struct Fetched {
     round: Round,
     began_at: Time,
     pub took: Duration,
+    pub packed_bytes: usize,
 }
 
 pub(super) enum Progress {
@@ -79,6 +82,8 @@ impl Transfer {
             longest_gap: Duration::ZERO,
             first_took: None,
             bytes: 0,
+            packed_bytes: 0,
+            ballast_bytes: 0,
             pieces,
             piece_bytes,
             missing: BTreeMap::new(),
@@ -132,6 +137,22 @@ impl Transfer {
             self.owed.entry(source).or_default().extend(&pieces);
             cx.send(source, Lifeline::More { number: self.number, pieces });
         }
+    }
+
+    pub fn note_ballast(&mut self, now: Time, from: NodeId) {
+        if from == self.sponsor {
+            self.ballast_bytes += ballast::CONTENT.len();
+            self.heard_at = now;
+            self.first_took.get_or_insert(now - self.began_at);
+        }
+    }
+
+    pub fn has_ballast(&self) -> bool {
+        self.ballast_bytes > 0
+    }
+
+    pub fn carried(&self) -> usize {
+        self.packed_bytes + self.ballast_bytes
     }
 
     pub fn take(
@@ -199,24 +220,27 @@ impl Transfer {
     }
 
     pub fn fetched(&self) -> Fetched {
-        let Self { began_at, heard_at, .. } = *self;
-        Fetched { round: self.certified.ballot.round, began_at, took: heard_at - began_at }
+        let Self { began_at, heard_at, packed_bytes, .. } = *self;
+        let round = self.certified.ballot.round;
+        Fetched { round, began_at, took: heard_at - began_at, packed_bytes }
     }
 
     /// Once it is done: whether it took little more than a round trip or two, and a wave of its size. The link would
-    /// then carry the rounds. `least_trip` is to the nearest peer.
-    pub fn was_quick(&self, cx: &Context, least_trip: Duration) -> bool {
+    /// then carry the rounds.
+    pub fn was_quick(&self, cx: &Context, trip: Duration) -> bool {
         let at_once = self.window(self.owed.len() - 1) * self.owed.len();
         let trips = (usize::from(self.pieces) / at_once).clamp(1, 2) as u32;
-        let trip = self.first_took.unwrap_or_default().min(least_trip + SLOW_BY);
+        // A connection that has carried only small views needs a further one to open its window.
+        let trips = trips + u32::from(self.ballast_bytes > ballast::bytes_to_show(1));
         cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }
 
-    /// Once it is done: whether round trips as long as the first piece's explain its time. A thin link takes that
+    /// Once it is done: whether such round trips explain its time. A thin link takes that
     /// long for every piece.
-    pub fn was_only_far(&self, cx: &Context) -> bool {
+    pub fn was_only_far(&self, cx: &Context, trip: Duration) -> bool {
         let trips = 1 + usize::from(self.pieces).div_ceil(WINDOW * self.owed.len()).min(2) as u32;
-        let took = self.first_took.unwrap_or_default() * trips + cx.time_for(self.bytes);
+        let trips = trips + u32::from(self.ballast_bytes > ballast::bytes_to_show(1));
+        let took = trip * trips + cx.time_for(self.bytes);
         cx.now <= self.began_at + took
     }
 

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::io::Standing;
-use crate::lifeline::{STARVED_FOR, Signs};
+use crate::lifeline::{STARVED_FOR, Signs, ballast};
 use crate::message::Lifeline;
 use crate::{Message, NodeId, Time};
 
@@ -47,6 +47,7 @@ impl Node {
                 entry,
                 self.supply.passed(),
             ),
+            Lifeline::More { number: 0, pieces } => ballast::serve(base, from, pieces.len()),
             Lifeline::More { number, pieces } => {
                 sponsor.handle_more(base.cx.now, from, number, pieces)
             }
@@ -84,6 +85,7 @@ impl Node {
                 has_joined: self.base.kernel.standing() == Standing::Voting,
                 trip: self.base.pace.trips.least,
                 is_clogged: self.sources.is_skipping()
+                    || self.board.notices().are_pings_late
                     || polled_at.is_some_and(|at| self.base.cx.now > at + within),
             };
             self.lifeline.look(&mut self.base, signs, &best.votes.signers);

@@ -30,6 +30,8 @@ pub(super) struct Slowness {
     /// Whether it has said that only once, and whether it spoke as one that cannot keep up.
     is_new: bool,
     is_laggard: bool,
+    /// A quorum needs it on a thin link: see `lifeline/draft.rs`.
+    is_drafted: bool,
 }
 
 impl Slowness {
@@ -39,6 +41,19 @@ impl Slowness {
         if from != base.cx.me && self.said[&from].0 == LAGGARD_TRIP {
             self.lagged_at.insert(from, base.cx.now);
         }
+    }
+
+    /// Says so at once. Peers that wait as for a quick link would otherwise fill this one with their repeats.
+    pub fn set_drafted(&mut self, base: &mut Base, is_drafted: bool) {
+        if !std::mem::replace(&mut self.is_drafted, is_drafted) && is_drafted {
+            self.own = Default::default();
+            self.look(base, true);
+        }
+    }
+
+    /// The round trip that this node reckons with for its own link, whatever it has measured.
+    pub fn own_pace(&self) -> Duration {
+        LAGGARD_TRIP * u32::from(self.is_drafted)
     }
 
     /// Call this when a round begins. A slow link is spoken of only then, so that an idle fleet says nothing.
@@ -54,7 +69,7 @@ impl Slowness {
     /// Call this at each look at the board. `is_skipping`: this node's link cannot carry the waves.
     pub fn look(&mut self, base: &mut Base, is_skipping: bool) {
         let least = base.pace.trips.least;
-        if is_skipping {
+        if is_skipping || self.is_drafted {
             if self.is_lateness_common(base) {
                 return self.heed(base);
             }
@@ -103,7 +118,7 @@ impl Slowness {
         let mut trips = Vec::from_iter(present.map(|id| self.said[&id].0));
         trips.sort_unstable();
         let needed = trips.into_iter().nth_back(spare.saturating_sub(peers.absent.len()));
-        base.pace.needed_trip = needed.unwrap_or_default().min(LAGGARD_TRIP);
+        base.pace.needed_trip = needed.unwrap_or_default().clamp(self.own_pace(), LAGGARD_TRIP);
     }
 
     /// What a quorum cannot do without is the fleet's own pace.

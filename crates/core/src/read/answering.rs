@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::proxy::GUESTS_PER_QUESTION_MAX;
 use super::scanner::direct_cost;
-use super::{Board, RoundTrips, follow_up_for, tick_length};
+use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{LastVote, Nonce, Read};
 use crate::{NodeId, Time};
@@ -28,6 +28,8 @@ pub(super) struct Answering {
     /// Each asker's own ration, and one more that the block's hubs share.
     askers: BTreeMap<NodeId, Budget>,
     shared: Budget,
+    /// Each asker's far smaller rations while this node's link is full: as a hub, and for itself alone.
+    sparing: BTreeMap<(NodeId, bool), Budget>,
     /// The questions that a vote would now answer again, oldest first.
     recent: VecDeque<Answered>,
 }
@@ -58,6 +60,16 @@ impl Answering {
             || !(allows(self.askers.entry(hub).or_default(), every)
                 || (is_mate && allows(&mut self.shared, tick)))
         {
+            return false;
+        }
+        // Scanners repeat a late poll through several hubs, and answers to them all would keep the link full.
+        let mut is_spared = || {
+            let is_for_itself = matches!(scanners[..], [(id, _)] if id == hub);
+            let ration = self.sparing.entry((hub, is_for_itself)).or_default();
+            !ration.try_spend(cx.now, LOOK_EVERY * 2, LOOK_EVERY * 2)
+        };
+        let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
+        if !is_own && board.notices().is_needed_on_full_link && is_spared() {
             return false;
         }
         let voted = answer(cx, board, (hub, number), &scanners);

@@ -42,8 +42,12 @@ pub(crate) struct Notices {
     pub away: Option<Members>,
     /// From the node: how far apart to leave polls, so that rounds get the processor.
     pub poll_spacing: Duration,
+    /// From the node: its link is full, and it cannot go away.
+    pub is_needed_on_full_link: bool,
     pub carried: Carried,
     pub trips: RoundTrips,
+    /// Its last few pings were all lost, or far slower than those.
+    pub are_pings_late: bool,
     /// Those whose answers are usually late or missing, with the worst first.
     pub late: Vec<NodeId>,
     /// When each slot's member last answered a poll, and those that said that they cannot vote.

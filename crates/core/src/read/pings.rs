@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
 
-use super::RoundTrips;
 use super::rota::Rota;
+use super::{Board, LOOK_EVERY, RoundTrips};
 use crate::context::Context;
 use crate::message::Read;
 use crate::samples::{SAMPLE_MAX, Samples, is_slower};
@@ -17,6 +17,7 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const HASTE: u32 = 16;
 const OPEN_MAX: usize = 32;
 const LAST_MAX: usize = 8;
+const MISSED_MAX: u32 = 3;
 const CHECK_AFTER: usize = 3;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +37,8 @@ pub(super) struct Pings {
     /// Each ping's number, peer and time.
     open: VecDeque<(u64, NodeId, Time, Kind)>,
     sent: u32,
+    /// How many it has sent since a pong last came in about the usual time.
+    missed: u32,
     ping_at: Time,
 }
 
@@ -49,10 +52,12 @@ impl Pings {
         RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, rota: &Rota) {
+    pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota) {
         if !cx.is_due(self.ping_at) {
             return;
         }
+        board.notices().are_pings_late = self.are_late();
+        self.missed = if self.far.is_full() && !cx.is_away() { self.missed + 1 } else { 0 };
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
         self.ping_at =
             cx.after(if is_new { PING_EVERY / HASTE } else { PING_EVERY.max(cx.strain / 4) });
@@ -77,6 +82,11 @@ impl Pings {
         self.ping(cx, peer, if is_near { Kind::Near } else { Kind::Far });
     }
 
+    /// A full link loses most pongs, so the round trips that it shows are slow to follow.
+    pub fn are_late(&self) -> bool {
+        self.missed >= MISSED_MAX
+    }
+
     fn ping(&mut self, cx: &mut Context, peer: NodeId, kind: Kind) {
         // Random, so that no pong can be sent ahead of its ping.
         let number = cx.rng.next_u64();
@@ -96,6 +106,9 @@ impl Pings {
         let at = self.open.iter().position(|(sent, to, ..)| (*sent, *to) == (number, from));
         let Some((.., sent_at, kind)) = at.and_then(|at| self.open.remove(at)) else { return };
         let (sample, usual) = (cx.now.saturating_sub(sent_at), self.trips().far);
+        if sample <= usual + LOOK_EVERY / 2 {
+            self.missed = 0;
+        }
         self.last.truncate(LAST_MAX - 1);
         self.last.push_front((sample.min(SAMPLE_MAX), from));
         if kind == Kind::Check {

@@ -107,7 +107,9 @@ impl Reader {
             Read::Ping(number) => cx.send(from, Read::Pong(number)),
             Read::Pong(number) => {
                 self.pings.handle_pong(cx, from, number);
-                self.board.notices().trips = self.pings.trips();
+                let mut notices = self.board.notices();
+                notices.trips = self.pings.trips();
+                notices.are_pings_late &= self.pings.are_late();
             }
             Read::Poll(poll) => self.intake.handle_poll(cx, (&self.rota, trips), from, poll),
             Read::Polls(all) => unshare(all).for_each(|it| self.dispatch(from, it)),
@@ -163,7 +165,7 @@ impl Reader {
         }
         loop {
             self.cx.deadline = Time::MAX;
-            self.pings.advance(&mut self.cx, &self.rota);
+            self.pings.advance(&mut self.cx, &self.board, &self.rota);
             self.answering.advance(&mut self.cx, &self.board);
             let (trips, held) = (self.pings.trips(), self.board.witness.height());
             let scanner = self.scanner.as_mut().expect("it is taken only while it moves");

@@ -1,0 +1,91 @@
+//! A voter is **drafted** while a quorum needs it, on a link that has no room for the rounds' usual pace.
+//!
+//! It says that it is slow, so that all wait for it. Their repeats would otherwise keep its link full. To try the
+//! usual pace on a link that is still thin would stall the fleet, so it first times some [`ballast`].
+
+use std::time::Duration;
+
+use super::{AWAY_FOR, ERRANDS_ON_END, HEADER_WITHIN, ballast};
+use crate::base::Base;
+use crate::read::LOOK_EVERY;
+use crate::samples::LAPSE_AFTER;
+use crate::{NodeId, Time};
+
+#[derive(Default)]
+pub(crate) struct Draft {
+    until: Time,
+    /// Even the slower pace has filled the link, so it also answers fewer questions.
+    is_sparing: bool,
+    test: Option<Test>,
+    /// When the next test is due.
+    test_at: Time,
+}
+
+/// Ballast that is on its way.
+struct Test {
+    peer: NodeId,
+    step: u32,
+    bytes_left: usize,
+    due_at: Time,
+}
+
+impl Draft {
+    pub fn is_on(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    pub fn is_sparing(&self, now: Time) -> bool {
+        self.is_sparing && self.is_on(now)
+    }
+
+    /// The link has just proved thin.
+    pub(super) fn begin(&mut self, now: Time) {
+        (self.until, self.test_at) = (now + AWAY_FOR / 6, now + LAPSE_AFTER);
+    }
+
+    /// The link may be thin. Ballast from `peer` will show that.
+    pub(super) fn test(&mut self, base: &mut Base, peer: Option<NodeId>) {
+        self.test_at = base.cx.now + LAPSE_AFTER;
+        self.test = peer.map(|peer| Test::begin(base, peer, 1));
+    }
+
+    /// `trip` is the link's quickest round trip of late, and `clear_trip` the same with no queue.
+    pub(super) fn look(&mut self, base: &mut Base, trip: Duration, clear_trip: Duration) {
+        let (roster, now) = (&base.cx.roster, base.cx.now);
+        let is_bare = base.peers.absent.len() + roster.quorum() >= roster.voters().len();
+        let is_full = trip > clear_trip + LOOK_EVERY + base.pace.crowding();
+        let has_failed = self.test.take_if(|it| now > it.due_at).is_some();
+        if if self.is_on(now) { base.needs_slow() } else { has_failed } {
+            self.until = now + AWAY_FOR / 6;
+        }
+        self.is_sparing = self.is_on(now) && (self.is_sparing || is_full || trip > HEADER_WITHIN);
+        if (self.is_on(now) || (is_bare && is_full)) && now >= self.test_at {
+            let fit = base.cx.others().filter(|id| !base.peers.is_passed_over(*id, now));
+            let peer = base.pick_peer(Vec::from_iter(fit).into_iter());
+            self.test(base, peer);
+        }
+    }
+
+    pub(super) fn note_ballast(&mut self, base: &mut Base, from: NodeId) {
+        let now = base.cx.now;
+        let Some(test) = self.test.as_mut().filter(|it| it.peer == from && now <= it.due_at) else {
+            return;
+        };
+        test.bytes_left = test.bytes_left.saturating_sub(ballast::CONTENT.len());
+        match (test.bytes_left, test.step + 1) {
+            (0, ERRANDS_ON_END) => *self = Self { test_at: now + AWAY_FOR / 6, ..Self::default() },
+            (0, step) => *test = Test::begin(base, from, step),
+            _ => {}
+        }
+    }
+}
+
+impl Test {
+    fn begin(base: &mut Base, peer: NodeId, step: u32) -> Self {
+        let bytes_left = ballast::bytes_to_show(step);
+        base.cx.send(peer, ballast::ask(0, bytes_left));
+        // The round trip may still be that of a queue which has drained since.
+        let trip = base.pace.trips.far.max(base.pace.trips.least).min(HEADER_WITHIN * 2 / 3);
+        Self { peer, step, bytes_left, due_at: base.cx.now + trip * step + LOOK_EVERY * 3 / 4 }
+    }
+}
