@@ -49,6 +49,11 @@ pub trait Machine {
         0
     }
 
+    /// When its view was last known to be the newest.
+    fn fresh_at(&self) -> Option<Time> {
+        None
+    }
+
     /// Whether a further update would only replace one that is not to be signed yet. If so, it need
     /// not be handled until just before the next [`Machine::advance`].
     fn can_updates_wait(&self) -> bool {

@@ -100,6 +100,12 @@ impl Kernel {
         self.effects.push_back(Effect::Advanced { snapshot, may_show });
     }
 
+    /// When the last poll was sent for which the snapshot is fresh.
+    pub fn fresh_at(&self) -> Option<Time> {
+        let (polls, height) = (self.witness.answered_polls(), self.snapshot().height());
+        polls.0.iter().rfind(|(_, from)| **from <= height).map(|(at, _)| *at)
+    }
+
     /// Whether watches are kept from the snapshot only because no poll has dated it.
     pub fn awaits_date(&self) -> bool {
         !self.dating.is_shown && self.is_past_earlier_lives(self.snapshot())

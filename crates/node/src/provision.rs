@@ -150,7 +150,8 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         }
         Err(RestartError::Begun) => return Ok(false),
         Err(RestartError::Later(slots)) => &format!(
-            "it holds updates of {} slot(s) that the restart lacks, such as {:?}. Start its node. \
+            "it holds updates of {} slot(s) that the restart lacks, such as {:?}. Stop every site \
+             that has begun, or this node would follow them and drop those updates. Then start it. \
              If the fleet then serves under its old roster, `roster withdraw` calls the restart \
              off. If it is down, salvage this node too, and sign a second restart from all the \
              files. To give those updates up, move its data/ away",

@@ -274,6 +274,10 @@ impl Machine for Site {
         self.node.base.kernel.signed_seq()
     }
 
+    fn fresh_at(&self) -> Option<Time> {
+        self.node.base.kernel.fresh_at()
+    }
+
     fn hold_updates(&mut self, are_held: bool) {
         self.node.base.kernel.hold_updates(are_held);
     }

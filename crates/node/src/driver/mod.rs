@@ -130,7 +130,9 @@ impl<P: Machine> Driver<P> {
 
     fn report(&mut self, now: Time) {
         let mut status = self.core.status(now);
-        status.quorum_heard_ago.inspect(|ago| self.greeter.note_quorum(*ago, status.round_trip));
+        if let Some(at) = self.core.fresh_at() {
+            self.greeter.note_fresh(now.saturating_sub(at), status.round_trip);
+        }
         self.survey_a_loner(now);
         self.surveys.complete(&mut status);
         self.remind_of_evidence(now, &status.equivocations);
@@ -297,6 +299,10 @@ impl<P: Machine> Driver<P> {
             .skip(listed.max(self.log_is_past) as usize)
             .flat_map(|it| &it.change.edits);
         if edits.any(|edit| matches!(edit, Edit::Restart { .. })) {
+            tracing::warn!(
+                "the fleet was restarted without this node, which drops any update that the \
+                 restart lacks: its old log stays in data/log.before-restart"
+            );
             self.store.keep_before_restart();
         }
         if number < listed {

@@ -187,10 +187,10 @@ impl Twins {
         self.is_displaced = true;
     }
 
-    /// A quorum last answered so long `ago`, and peers are that `round_trip` away.
-    pub fn note_quorum(&mut self, ago: Duration, round_trip: Duration) {
+    /// Its view was the newest so long `ago`, and peers are that `round_trip` away.
+    pub fn note_fresh(&mut self, ago: Duration, round_trip: Duration) {
         let now = self.clock.now();
-        self.absence.note_quorum(now, now.saturating_sub(ago), probation_at(round_trip));
+        self.absence.note_fresh(now.saturating_sub(ago), probation_at(round_trip));
     }
 
     pub fn has_rival(&self) -> bool {
@@ -365,7 +365,7 @@ mod tests {
         let names_it = |is_away: bool| {
             let (mut peer, mut original) = (process(0, 60), process(1, 60));
             let probation = if is_away { Duration::ZERO } else { Duration::from_secs(3600) };
-            original.absence.note_quorum(Duration::ZERO, Duration::ZERO, probation);
+            original.absence.note_fresh(Duration::ZERO, probation);
             meet(&mut peer, &mut process(1, 0));
             meet(&mut peer, &mut original);
             original.cards_for(0)[0].face.other != Life::default()

@@ -7,26 +7,22 @@ use std::time::Duration;
 
 use stillframe_core::Time;
 
-use super::{PROBATION, PROBATION_MAX};
+use super::PROBATION_MAX;
 
 #[derive(Default)]
 pub(super) struct Absence {
-    /// No standby can have signed by then, to go by when a quorum last answered this process.
+    /// No standby can have signed by then, to go by when this process last had the newest view.
     present_until: Option<Time>,
     wary_until: Time,
 }
 
 impl Absence {
-    /// A quorum answered at `heard_at`, and a standby waits for `probation`.
-    pub fn note_quorum(&mut self, now: Time, heard_at: Time, probation: Duration) {
-        if now < heard_at + probation && self.is_absent(now) {
-            // It has yet to fetch the newest view.
-            self.wary_until = now + PROBATION;
-        }
-        self.present_until = Some(heard_at + probation);
+    /// Its view was the newest `at` that time, and a standby waits for `probation`.
+    pub fn note_fresh(&mut self, at: Time, probation: Duration) {
+        self.present_until = Some(at + probation);
     }
 
-    /// It waits for a quorum only so long, since there may be none until one of the two has stopped.
+    /// It waits for the newest view only so long, since there may be none until one of the two has stopped.
     pub fn note_new_life(&mut self, now: Time) {
         if self.is_absent(now) {
             self.wary_until = now + PROBATION_MAX;
@@ -38,6 +34,6 @@ impl Absence {
     }
 
     pub fn is_wary(&self, now: Time) -> bool {
-        now < self.wary_until
+        self.is_absent(now) && now < self.wary_until
     }
 }
