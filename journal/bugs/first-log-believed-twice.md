@@ -59,6 +59,7 @@ Nothing removes that file, so the users need not be the same. `up` permits nothi
 **Not used.** Believing a log of 0.2.0 whose date is of this boot: 0.2.0 may have run on a copy since. Naming `/dev/shm` by its device: the numbers are used again.
 
 **What cannot be told.** A whole machine that is rolled back with its memory. It is an old disk like any image: up to f do no harm, and [more are beyond any node's knowledge](earlier-roster-serves.md).
+Its process has the state of one that was only paused, which must go on (`known_issue_a_machine_that_is_rolled_back_with_its_memory_stays_ready`).
 
 ## The log that `roster begin` of 0.2.0 made
 
@@ -70,4 +71,7 @@ The write that converts the log adds that record, or a second start would believ
 
 **Tests.** `a_restart_that_an_earlier_release_began_takes_the_operators_word` and `a_restart_in_which_an_earlier_release_has_voted_needs_no_word`, on logs that a build of d7c570a made.
 
-**Cost.** One command, only where over f sites were upgraded between `begin` and their first vote. A log that 0.3.0 has converted already can no longer be told.
+**Cost.** One command, only where over f sites were upgraded between `begin` and their first vote.
+
+A log that 0.3.0 has converted has format 4, and looks like that release's own checkpoint before its first vote. Both now count as empty (`a_log_that_begins_a_restart_is_unused_although_an_earlier_release_has_converted_it`, which relabels the real log of 0.2.0: no build of 0.3.0 was run).
+If over f sites were upgraded from 0.3.0 between their start under a restart and their first vote, the fleet needs a second restart.

@@ -23,7 +23,7 @@ use stillframe_core::handover::unused_restart;
 use stillframe_core::io::Write;
 use stillframe_core::{Node, Roster};
 use stillframe_kernel::Kernel;
-use stillframe_store::format::{GAPLESS_VERSION, Identity, Recovered};
+use stillframe_store::format::{ANCHORLESS_VERSION, GAPLESS_VERSION, Identity, Recovered};
 use stillframe_store::{Found, Locked, Log};
 
 use crate::refuge::Refuge;
@@ -54,9 +54,10 @@ pub fn unused_under(roster: Digest) -> Vec<u8> {
 }
 
 /// Adds that record to a log that `roster begin` of release 0.2.0 may have made, which wrote none.
-/// Only its format tells such a log from a checkpoint of a later release's node.
+/// Release 0.3.0 may have converted it, and its own checkpoints look the same until its first vote.
 pub fn mark_if_unused(found: &mut Recovered) {
-    if found.version == GAPLESS_VERSION {
+    let is_old = [GAPLESS_VERSION, ANCHORLESS_VERSION].contains(&found.version);
+    if is_old && Unused::of(&found.records).is_none() {
         found.records.extend(unused_restart(found.records.clone()).map(unused_under));
     }
 }
@@ -283,4 +284,16 @@ impl Usage {
             Err(error) => Err(error).context(format!("cannot read {}", path.display())),
         }
     }
+}
+
+#[test]
+fn a_log_that_begins_a_restart_is_unused_although_an_earlier_release_has_converted_it() {
+    let is_unused = |fixture| {
+        let path = format!("../../tests/fixtures/disk-3-{fixture}/node-0/data/log");
+        let found = stillframe_store::format::recover(&fs::read(path).unwrap()).unwrap();
+        let mut found = Recovered { version: ANCHORLESS_VERSION, ..found };
+        mark_if_unused(&mut found);
+        Unused::of(&found.records).is_some()
+    };
+    assert_eq!(["begun", "restarted"].map(is_unused), [true, false]);
 }

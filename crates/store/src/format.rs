@@ -40,7 +40,7 @@ const MAGIC: &[u8; 12] = b"stillframe\0\n";
 
 /// Every version keeps the header's layout, so that a newer file is never mistaken for damage.
 pub const VERSION: u32 = 5;
-const ANCHORLESS_VERSION: u32 = 4;
+pub const ANCHORLESS_VERSION: u32 = 4;
 pub const GAPLESS_VERSION: u32 = 3;
 const UNSTAMPED_VERSION: u32 = 2;
 
