@@ -19,20 +19,14 @@ The host was busier during the first pair. In the other two, acknowledgments tak
 
 Model testers read most of the changed tests. What they found weaker was restored, and nobody has read the restored tests. These gaps remain:
 
-- `Owner::shown_in` asks whether an entry is the slot's newest. The models of twins now pass without that clause, so `scripts/weaken` no longer has a line for it. It is either needless or untested.
 - The simulator ignores `Output::Displaced`.
-- The exhaustive model of doubts never weighs answers, so that rule rests on single cases.
-- The model of a light site that signs with no fresh poll has no restart. With one it did not end in three minutes.
 
 ## Leads, from reading only
 
 - If a broker refuses subscriptions to single topics, the bridge may never empty a cleared one.
 - The example agent's give-back after `unsure` raises on 404 or 409.
 - In a host list, `Err:502` becomes a host and a port, and a heading of `# host,port` turns ports into regions. A line that only gets a note does not stop `apply --retire`.
-- `roster begin` tells a refused site to start its node. If a quorum has begun, that node follows the restart and drops its later updates.
 - If removing an old anchor fails during a checkpoint, an intact log may count as a copy.
 - A refusal that waits for a fresh roster can take three quarters of a timeout, and the operation then gets a whole one.
-- A demoted voter does not read its evidence once it runs as a guest.
-- A displaced original that signs before it meets its standby may make both exit.
 - Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
 - A repeat with a short timeout may make a patient call for the same claim end as `contested`.

@@ -41,3 +41,8 @@ A node that only answered scans may have no proof. Nor has one that was restarte
 **Wrong guess.** The first version read the process's own entries after it had moved them away, and accused a member that had only been cut off. Every search and seed now fails if a correct member makes the report.
 
 **Tests.** `overruns` among the kernel's cases and among the traces.
+
+## Why the rest stays open
+
+- **The wait.** A member that is fed every round hears just what a correct one hears whose first poll is slow, and an earlier life may have voted even in the first round. So only a wait at every member closes it. No node would then be ready for 6 s after each change, to guard against a second fault after a restored quorum (`known_issue_a_member_that_is_fed_every_round_does_not_settle_again`).
+- **The alert.** A disk that served after its restore is the same as a backup that was made just after the same service, while the roster still held. Only the hand-over's view could tell them apart, and nobody keeps that for good. A scan leaves no trace even there. An alert on every such disk would accuse each plain restore (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`).

@@ -50,3 +50,8 @@ A watch and the overview begin up to 1.3 s later after a start, and pause while 
 
 **Not used.** A mark in the log: a second restore, or an empty disk, takes it along. Sparing a new fleet: a site that starts a moment late sees rounds that an earlier life of its own may have voted in.
 Dating a view by a later one that covers it, which was the fourth corner.
+
+## A pause that no clock counts
+
+This stays open (`known_issue_a_pause_that_no_clock_counts_dates_a_forgotten_vote`). The owner sees the messages and the times of a quick, faultless round, in which it must acknowledge.
+A poll after every certificate would close it for updates, and was tried above: it stalls slow links. A scan would need a poll after its view's certificate too, which a busy fleet overtakes each time.

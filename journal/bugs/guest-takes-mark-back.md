@@ -13,3 +13,5 @@ If none takes it, the guest warns, shows the mark all the same, and tries again 
 **Tests.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`, and the three that follow it.
 
 **Cost.** One synced write for each answer that brings a new proof.
+
+**Left.** A guest that can write nowhere starts as a new one, and no certificate covers marks, so a gateway can withhold them (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). Asking a quorum for marks at each start was not built, and would miss a proof that only a liar had shown.

@@ -26,3 +26,14 @@ run. An update with no ticket is given one as it arrives. Answers to overlapping
 
 At first the Rust client sent each update as soon as it had its ticket. The slot was right, but `update --lines` could print a lower seq after a higher one, since an
 overtaken line is answered last. Its updates now also leave in order. Each runs as a task, so that a future which is polled once and then left holds up no other.
+
+## An update with no ticket
+
+This stays open (`late_update_replaces_newer_one`). A request that was held up has the same bytes, and arrives at the same time, as one that was just begun. The API promises that the second kind takes effect. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Date a request by its connection | Pools and proxies open connections long before they use them, so new updates would be superseded or refused |
+| Drop a request whose client has closed | The close can come after the request, and a proxy may never pass it on |
+| TCP's timestamps | A segment that is sent again has a new one |
+| Require a ticket | The plain `PUT` is part of the API |

@@ -13,3 +13,6 @@
 **Test.** `a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen`.
 
 **Cost.** A pairing for each such seal. If no further disk survives, the view is still a mix.
+
+**Why that stays open.** The earlier value is gone, and the later one is on a surviving disk, which R16 promises to keep. A view either drops the later one, or has it without the earlier.
+Writing every value whole at every voter would prevent it, at the wear that R15 exists to avoid. `restart_keeps_effect_without_cause` is expected to fail.

@@ -32,3 +32,4 @@ If neither is enough, as after a fleet has shrunk, copy a member's `roster.proof
 - The digest in the topic, with the old topic as a second try. A false certificate would cost two pairings, and no one could tell an old one from a new one without a pairing.
 - Refusing every old certificate as an entrance. A fleet that was killed in mid-change may need the member that lags to make its first new one.
 - Naming the first roster. A cluster has only one, and operators who edit its addresses by hand keep their `data/` today, as the fixtures' tests do.
+- Refusing old proofs in `verify`. Such a proof has the same bytes whichever rival was in force, so it passes with both files or with neither, and saved proofs must go on passing. Its values are still a quorum's (`known_issue_an_unnamed_certificate_is_valid_under_a_rival`).

@@ -19,3 +19,6 @@ A checkpoint falls due by the blocks that records take, or small ones would make
 
 **Cost.** The format, so there is no going back to 0.2.0 on the same data. Checkpoints come sooner where records are small. A disk that spoils more
 than 4 KiB around a write can still damage a log.
+
+**Why that stays open.** A flash card can spoil an erase block of several MiB, and chooses for itself which sectors share one. So no gap and no second file on that disk is sure to be apart.
+The damage is always noticed, and up to f such sites repair themselves. `power_cut_spoils_synced_blocks` is expected to fail.

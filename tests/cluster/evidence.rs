@@ -15,9 +15,14 @@ const LIAR: usize = 3;
 
 /// Two entries for the liar's slot, signed with the key of `signer`.
 pub fn two_values(cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Vec<u8> {
+    two_values_at(6, cluster, signer, values)
+}
+
+fn two_values_at(seq: u64, cluster: &Cluster, signer: usize, values: [&'static str; 2]) -> Vec<u8> {
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
     let keys = keys::read_secret(&Folder::of(cluster.dir.path(), signer).secret_key()).unwrap();
-    let sign = |value: &'static str| Published::sign(&roster, &keys, LIAR as u16, 6, value.into());
+    let sign =
+        |value: &'static str| Published::sign(&roster, &keys, LIAR as u16, seq, value.into());
     let [first, second] = values.map(|value| sign(value).signed_entry());
     encode(&Equivocation(first, second))
 }
@@ -212,6 +217,13 @@ async fn a_guest_keeps_a_mark_that_it_saved_as_a_voter() {
     guest_keeps_a_mark("true", "cd node-4; mkdir -p data; mv evidence data").await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "the guest has lost the mark")]
+async fn known_issue_a_guest_that_can_write_nowhere_loses_a_mark() {
+    let mounts = "mount -t tmpfs -o ro none /var/tmp && mount -o bind,ro node-4 node-4";
+    guest_keeps_a_mark(mounts, "true").await;
+}
+
 /// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.
 async fn guest_keeps_a_mark(mounts: &str, meddling: &str) {
     const OBSERVER: usize = 4;
@@ -226,7 +238,11 @@ async fn guest_keeps_a_mark(mounts: &str, meddling: &str) {
         cluster.nodes[OBSERVER] = Some(cluster.spawn_after(mounts, "node --dir node-4"));
         cluster.start_all().await;
         let client = cluster.client(OBSERVER);
-        until("it shows the mark", async || marked(&client.scan().await.unwrap()) == [LIAR]).await;
+        let is_marked = async || marked(&client.scan().await.unwrap()) == [LIAR];
+        if !evidence.is_empty() {
+            until("it shows the mark", is_marked).await;
+        }
+        assert!(is_marked().await, "the guest has lost the mark");
         cluster.blackout();
     }
 }
@@ -239,4 +255,14 @@ async fn a_voter_keeps_a_mark_that_it_saved_as_a_guest() {
     fs::write(cluster.folder(0).join("evidence"), proof).unwrap();
     cluster.start_all().await;
     assert_eq!(marked(&cluster.client(0).scan().await.unwrap()), [LIAR]);
+}
+
+#[tokio::test]
+async fn a_voter_stops_at_a_proof_against_its_own_key() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.kill(0);
+    let proof = hex::encode(two_values_at(1 << 20, &cluster, LIAR, ["a", "b"]));
+    fs::write(cluster.folder(0).join("data/evidence"), proof).unwrap();
+    cluster.start(0);
+    assert_eq!(cluster.nodes[LIAR].take().unwrap().exit().await.code(), Some(4));
 }

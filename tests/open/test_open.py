@@ -60,7 +60,10 @@ def test_each_script_has_a_state() -> None:
 
 def test_the_known_issues_name_just_the_expected_failures() -> None:
     expected = {name for name, state in STATES.items() if state != "fixed"}
-    for file in REPO.glob("crates/*/tests/**/*.rs"):
+    for file in [
+        *REPO.glob("crates/*/tests/**/*.rs"),
+        *REPO.glob("tests/cluster/*.rs"),
+    ]:
         for name in re.findall(
             r"#\[should_panic.*\s+(?:async )?fn (\w+)", file.read_text()
         ):

@@ -10,7 +10,7 @@ use stillframe_client::{Client, FloorKeeping, Slot, View};
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
-use stillframe_core::{RequestId, Snapshot, Status};
+use stillframe_core::{RequestId, Roster, Snapshot, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -42,9 +42,17 @@ impl Served {
     }
 
     async fn at(address: SocketAddr, slots: usize, settings: Settings) -> Self {
-        let roster = roster(slots);
+        Self::of(0, roster(slots), address, settings).await
+    }
+
+    pub async fn of(
+        slot: u16,
+        roster: Arc<Roster>,
+        address: SocketAddr,
+        settings: Settings,
+    ) -> Self {
         let genesis = Snapshot::genesis(&roster);
-        let (handle, inbox) = channel(0, roster, || "up 1\n".into());
+        let (handle, inbox) = channel(slot, roster, || "up 1\n".into());
         let listener = TcpListener::bind(address).await.unwrap();
         let address = listener.local_addr().unwrap();
         let server = tokio::spawn(serve(listener, handle, settings));

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use stillframe_api::Command;
 use stillframe_client::FloorKeeping;
 use stillframe_client::pools::Claim;
-use stillframe_core::Snapshot;
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
+use stillframe_core::roster::{GuestEdit, Limits};
+use stillframe_core::{Roster, Snapshot};
 
 use crate::fixture::{Served, healthy};
 use crate::snapshots::{after, in_second_roster, second_roster};
@@ -62,4 +64,48 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
         (status, answer) = call => assert_ne!(status, 200, "{answer}"),
         never = driver => never,
     }
+}
+
+/// Whether the site in that slot tells of a grant, if only so many of its entries are saved.
+async fn is_granted_on(slot: u16, mut entries: usize, timeout_ms: u32) -> bool {
+    let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
+    let first =
+        Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
+    let change = first.propose(vec![Terms::new("line", 10, 6).into()]);
+    let roster = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
+    let address = ([127, 0, 0, 1], 0).into();
+    let mut node = Served::of(slot, roster.into(), address, Default::default()).await;
+    let mut view = after(&node.genesis, []);
+
+    let head = format!("POST /v1/reserve?timeout_ms={timeout_ms}");
+    let body = br#"{"pool": "line", "period": 1, "amount": 1}"#;
+    let call = crate::fixture::ask(node.address, &head, body);
+    let driver = async {
+        loop {
+            match node.inbox.recv().await.unwrap() {
+                Command::Scan { request } | Command::Choose { request, .. } => {
+                    node.inbox.scanned(request, view.clone())
+                }
+                Command::Update { request, value } if entries > 0 => {
+                    // The claims follow the roster's number.
+                    let body = Body { claims: &Body::of(&value).claims[4..], ..Body::of(b"") };
+                    (view, entries) = (after(&view, [(slot.into(), body.encode())]), entries - 1);
+                    node.inbox.updated(request, view.round(), false, view.clone());
+                }
+                Command::Status { request } => node.inbox.status(request, healthy()),
+                _ => {}
+            }
+        }
+    };
+    tokio::select! {
+        (_, answer) = call => answer["granted"] == true,
+        never = driver => never,
+    }
+}
+
+#[tokio::test]
+async fn a_grant_takes_one_saved_entry_at_a_voter_and_two_at_a_light_site() {
+    assert!(is_granted_on(0, 1, 30_000).await);
+    assert!(!is_granted_on(4, 1, 500).await);
+    assert!(is_granted_on(4, 2, 30_000).await);
 }

@@ -460,12 +460,9 @@ impl Guest {
     }
 
     fn plan_update(&mut self, now: Time) {
-        let (Some(gap), Some(floor)) = (self.roster().light_gap(self.me), self.kernel.floor())
-        else {
-            return;
-        };
+        let Some(gap) = self.kernel.floor().and(self.roster().light_gap(self.me)) else { return };
         let round = self.kernel.height().round;
-        if round + 1 >= floor && !std::mem::replace(&mut self.has_rejoined, true) {
+        if self.kernel.is_past_earlier_lives() && !std::mem::replace(&mut self.has_rejoined, true) {
             self.outputs.push_back(GuestOutput::Rejoined(round));
         }
         if self.has_rejoined && (!self.kernel.has_updates() || self.is_convicted()) {

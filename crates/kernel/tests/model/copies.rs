@@ -63,3 +63,16 @@ fn a_copy_that_has_caught_up_is_sound() {
     assert_eq!(member.kernel.standing(), Standing::Voting);
     assert!(member.saved_and_restarted().can_muster());
 }
+
+#[test]
+fn a_member_has_recovered_only_once_its_disk_says_so() {
+    let (mut member, view) = (copy(), crate::refusals::view_of(&[]));
+    member.hear_from_the_rest(true);
+    member.adopt(crate::refusals::ballot_for(8, &view, None), &view);
+    assert_eq!(
+        (member.kernel.standing(), member.kernel.has_recovered()),
+        (Standing::Voting, false)
+    );
+    member.flush();
+    assert!(member.kernel.has_recovered());
+}

@@ -236,3 +236,32 @@ fn a_member_that_holds_a_bid_settles_only_after_the_next_rosters_first_certifica
     member.adopt(ballot, &member.kernel.joined_view());
     assert!(settles(&mut member));
 }
+
+#[test]
+#[should_panic(expected = "P1: an update that was passed over was acknowledged")]
+fn known_issue_a_pause_that_no_clock_counts_dates_a_forgotten_vote() {
+    let (mut node, view) = Node::after_signing();
+    let mut others = [1, 2, LIAR].map(|slot| Member::voting(slot, 4));
+    others[0] = others[0].restart_on(others[0].disk.clone());
+    muster(&mut others);
+    catch_up(&mut others, Time::ZERO);
+    assert!(others[0].kernel.has_settled(HOUR));
+    // The owner's clock has stood still for that hour.
+    node.adopt(&view, Duration::ZERO);
+    assert_eq!(node.outlets(), [], "P1: an update that was passed over was acknowledged");
+}
+
+#[test]
+#[should_panic(expected = "R17: it has forgotten a vote, and does not count among the f")]
+fn known_issue_a_machine_that_is_rolled_back_with_its_memory_stays_ready() {
+    let mut member = Member::voting(OWNER, 4);
+    member.kernel.advance_settling(Time::ZERO);
+    let image = member.clone();
+    member.kernel.vote().unwrap();
+    member.flush();
+    assert!(image.kernel.voted() < member.kernel.voted());
+    assert!(
+        !image.kernel.has_settled(HOUR),
+        "R17: it has forgotten a vote, and does not count among the f"
+    );
+}

@@ -109,3 +109,59 @@ fn answers_to_its_inquiry_end_a_doubt_with_no_handshake() {
     assert!(!stays_in_doubt(&[4, 5], &without, true));
     assert!(stays_in_doubt(&[4, 5], &[without[0], without[1], with_bids[2]], true), "H6");
 }
+
+/// Whether `later` can have a certificate, if any f of its members lie. `bids` has what each has answered
+/// under the first roster: whether it held a bid.
+fn may_be_in_force_after(
+    later: &Roster,
+    said: [Option<Progress>; MEMBERS],
+    bids: [Option<bool>; MEMBERS],
+) -> bool {
+    let mut faulty = (0..1u8 << MEMBERS).filter(|it| it.count_ones() as usize == later.faults());
+    faulty.any(|faulty| {
+        let has_quorum = |roster: &Roster, may_have: &dyn Fn(usize) -> bool| {
+            let counts = |id: &NodeId| faulty >> id & 1 == 1 || may_have((*id).into());
+            roster.voters().iter().filter(counts).count() >= roster.quorum()
+        };
+        let may_reach = |id: usize, step| said[id].is_none_or(|it| it >= step);
+        let entered = Progress::entered(later.number());
+        has_quorum(world::roster(0), &|id| bids[id] != Some(false))
+            && has_quorum(world::roster(0), &|id| may_reach(id, Progress::closed(0)))
+            && has_quorum(later, &|id| bids[id].is_none() && may_reach(id, entered))
+    })
+}
+
+#[test]
+fn no_mix_of_words_and_answers_ends_a_doubt_while_a_later_roster_can_be_in_force() {
+    let words = [Progress::default(), Progress::closed(0), Progress::entered(1)];
+    for added in [&[][..], &[4], &[4, 5]] {
+        let later = grown(world::roster(0), added);
+        let start =
+            world::open(&later.clone().into(), OWNER, Member::born(0, OWNER).disk.1.clone());
+        let mut ended_by_answers = 0;
+        for mut mix in 0..3usize.pow(4) * 4usize.pow(later.slots() as u32 - 1) {
+            let mut pick = |count: usize| {
+                let picked = mix % count;
+                mix /= count;
+                picked
+            };
+            let (mut kernel, mut said, mut bids) = (start.fork(), [None; MEMBERS], [None; MEMBERS]);
+            said[0] = Some(words[0]);
+            for (word, member) in said.iter_mut().zip(&later.listing().members).skip(1) {
+                *word = words.get(pick(4)).copied();
+                word.inspect(|progress| kernel.hear_progress(member.keys.signing, *progress));
+            }
+            let nonce = kernel.inquiry().unwrap().0;
+            for (from, bid) in (0..4).zip(&mut bids) {
+                *bid = [None, Some(false), Some(true)][pick(3)];
+                bid.inspect(|it| kernel.handle_answer(from, answer(from, nonce, *it)));
+            }
+            kernel.weigh_doubt();
+            if !kernel.is_in_doubt() {
+                assert!(!may_be_in_force_after(&later, said, bids), "H6: after {said:?}, {bids:?}");
+                ended_by_answers += usize::from(may_be_in_force(&later, said));
+            }
+        }
+        assert!(ended_by_answers > 0);
+    }
+}

@@ -24,6 +24,9 @@ struct Left {
     updates: u8,
     restarts: u8,
     sleeps: u8,
+    /// If this is set, it restarts only once it has signed so many entries. It may then poll, see a
+    /// round and sign once more.
+    first_life: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,6 +133,10 @@ impl State {
             }
             Step::Restart => {
                 spend(&mut record.left.restarts)?;
+                if let Some(entries) = record.left.first_life {
+                    (record.signed.len() == entries).then_some(())?;
+                    record.left = Left { rounds: 1, polls: 1, updates: 1, ..record.left };
+                }
                 *guest = hosts::start_guest(record.left.restarts + 1);
                 (record.scans, record.answers, record.seen, record.has_unsigned) =
                     Default::default();
@@ -215,6 +222,12 @@ fn a_light_site_that_restarts_never_signs_a_seq_again() {
 fn a_light_site_goes_on_to_sign_with_no_fresh_poll() {
     let left = Left { rounds: 3, polls: 2, updates: 3, ..Left::default() };
     assert_eq!(search(left).0, 3);
+}
+
+#[test]
+fn an_entry_that_was_signed_with_no_fresh_poll_is_below_the_next_lifes_floor() {
+    let left = Left { rounds: 3, polls: 2, updates: 3, ..Left::default() };
+    assert_eq!(search(Left { restarts: 1, first_life: Some(3), ..left }).0, 4);
 }
 
 #[test]

@@ -211,3 +211,20 @@ fn held_updates_are_not_signed() {
         assert_eq!(kernel.sign_update(world::NOW).is_none(), are_held);
     }
 }
+
+/// Release 0.2.0 made such certificates, and `stillframe verify` must go on passing them.
+#[test]
+#[should_panic(expected = "H9: it is valid under a rival")]
+fn known_issue_an_unnamed_certificate_is_valid_under_a_rival() {
+    let [real, rival, _] = world::rivals();
+    let view = crate::refusals::view_of(&[]);
+    let ballot = stillframe_kernel::lattice::Ballot::new(
+        real.first_round() + 1,
+        view.hash(),
+        view.weight(),
+        None,
+    );
+    let certificate = crate::hosts::certificate(&real, ballot, &[0, 1, 2]);
+    assert!(certificate.is_valid(&real));
+    assert!(!certificate.is_valid(&rival), "H9: it is valid under a rival");
+}

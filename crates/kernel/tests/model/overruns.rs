@@ -148,3 +148,32 @@ fn a_vote_that_the_process_did_not_cast_shows_it() {
         .unwrap();
     assert_eq!((member.kernel.served_past_end(), member.kernel.may_vote()), (Some(0), false));
 }
+
+/// An earlier life may have voted in the round that follows.
+#[test]
+#[should_panic(expected = "R17: it has not waited")]
+fn known_issue_a_member_that_is_fed_every_round_does_not_settle_again() {
+    let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
+    let now = std::time::Duration::from_secs(60);
+    member.kernel.advance_settling(world::NOW);
+    member.enter(&entrance());
+    (1..=9).for_each(|count| member.adopt(ballot(count, &view), &view));
+    assert!(member.poll(ballot(9, &view).height()));
+    member.kernel.advance_settling(now);
+    assert!(!member.kernel.has_settled(now), "R17: it has not waited");
+}
+
+#[test]
+#[should_panic(expected = "H12: it raised no alert")]
+fn known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service() {
+    let mut member = Member::voting(OWNER, 4);
+    let lost = view_of(&[member.sign(1).unwrap()]);
+    member.adopt(ballot_for(5, &lost, None), &lost);
+    member.kernel.save_state();
+    member.flush();
+    let mut member = member.restart_on(member.disk.clone());
+    member.enter(&entrance());
+    let view = view_with(&[entry(OWNER, seq_of(round(1)), 9)]);
+    member.adopt(ballot(9, &view), &view);
+    assert_eq!(member.kernel.served_past_end(), Some(0), "H12: it raised no alert");
+}

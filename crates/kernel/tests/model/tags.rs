@@ -149,3 +149,28 @@ fn a_tag_counts_only_under_its_roster_and_the_key_that_is_listed() {
     assert!(takes_tag((&rekeyed, &new), LIAR, &rekeyed));
     assert!(!takes_tag((&rekeyed, old), LIAR, &rekeyed));
 }
+
+#[test]
+#[should_panic(expected = "it vouched for an entry with no good signature")]
+fn known_issue_a_liars_own_entry_needs_no_good_signature() {
+    let (hosts, mut guest) = serving();
+    let (entry, tags) = sign(&hosts, &mut guest, "value");
+    let unsigned = Published { signature: [1; 64], ..entry };
+    assert!(
+        !vouches(&hosts, 0, unsigned, tags[0]),
+        "it vouched for an entry with no good signature"
+    );
+}
+
+#[test]
+#[should_panic(expected = "G5: a light site wrote past its rate")]
+fn known_issue_a_lying_cutter_lets_a_light_site_past_its_rate() {
+    let cut_one_more = |hosts: Hosts, _| {
+        let seq = stillframe_kernel::lattice::seq_of(hosts.top().round() + 1);
+        let held = Held::new(Published::sign(&ROSTER, &KEYS, LIGHT, seq, "value".into())).unwrap();
+        hosts.after_round(Some(&held), LIAR)
+    };
+    // No time passes.
+    let after = (0..20).try_fold(serving().0, cut_one_more);
+    assert!(after.is_none(), "G5: a light site wrote past its rate");
+}

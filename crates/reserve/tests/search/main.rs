@@ -1,5 +1,6 @@
 //! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
+mod known_issues;
 mod lists;
 mod orders;
 mod receipts;

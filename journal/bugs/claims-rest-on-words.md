@@ -1,0 +1,20 @@
+# Three wrong counts that no view can tell from right ones
+
+**Found by** reading. Each has an expected failure in `crates/reserve/tests/search/known_issues.rs`. The options below were weighed, and not built.
+
+A site that has just started has only the roster and a fresh view. So it counts alike in any two histories that end in the same roster and view.
+
+| Wrong count | The history that looks the same, where that count is right |
+|---|---|
+| A thief gives back a sold claim | The owner gives it back, with the same key and the same bytes |
+| Too early a `--free-from` frees what a thief hid, or what a dropped period held at an earlier rating | The site had sold nothing there, and the operator's word is true |
+| A liar keeps back a rating that was lowered | A correct site sold that much before the change, and the operator named too early a period. [Capping it oversold](../reservations.md) |
+
+| Option | Why not |
+|---|---|
+| Refuse a `--free-from` in which other sites have sold | The word is only about the sites concerned, so that refuses true ones |
+| Refuse one that the site's own list contradicts | Listed claims count anyway, and a thief has emptied the list |
+| Count a dropped period at the highest rating for good | No change could then free the periods that a faulty site had dropped |
+| Remember the claims of earlier views | A thief's give-back still looks like the owner's, and guests and new disks remember nothing |
+
+A wrong word can be made harmless from then on, by lowering the limit to 0 and raising it again from the right period. The manual now says so.
