@@ -12,7 +12,7 @@ from harness.steps import CONTROL, Verdict, need, run
 
 
 def case() -> Verdict:
-    word = "TBD" if CONTROL else "offen"
+    word = "tbd" if CONTROL else "offen"
     Path("hosts.csv").write_text(f"host\nquay\nmill\n{word}\ndepot\nfarm\n")
     done = run(PROGRAM, "init", "--dir", FOLDER, "--hosts=hosts.csv")
     need(done.returncode == 0 or word in done.stderr, "`init` reads the list")
