@@ -40,7 +40,7 @@ impl Message {
                 true => DecodeError::UnknownKind,
                 false => DecodeError::Malformed(error),
             })?;
-        if let Self::Handover(note) = &message
+        if let Self::Handover(note) = Self::bare(&message)
             && matches!(**note, Note::Met(..) | Note::Shown(..))
         {
             return Err(DecodeError::Malformed(std::io::Error::other(
@@ -69,7 +69,7 @@ fn is_of_unknown_kind(bytes: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Nat, Read};
+    use crate::{Enclosed, Nat, Read};
 
     #[test]
     fn a_message_begins_with_the_number_of_its_kind() {
@@ -108,7 +108,9 @@ mod tests {
     #[test]
     fn no_peer_can_say_whom_a_node_has_met() {
         let met = Message::from(Note::Met([1; 32], Default::default()));
-        assert!(matches!(Message::decode(&met.encode()), Err(DecodeError::Malformed(_))));
+        for met in [Message::Under(0, Enclosed(met.clone().into())), met] {
+            assert!(matches!(Message::decode(&met.encode()), Err(DecodeError::Malformed(_))));
+        }
     }
 
     #[test]

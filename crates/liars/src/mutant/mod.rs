@@ -17,7 +17,7 @@ use bytes::Bytes;
 use stillframe_core::crypto::{encode, preimages_in};
 use stillframe_core::lattice::{Published, Seq};
 use stillframe_core::message::guest::ToGuest;
-use stillframe_core::message::{Goods, Lifeline, Nonce, Pushed, Read};
+use stillframe_core::message::{Enclosed, Goods, Lifeline, Nonce, Pushed, Read};
 use stillframe_core::{Machine, Message, NodeId, Output};
 
 use self::batches::Batches;
@@ -141,7 +141,11 @@ impl Mutant {
             }
             let mut lie = lie.bare().clone();
             signing::sign(cx, id, self.questions.entry(id).or_default(), &mut lie);
-            let bytes = lie.under(number).encode();
+            let bytes = match cx.rng.u8(..16) {
+                // Some kinds never travel in an envelope.
+                0 => Message::Under(number, Enclosed(lie.into())).encode(),
+                _ => lie.under(number).encode(),
+            };
             if bytes.len() <= Message::bytes_max(&cx.roster)
                 && let Ok(message) = Message::decode(&bytes)
             {

@@ -4,6 +4,7 @@ mod deaths;
 mod letters;
 mod lies;
 mod model;
+mod mutants;
 mod neighbours;
 mod searches;
 mod ways;
