@@ -8,10 +8,11 @@ use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::lattice::{Ballot, Certificate, Height};
 use stillframe_core::message::guest::{Shown, ToGuest};
 use stillframe_core::message::{Subject, Want};
-use stillframe_core::{Guest, Message, Time, VALUE_BYTES_MAX};
+use stillframe_core::{Guest, Message, NodeId, Time, VALUE_BYTES_MAX};
+use stillframe_liars::{Liar, Plot};
 use stillframe_sim::guests::Crowd;
 use stillframe_sim::load::ValueKind;
-use stillframe_sim::{Setup, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -75,4 +76,53 @@ fn pinned_and_recent_snapshots_have_a_cap_in_bytes() {
     }
     let held = mebibytes_at(world, 0);
     assert!((28..=36).contains(&held), "the node holds {held} MiB");
+}
+
+/// What the victim holds once f liars have had batches of the largest values sealed in secret, and have shown it all.
+fn stockpiled(members: usize, has_outage: bool) -> usize {
+    let mut world = World::new(Setup { measuring: true, grain: ms(10), ..Setup::new(members) });
+    world.start_all();
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
+    let plot = Plot::new(roster, tuning, &"stockpile".parse().unwrap(), world.faults_max, 0);
+    let shared_keys = plot.liars().iter().map(|id| (id, SecretKeys::stand_in(id, 0))).collect();
+    let (plot, told) = (Plot { shared_keys, waits_for_load: true, ..plot }, world.told.clone());
+    for id in plot.liars().iter() {
+        let keys = world.keys[usize::from(id)].clone();
+        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+    }
+    world.run_for(ms(3000)).unwrap();
+    let liars = plot.liars();
+    world.filter(move |parcel, to: NodeId| {
+        let is_lost = has_outage && !liars.contains(parcel.from) && !liars.contains(to);
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+    // The length of an update tells the lie what to do.
+    for (bytes, seconds) in [if has_outage { (5, 120) } else { (16, 15) }, (3, 8)] {
+        for id in plot.liars().iter() {
+            let now = world.now();
+            world.turn_liar(id.into(), |mut liar| {
+                liar.handle_update(now, u64::MAX, vec![0; bytes].into());
+                liar
+            });
+        }
+        world.run_for(ms(seconds * 1000)).unwrap();
+    }
+    mebibytes_at(world, plot.dupes()[0].into())
+}
+
+/// Each batch has 2 MiB, and six would be sealed if only their number counted.
+#[test]
+fn a_stock_of_old_seals_has_a_cap_in_bytes() {
+    let _turn = turn();
+    let held = stockpiled(100, false);
+    assert!((4..11).contains(&held), "the node holds {held} MiB");
+}
+
+/// A calm node among 600 has 56 of its 128 MiB in use. Its liars' batches are six times as large as these.
+#[test]
+#[should_panic(expected = "the liars' seals take")]
+fn known_issue_seals_from_an_outage_fill_memory() {
+    let _turn = turn();
+    let held = stockpiled(100, true);
+    assert!(held < 128 - 56, "the liars' seals take {held} MiB");
 }

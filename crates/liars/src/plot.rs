@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster, Tuning};
 
@@ -17,6 +18,8 @@ pub struct Plot {
     pub tuning: Tuning,
     /// Who tells which lie.
     pub cast: BTreeMap<NodeId, Kind>,
+    /// The keys that liars have given each other.
+    pub shared_keys: BTreeMap<NodeId, SecretKeys>,
     pub seed: u64,
     /// A liar behaves for this long after it starts.
     pub honest_for: Duration,
@@ -50,7 +53,15 @@ impl Plot {
                 cast.extend(place.map(|id| (id, *kind)));
             }
         }
-        Self { roster, tuning, cast, seed, honest_for: Duration::ZERO, waits_for_load: false }
+        Self {
+            roster,
+            tuning,
+            cast,
+            shared_keys: BTreeMap::new(),
+            seed,
+            honest_for: Duration::ZERO,
+            waits_for_load: false,
+        }
     }
 
     pub fn liars(&self) -> Members {

@@ -38,6 +38,8 @@ const OLD_VOUCHES_MAX: u32 = 32;
 /// Each batch in such a stock can keep the ballots apart for two round trips. So those cuts may have only this many,
 /// until their seals are dead.
 const OLD_BATCHES_MAX: usize = 6;
+/// Liars can fill all their slots anew in each batch, so none is added to batches that hold this much.
+const OLD_BYTES_MAX: usize = 8 << 20;
 
 /// A round is jammed once so many cutters have got no seal, in twice as many steps.
 const JAMMED_BY: u32 = 4;
@@ -162,8 +164,10 @@ pub(crate) struct Cuts {
     vouches: u32,
     /// How many of them were for cuts of earlier rounds.
     old_vouches: u32,
-    /// The batches of such cuts, in this round or before, each with its newest cut's round.
-    old_batches: BTreeMap<Digest, Round>,
+    /// The batches of such cuts, in this round or before, each with its newest cut's round and its bytes.
+    old_batches: BTreeMap<Digest, (Round, usize)>,
+    /// How many of each cutter's cuts of this round it has vouched for.
+    vouches_by_cutter: BTreeMap<NodeId, u32>,
     vouched_at: Time,
     /// How many bare cuts of each cutter it has vouched for since it was spent, and when it last did.
     bare_vouches: BTreeMap<NodeId, (u32, Time)>,
@@ -374,7 +378,7 @@ impl Cuts {
             self.offers
                 .retain(|_, it| it.proposal.cut.round > round || it.proposal.cut.is_live_in(round));
             self.vouched.retain(|cut| cut.is_live_in(round));
-            self.old_batches.retain(|_, of| *of + LIVE_ROUNDS >= round);
+            self.old_batches.retain(|_, (of, _)| *of + LIVE_ROUNDS >= round);
             self.advocated.retain(|of| of + LIVE_ROUNDS > round);
             self.turns = self
                 .offers
@@ -385,6 +389,7 @@ impl Cuts {
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
+            self.vouches_by_cutter.clear();
             (self.has_wave, self.old_vouches, self.bare_vouches, self.is_asked_for_bare) =
                 Default::default();
         }
@@ -450,6 +455,19 @@ impl Cuts {
         true
     }
 
+    /// Whether it may vouch for one more cut of an earlier round, with that batch.
+    fn has_room_for_old(&self, batch: Digest) -> bool {
+        let bytes: usize = self.old_batches.values().map(|(_, bytes)| bytes).sum();
+        let has_room = self.old_batches.len() < OLD_BATCHES_MAX && bytes < OLD_BYTES_MAX;
+        self.old_vouches < OLD_VOUCHES_MAX && (has_room || self.old_batches.contains_key(&batch))
+    }
+
+    /// One cutter gets only a quarter of a round's vouches, so a few liars can stock only a few seals.
+    fn is_spent_for(&self, base: &Base, cutter: NodeId) -> bool {
+        let own = self.vouches_by_cutter.get(&cutter).copied().unwrap_or(0);
+        (self.vouches - self.old_vouches).max(own * 4) >= vouches_max(base)
+    }
+
     fn serve(
         &mut self,
         base: &mut Base,
@@ -484,10 +502,7 @@ impl Cuts {
         (cut.round == self.round).then(|| base.stopwatch.end(Stage::Values, base.cx.now));
         let is_repeated = self.vouched.cuts().any(|vouched| *vouched == cut);
         // An advocate's one cut comes first, so liars cannot use up the room for it.
-        let is_stocked = !is_first
-            && (self.old_vouches >= OLD_VOUCHES_MAX
-                || self.old_batches.len() >= OLD_BATCHES_MAX
-                    && !self.old_batches.contains_key(&cut.batch));
+        let is_stocked = !is_first && !self.has_room_for_old(cut.batch);
         let is_needless =
             cut.round < self.round && (is_stocked || !filled.raises(&base.kernel.joined_view()));
         let is_worthless = is_repeated || is_needless;
@@ -501,8 +516,7 @@ impl Cuts {
             return;
         }
         let step = base.pace.held_back(base.pace.step());
-        let is_spent =
-            cut.round == self.round && self.vouches - self.old_vouches >= vouches_max(base);
+        let is_spent = cut.round == self.round && self.is_spent_for(base, cutter);
         if is_spent && !is_bare(base, cut.round, &filled) {
             self.offers.remove(&cutter);
             return base.cx.send(cutter, Message::Spent(cut.round));
@@ -539,12 +553,14 @@ impl Cuts {
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
                 self.incumbency.note_vouch(cutter, cut);
-                voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 if cut.round < self.round {
                     self.old_vouches += 1;
-                    let newest = self.old_batches.entry(cut.batch).or_default();
-                    *newest = cut.round.max(*newest);
+                    let (newest, bytes) = self.old_batches.entry(cut.batch).or_default();
+                    (*newest, *bytes) = (cut.round.max(*newest), filled.value_bytes());
+                } else {
+                    *self.vouches_by_cutter.entry(cutter).or_default() += 1;
                 }
+                voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 self.has_wave |= is_wave;
                 if is_spent {
                     let (count, at) = self.bare_vouches.entry(cutter).or_default();

@@ -2,6 +2,7 @@
 //! shows them in rising order, each to the voter that is still fetching the last, so that no three ballots agree.
 //!
 //! It says nothing else. An update of over 20 bytes begins the showing, with as many milliseconds between seals.
+//! The stock is of the last round, or after an update of 5 bytes of the current one, which takes an outage.
 
 use std::time::Duration;
 
@@ -75,7 +76,10 @@ impl Lie for Leapfrog {
         } else if self.seals.len() < STOCK {
             let (proposal, ..) = self.open.get_or_insert_with(|| {
                 let entry = cx.entry(cx.lowest_seq_above(0) + 2 * self.seals.len() as u64);
-                let (proposal, _) = cut_of(cx.round().saturating_sub(1), vec![entry.clone()]);
+                let (proposal, _) = cut_of(
+                    cx.round().saturating_sub((cx.value_bytes != 5).into()),
+                    vec![entry.clone()],
+                );
                 let own = cx.keys.share(cx.me, Subject::Cut(proposal.cut).topic(&cx.roster));
                 (proposal, entry, vec![own])
             });

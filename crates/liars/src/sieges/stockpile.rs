@@ -1,5 +1,7 @@
 //! While the fleet is idle, has one batch of the last round after another sealed in secret. Each has a large value for
 //! every liar's slot. After an update of 3 bytes, it shows the victim them all.
+//!
+//! After one of 5 bytes the batches are of the current round, which takes an outage to stay open.
 
 use std::time::Duration;
 
@@ -19,6 +21,8 @@ pub(crate) struct Stockpile {
     batches: Vec<(Digest, Vec<Published>)>,
     seals: Vec<Message>,
     shown: usize,
+    /// Its own votes would end the round.
+    is_mute: bool,
 }
 
 impl Lie for Stockpile {
@@ -43,18 +47,36 @@ impl Lie for Stockpile {
         }
     }
 
+    fn say(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message) {
+        self.is_mute |= cx.value_bytes == 5;
+        if !self.is_mute {
+            cx.send(to, message);
+        }
+    }
+
     fn cut(&mut self, cx: &mut Context, sealer: &mut Sealer) {
         self.seals.extend(sealer.take(|_| true));
-        let is_first = cx.liars.iter().next() == Some(cx.me);
-        if !is_first || cx.value_bytes == 3 || self.seals.len() < self.batches.len() {
+        // It takes four cutters to use up a round's vouches.
+        let is_cutter =
+            cx.liars.iter().take(if self.is_mute { 4 } else { 1 }).any(|id| id == cx.me);
+        if !is_cutter || cx.value_bytes == 3 || self.seals.len() < self.batches.len() {
             return;
         }
         println!("stockpile: sealed {}", self.seals.len());
-        let (round, mut value) = (cx.round().saturating_sub(1), vec![0; VALUE_BYTES_MAX]);
+        let round = cx.round().saturating_sub((cx.value_bytes != 5).into());
+        let mut value = vec![0; VALUE_BYTES_MAX];
         cx.rng.fill(&mut value);
         // A fellow's vouch stands in for its signature (R4), so no one gets a proof.
-        let (seq, value) = (seq_of(round), Bytes::from(value));
-        let entry = |slot| Published { slot, seq, signature: [0; 64], value: value.clone() };
+        let seq = seq_of(round);
+        // Each has a buffer of its own, as it would after a real link.
+        let entry = |slot| {
+            let value = Bytes::copy_from_slice(&value);
+            match cx.shared_keys.get(&slot) {
+                // Voters do check the signatures of a large batch.
+                Some(keys) => Published::sign(&cx.roster, keys, slot, seq, value),
+                None => Published { slot, seq, signature: [0; 64], value },
+            }
+        };
         let entries = Vec::from_iter(cx.liars.iter().map(entry));
         self.batches.push((cut_of(round, entries.clone()).0.cut.batch, entries.clone()));
         sealer.seal(cx, round, entries);
