@@ -13,6 +13,10 @@ A stock is then at most 9 batches among four members, and 12 among many. Cuts of
 
 **Cost.** A late cut may be refused, and its entries then wait for the current round's.
 
-**What is left.** Each batch still costs about two round trips. Liars that had an outage to stock in have 24 more among four members and up to 96 among many, which is over 5 s where a round trip is 100 ms. This was only reckoned.
+**A stock from an outage.** While the other three could not reach each other, the liar had 22 cuts of the current round sealed. Those held it open for 4.6 s at round trips of 100 ms, and 7.2 s at 150.
+That is **still open** (`known_issue_seals_from_an_outage_hold_a_round_open`). Among many members the stock can be 96, which was only reckoned.
+
+**An attempt that was taken out.** A voter was spent for any one cutter after a quarter of a round's vouches ("Cap the bytes of old batches, and try a cap on one cutter's vouches"). The stock was then 6, and the wait 2.1 s at 150 ms, but still 7.8 s at 500.
+It is no cure from 13 members on, where four liars can use all the vouches. Ten fault tests also have one liar stand for many, and no longer reached their cases. They would need larger fleets first.
 
 **Ways not taken.** Waiting before a seal is joined, or between votes: a liar that knows the wait needs fewer seals. Limiting how many seals each peer may bring: correct voters must pass the liar's on.

@@ -166,8 +166,6 @@ pub(crate) struct Cuts {
     old_vouches: u32,
     /// The batches of such cuts, in this round or before, each with its newest cut's round and its bytes.
     old_batches: BTreeMap<Digest, (Round, usize)>,
-    /// How many of each cutter's cuts of this round it has vouched for.
-    vouches_by_cutter: BTreeMap<NodeId, u32>,
     vouched_at: Time,
     /// How many bare cuts of each cutter it has vouched for since it was spent, and when it last did.
     bare_vouches: BTreeMap<NodeId, (u32, Time)>,
@@ -389,7 +387,6 @@ impl Cuts {
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
             (self.evictions, self.visits, self.first, self.timed) = Default::default();
-            self.vouches_by_cutter.clear();
             (self.has_wave, self.old_vouches, self.bare_vouches, self.is_asked_for_bare) =
                 Default::default();
         }
@@ -462,12 +459,6 @@ impl Cuts {
         self.old_vouches < OLD_VOUCHES_MAX && (has_room || self.old_batches.contains_key(&batch))
     }
 
-    /// One cutter gets only a quarter of a round's vouches, so a few liars can stock only a few seals.
-    fn is_spent_for(&self, base: &Base, cutter: NodeId) -> bool {
-        let own = self.vouches_by_cutter.get(&cutter).copied().unwrap_or(0);
-        (self.vouches - self.old_vouches).max(own * 4) >= vouches_max(base)
-    }
-
     fn serve(
         &mut self,
         base: &mut Base,
@@ -516,7 +507,8 @@ impl Cuts {
             return;
         }
         let step = base.pace.held_back(base.pace.step());
-        let is_spent = cut.round == self.round && self.is_spent_for(base, cutter);
+        let is_spent =
+            cut.round == self.round && self.vouches - self.old_vouches >= vouches_max(base);
         if is_spent && !is_bare(base, cut.round, &filled) {
             self.offers.remove(&cutter);
             return base.cx.send(cutter, Message::Spent(cut.round));
@@ -557,8 +549,6 @@ impl Cuts {
                     self.old_vouches += 1;
                     let (newest, bytes) = self.old_batches.entry(cut.batch).or_default();
                     (*newest, *bytes) = (cut.round.max(*newest), filled.value_bytes());
-                } else {
-                    *self.vouches_by_cutter.entry(cutter).or_default() += 1;
                 }
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 self.has_wave |= is_wave;

@@ -56,10 +56,8 @@ impl Lie for Stockpile {
 
     fn cut(&mut self, cx: &mut Context, sealer: &mut Sealer) {
         self.seals.extend(sealer.take(|_| true));
-        // It takes four cutters to use up a round's vouches.
-        let is_cutter =
-            cx.liars.iter().take(if self.is_mute { 4 } else { 1 }).any(|id| id == cx.me);
-        if !is_cutter || cx.value_bytes == 3 || self.seals.len() < self.batches.len() {
+        let is_first = cx.liars.iter().next() == Some(cx.me);
+        if !is_first || cx.value_bytes == 3 || self.seals.len() < self.batches.len() {
             return;
         }
         println!("stockpile: sealed {}", self.seals.len());
