@@ -18,3 +18,6 @@ A peer's bundles and offers are read at twice the waves' rate at most, which is 
 **Not built.** Dropping a flooder's datagrams before they are opened: the header's sender is unproven, so a stranger could have any member's dropped. A socket for each peer would not hold those whose address changes.
 
 **Left.** The limit is for each peer, so many liars can still fill a link, as any host can that ignores TCP. [floods](../floods.md) says why a tighter or a shared one hurts correct relays first.
+
+**An attempt to show harm.** Two of seven real nodes flooded the rest with polls, shares and entries, in three runs of `stillframe-chaos`. No operation failed, and the longest took 0.3 s. That was on loopback, which they cannot fill, so there is no test.
+No node can keep its link from being filled, since a packet has used the link before the node sees who sent it. That needs a filter at the provider's end.

@@ -26,7 +26,7 @@ One node that has just started is sent the most that f liars may, of one kind at
 | Unchecked proofs | 15, 5.2 | 50, 7.6 | A peer's place is its share of 4,096, and at least 16 |
 | Forged entries from every source | 36, 16 | 123, 16 | Once the pool is full, a large entry's signature is checked at once |
 
-Pinned and recent snapshots now have 16 MiB each, but at least two and one of them are kept. No test weighs that.
+Pinned and recent snapshots now have 16 MiB each, but at least two and one of them are kept. `pinned_and_recent_snapshots_have_a_cap_in_bytes` weighs a node whose views have 4 MiB: 32 MiB, and 56 without the cap.
 
 ## A forged cut
 
@@ -37,7 +37,7 @@ A correct member that has missed a whole wave of large values pays one check for
 ## The bound
 
 A calm node of 600 has 56 MiB, as measured on the fleet, and one of 2,000 is taken to have 100. Each kind above so leaves a node within 128 and 256 MiB, and so do all five with the waiting requests: they add about 65 and 105.
-Two kinds of lie are **not** within that bound, by arithmetic. Neither was run.
+Two kinds of lie are **not** within that bound, by arithmetic.
 
 - **Liars' values in batches and views.** If all f fill their slots, one batch or view has 13 or 43 MiB. A node may gather four cuts, keep three that it vouched for and four that are done, and hold three older snapshots, besides the seals of the live rounds.
   Relays hold large values to their turns, but a lying cutter supplies its own. Bounding this needs a limit on the bytes of a cut.
@@ -45,3 +45,23 @@ Two kinds of lie are **not** within that bound, by arithmetic. Neither was run.
 
 Holding a cut's large values to their turns would not be enough. Values of up to 16 KiB need no turn, and f of those in each of eleven batches are 34 MiB among 600 and 114 among 2,000, before any seal.
 A limit that is low enough would also bind correct cutters, when a whole fleet's values grow at once. The transport's queues are what lets a slow link fall behind without loss. So neither was tried.
+
+## Stocks of seals, with a real lie
+
+A model then ran the first kind in the simulator, with the lie `stockpile`: f liars sign the largest values for each other, have batch after batch sealed in secret, and show one voter them all. The figures are the MiB that this voter's core then holds.
+
+| Fleet | Before | Now |
+|---|---|---|
+| 100, idle | 12 | 8 |
+| 250, idle | 31 | 10 |
+| 600, idle | 76, which with a calm node's 56 is over the 128 | 13 |
+| 100, with the correct members cut off from each other for two minutes | 97 | The same |
+
+**Fix.** A voter takes no further batch of an earlier round once those that it has vouched for hold 8 MiB (`a_stock_of_old_seals_has_a_cap_in_bytes`). Liars that ask different voters for each batch can still stock about twice the last column.
+
+**Cost.** Where one wave has over 8 MiB, only one late cut in four rounds is vouched for. The entries of any other wait for the current round's cut.
+
+**Still open** (`known_issue_seals_from_an_outage_fill_memory`). During an outage liars can keep a round open, and have 48 to 96 of its cuts sealed: over 600 MiB among 600. The transport's buffers are as before, and were not run. Two cures were worked through and not built:
+
+- **Counting bytes towards being spent.** Cutters offer bare cuts only after 72 steps, since no voter can now be spent sooner. Two large cuts would then stall a round for that long, and with a shorter wait any liar could empty a slow round.
+- **Dropping the values that a higher or a rival entry has passed.** A renewal needs a seal's whole batch (R9), so that changes the kernel's rules.

@@ -10,3 +10,18 @@ Among 40 real nodes with 12 liars, paused ones were served again within 1 s. The
 
 **A second sighting.** In a later run among 199 liars, with the first build of [lateness](../lateness.md), over 170 operations timed out, and the errors that we read were from three correct nodes on one machine. They used up to 0.20 core, and the worst machine of that run lost 0.58 of a core to other tenants.
 We did not check that it was theirs. The next run among liars had no failure, and its longest waits were again at neighbours on one machine. So a starved machine is now the first suspect.
+
+## Another attempt to show it
+
+A model ran `stillframe-sim measure --work 1 --lie mixed --lie-late` with a few starved members. These are the longest updates, in seconds.
+
+| Members | Starved members' work takes | At the starved | At the rest | At the starved, with no liars |
+|---|---|---|---|---|
+| 600 (`--fleet`), seed 7001 | 4 times as long | 5.5 | 2.6 | |
+| 199, seeds 7001 and 8101 | 6 times, four nodes to a machine | 3.5 and 3.2 | 0.4 | |
+| 64 | 24 times | 3.7 | 0.2 | 3.2 |
+| 64 | 32 times | 5.0 | 0.4 | 4.2 |
+| 64 | 48 times | 5.5 | 0.3 | 5.2 |
+
+So the timeouts at starved machines can be shown (`starved_members_time_out_among_liars`). Starvation causes them, and liars add up to a fifth. No fix was tried apart from those for starved machines.
+No member that had its processor fell behind, here or in the seeds of [the mutating liar](../mutating-liar.md), so the first sighting still has no cause and no test.
