@@ -82,6 +82,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [ci-time](ci-time.md) | Nearly all of CI runs side by side | Stands |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models | Stands |
 | [simulating-large-fleets](simulating-large-fleets.md) | The simulator charges for work, predicts the fleet, and holds 10,000 members | Stands |
+| [mutating-liar](mutating-liar.md) | A liar changes the fields of any message and signs it, and what it found | Stands |
+| [panics-from-input](panics-from-input.md) | Which assertions, indexes and divisions hostile bytes can reach | Stands |
 | [liars](liars.md) | Liars seal in secret and pick their seats, and what they found | Stands |
 | [audit-of-0.4](audit-of-0.4.md) | Clients' records of a mixed fleet, checked against the promises | Stands |
 | [untested-promises](untested-promises.md) | A second audit, of the promises that the first left out, and why its hour failed | Stands |

@@ -23,5 +23,5 @@ A model ran `stillframe-sim measure --work 1 --lie mixed --lie-late` with a few 
 | 64 | 32 times | 5.0 | 0.4 | 4.2 |
 | 64 | 48 times | 5.5 | 0.3 | 5.2 |
 
-So the timeouts at starved machines can be shown (`starved_members_time_out_among_liars`). Starvation causes them, and liars add up to a fifth. No fix was tried apart from those for starved machines.
+So the timeouts at starved machines can be shown (`known_issue_starved_members_time_out_among_liars`). Starvation causes them, and liars add up to a fifth. No fix was tried apart from those for starved machines.
 No member that had its processor fell behind, here or in the seeds of [the mutating liar](../mutating-liar.md), so the first sighting still has no cause and no test.
