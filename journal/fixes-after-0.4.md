@@ -23,10 +23,6 @@ Model testers read most of the changed tests. What they found weaker was restore
 
 ## Leads, from reading only
 
-- If a broker refuses subscriptions to single topics, the bridge may never empty a cleared one.
-- The example agent's give-back after `unsure` raises on 404 or 409.
 - In a host list, `Err:502` becomes a host and a port, and a heading of `# host,port` turns ports into regions. A line that only gets a note does not stop `apply --retire`.
 - If removing an old anchor fails during a checkpoint, an intact log may count as a copy.
-- A refusal that waits for a fresh roster can take three quarters of a timeout, and the operation then gets a whole one.
 - Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
-- A repeat with a short timeout may make a patient call for the same claim end as `contested`.

@@ -1,12 +1,13 @@
 """Reservations among four voters, light sites in slots 4 to 7, and an observer."""
 
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster
+from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster, wait_for
 from test_oversales import NOW, Sites, assert_room, sell_and_be_robbed
 from test_reserve import assert_rivals_leave_nothing, run, verify
 
@@ -71,18 +72,29 @@ def test_a_saved_value_over_a_lowered_limit_blocks_no_claim(market: Cluster, sit
     assert sites[4].reserve("line", NOW, 1)
 
 
-def test_an_idle_light_site_that_missed_a_lowered_limit_refuses_for_good(
-    market: Cluster, sites: Sites
-) -> None:
-    seq = sites[4].update("short").seq
-    market.change(0, "limit", "4", "--value-bytes=100")
-    with pytest.raises(Refused, match="256 bytes"):
-        sites[4].update(bytes(256))
-    market.change(0, "limit", "4", "--value-bytes=256")
-    own = sites[4].scan().slots[4]
-    assert own.seq == seq
-    sites[4].update("short", stamp=(seq, 0), keep=True)
-    assert sites[0].scan().slots[4].value == b"short"
+def test_an_idle_light_site_that_missed_a_lowered_limit_refuses_for_good(tmp_path: Path) -> None:
+    with (
+        Cluster(tmp_path / "fleet", 1, "--light=1", guests=1).serving() as fleet,
+        fleet.client(1) as site,
+        ThreadPoolExecutor() as threads,
+    ):
+        seq = site.update("short").seq
+        with fleet.paused(1):
+            fleet.kill(0)
+            fleet.start(0)
+            wait_for("the voter", lambda: run(fleet, "scan", f"--node={fleet.urls[0]}")[0] == 0)
+            fleet.change(0, "limit", "1", "--value-bytes=100")
+            fleet.kill(0)
+        long = threads.submit(site.update, bytes(256))
+        # The sleep only makes it likely that the value is queued under the old limit.
+        time.sleep(1)
+        fleet.start(0)
+        with pytest.raises(Refused, match="256 bytes"):
+            long.result()
+        fleet.change(0, "limit", "1", "--value-bytes=256")
+        assert site.scan().slots[1].seq == seq
+        site.update("short", stamp=(seq, 0), keep=True)
+        assert site.scan().slots[1].value == b"short"
 
 
 def test_an_idle_light_site_reserves_after_a_rival_joins(market: Cluster, sites: Sites) -> None:

@@ -550,12 +550,14 @@ def test_nor_does_it_make_a_value_older_that_changed_and_changed_back(
         fleet.client(0) as site,
     ):
         site.update("idle")
-        page.request.get(f"{fleet.urls[1]}/v1/overview")
-        page.wait_for_timeout(1000)
+        for _ in range(3):
+            page.request.get(f"{fleet.urls[1]}/v1/overview")
+            page.wait_for_timeout(500)
         began = time.monotonic()
         site.update("selling")
         assert site.reserve("line", 7, 1)
         site.update("idle")
+        page.request.get(f"{fleet.urls[1]}/v1/scan")
         slot = page.request.get(f"{fleet.urls[1]}/v1/overview").json()["slots"][0]
         assert (slot["age_min_ms"] or 0) <= (time.monotonic() - began) * 1000
 

@@ -23,6 +23,10 @@ pub(crate) enum Fact {
     Replaced(Fingerprint),
     /// The broker has said that it retains this message.
     Retained(Arrival),
+    /// It has said that it retains another, or none. That voids what it had said before.
+    Lags,
+    /// This one has no topic: the broker still had all that it had said.
+    Current,
 }
 
 /// The hashes of a topic and of a fact, and when that was last learnt.

@@ -28,6 +28,8 @@ pub(crate) struct Retained {
     held: Fingerprint,
     /// That was the newest message then, so the topic's device has its messages retained.
     is_kept: bool,
+    /// Nothing was retained although a message had come, so the device does not ask for that.
+    is_fleeting: bool,
     /// The live messages since, any of which it may have retained.
     live: HashSet<Fingerprint>,
     has_forgotten: bool,
@@ -37,7 +39,7 @@ impl Retained {
     /// For a message that an earlier run has left in the slot.
     pub fn inherited(newest: Arrival, was_retained: bool) -> Self {
         let held = if was_retained { newest.0 } else { EMPTY };
-        Self { newest, held, is_kept: was_retained, ..Self::default() }
+        Self { newest, held, is_kept: was_retained, is_fleeting: !was_retained, ..Self::default() }
     }
 
     pub fn note_live(&mut self, message: Arrival) {
@@ -57,7 +59,7 @@ impl Retained {
                 Verdict::News
             }
             // The broker may only have lost an older message than the newest.
-            EMPTY if may_be_missed && self.is_held() => Verdict::Earlier,
+            EMPTY if may_be_missed && self.may_be_held() => Verdict::Earlier,
             _ if may_be_missed && !may_have_come => Verdict::News,
             EMPTY => Verdict::Known,
             _ => Verdict::Earlier,
@@ -68,7 +70,8 @@ impl Retained {
     pub fn settle(&mut self, payload: Fingerprint, verdict: Verdict) {
         let newest = if verdict == Verdict::News { (payload, None) } else { self.newest };
         let is_kept = payload == newest.0 && payload != EMPTY;
-        *self = Self { newest, held: payload, is_kept, ..Self::default() };
+        let is_fleeting = payload == EMPTY && newest.0 != EMPTY;
+        *self = Self { newest, held: payload, is_kept, is_fleeting, ..Self::default() };
     }
 
     pub fn newest(&self) -> Arrival {
@@ -78,6 +81,10 @@ impl Retained {
     /// If a survey finds nothing, that needs no missed message to explain it.
     pub fn may_be_empty(&self) -> bool {
         !self.is_held() || self.live.contains(&EMPTY)
+    }
+
+    pub fn may_be_held(&self) -> bool {
+        self.is_held() || !self.is_fleeting && !self.live.is_empty()
     }
 
     pub fn is_held(&self) -> bool {

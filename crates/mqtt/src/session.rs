@@ -125,6 +125,10 @@ struct Link {
     uptime: Option<Uptime>,
     has_had_oversized: bool,
     has_listed: bool,
+    /// A connection notes [`Fact::Current`] once, after a tick. Its first survey may be too close to the
+    /// broker's start for an uptime to tell which came first.
+    needs_date: bool,
+    is_dated: bool,
 }
 
 struct Survey {
@@ -211,6 +215,10 @@ impl Session {
             Packet::UnsubAck(answer) if answer.pkid == last_id => self.end_survey(),
             Packet::PingResp => {
                 self.link.backlog.note_answer();
+                if std::mem::take(&mut self.link.needs_date) && self.is_current() {
+                    self.link.is_dated = true;
+                    self.memory.note("", Fact::Current, now_ms);
+                }
                 let is_drained = !self.link.backlog.is_measuring();
                 if let Some(lost) = self.link.survey.take_if(|it| it.is_chased && is_drained) {
                     self.link.needs_full_survey |= lost.is_full;
@@ -247,6 +255,7 @@ impl Session {
         if link.uptime.as_ref().is_some_and(Uptime::is_unanswered) {
             self.outputs.push(link.subscribe(&[uptime::TOPIC.into()]));
         }
+        link.needs_date = !link.is_dated;
         link.backlog.tick();
         link.survey.iter_mut().for_each(|survey| survey.is_chased = true);
         let remembered: usize = self.topics.values().map(|it| it.retained.remembered()).sum();
@@ -256,6 +265,19 @@ impl Session {
         self.ping();
         self.survey();
         self.topics.values_mut().for_each(|topic| topic.live_this_tick = 0);
+    }
+
+    /// Whether every topic has been judged on this connection.
+    fn is_current(&self) -> bool {
+        let link = &self.link;
+        let is_asked = |name: &String| {
+            link.will_ask_about(name)
+                || link.survey.as_ref().is_some_and(|it| it.is_full || it.topics.contains(name))
+        };
+        let mut unseen = self.topics.iter().filter(|(_, it)| it.unseen_since_ms.is_some());
+        self.is_open
+            && !link.needs_full_survey
+            && !unseen.any(|(name, it)| it.retained.may_be_held() || is_asked(name))
     }
 
     fn ping(&mut self) {
@@ -363,9 +385,13 @@ impl Session {
             Verdict::Earlier => self.outputs.push(Output::Doubt(name.into())),
             Verdict::Known => {}
         }
-        if payload != EMPTY {
-            let fact = if is_kept { Fact::Retained(newest) } else { Fact::Replaced(payload) };
-            self.memory.note(name, fact, self.heard_ms);
+        if payload == newest.0 {
+            self.memory.note(name, Fact::Retained(newest), self.heard_ms);
+        } else if verdict == Verdict::Earlier {
+            self.memory.note(name, Fact::Lags, self.heard_ms);
+        }
+        if ![EMPTY, newest.0].contains(&payload) {
+            self.memory.note(name, Fact::Replaced(payload), self.heard_ms);
         }
         verdict == Verdict::News
     }
@@ -464,7 +490,7 @@ impl Session {
             let looks_at_all = survey.may_lack_answers && !self.link.refuses_names;
             let is_unclear = |(name, topic): &(&String, &Topic)| {
                 topic.is_missing
-                    && topic.retained.is_held()
+                    && topic.retained.may_be_held()
                     && survey.topics.binary_search(name).is_err()
                     || looks_at_all && !topic.is_oversized
             };
@@ -486,7 +512,9 @@ impl Topic {
     /// For a message that an earlier run has left in the slot.
     fn inherited(name: &str, message: &Message, memory: &Memory) -> Self {
         let newest = arrival(message);
-        let confirmed_ms = memory.recall(name, Fact::Retained(newest));
+        let confirmed_ms = (memory.recall(name, Fact::Retained(newest)))
+            .filter(|at| Some(*at) >= memory.recall(name, Fact::Lags))
+            .map(|at| at.max(memory.recall("", Fact::Current).unwrap_or_default()));
         let mut retained = Retained::inherited(newest, message.is_retained);
         match (memory.recall(name, Fact::Came(newest)), confirmed_ms) {
             (None, None) if !message.is_retained => retained.distrust(),

@@ -151,11 +151,16 @@ async fn run(
         for (call, name, letter) in letters.drain(..) {
             match letter {
                 Letter::Call(request, reply, place) => {
-                    replies.insert(call, (reply, name, place));
+                    replies.insert(call, (reply, name, Haste::Patient, place));
                     desk.handle_call(call, name, request);
                 }
                 Letter::Show(view) => highest = higher(highest, view),
-                Letter::Hurry(haste) => desk.hurry(name, haste),
+                Letter::Hurry(haste) => {
+                    replies.entry(call).and_modify(|it| it.2 = haste);
+                    // The calls for a claim share its answer, so the most patient one decides.
+                    let least = replies.values().filter(|it| it.1 == name).map(|it| it.2).min();
+                    desk.hurry(name, least.unwrap_or_default());
+                }
                 Letter::Cancel => {
                     replies.remove(&call);
                     if let Some((_, (_, sight))) = answers.remove(&call) {
@@ -179,7 +184,7 @@ async fn run(
         }
         desk.advance(&sight.seen);
         while let Some((call, outcome)) = desk.poll_answer() {
-            let Some((_, name, _)) = replies.get(&call) else { continue };
+            let Some((_, name, ..)) = replies.get(&call) else { continue };
             // C8: the first entry of a light site's new copy can erase a claim that is saved only once.
             let waits = outcome == Outcome::Granted
                 && handle.is_guest()

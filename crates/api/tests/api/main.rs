@@ -11,6 +11,7 @@ mod floors;
 mod http2;
 mod marks;
 mod operations;
+mod patience;
 mod queues;
 mod refusals;
 mod reservations;

@@ -580,8 +580,7 @@ fn a_cleared_message_is_emptied_at_a_broker_that_refuses_single_topics() {
     assert_eq!(world.shown("mode"), "");
 }
 
-#[test]
-fn a_cleared_topic_is_named_while_every_survey_meets_a_backlog() {
+fn cleared_on_a_busy_link() -> World {
     let mut world = after(&[("40 kW", true)]);
     world.cut();
     world.publish("mode", "", true);
@@ -590,5 +589,44 @@ fn a_cleared_topic_is_named_while_every_survey_meets_a_backlog() {
         world.tick();
         (0..50).for_each(|_| world.publish("cells", &"x".repeat(1000), false));
     }
-    assert!(world.doubts.contains("mode"));
+    world
+}
+
+#[test]
+fn a_cleared_topic_is_named_while_every_survey_meets_a_backlog() {
+    assert!(cleared_on_a_busy_link().doubts.contains("mode"));
+}
+
+#[test]
+#[should_panic = "it stays"]
+fn known_issue_a_cleared_topic_stays_while_every_survey_meets_a_backlog() {
+    assert_eq!(cleared_on_a_busy_link().shown("mode"), "", "it stays");
+}
+
+#[test]
+fn a_payload_that_returns_while_the_bridge_is_off_is_followed_after_a_clearing_or_an_earlier_boot()
+{
+    for (last, has_booted) in [("", false), ("fine", true), ("", true)] {
+        let mut world = after(&[("alarm", true), (last, true)]);
+        if has_booted {
+            world.save_broker();
+            world.crash_broker();
+            world.settle();
+        }
+        world.restart_bridge();
+        world.publish("mode", "alarm", true);
+        world.settle();
+        assert_eq!(world.shown("mode"), "alarm", "after {last:?}");
+    }
+}
+
+#[test]
+fn a_first_message_that_may_have_been_cleared_before_its_survey_is_named() {
+    let mut world = World::connected();
+    world.publish("offer", "40 kW", true);
+    world.bridge_reads();
+    world.cut();
+    world.publish("offer", "", true);
+    world.settle();
+    assert!(world.doubts.contains("offer"));
 }
