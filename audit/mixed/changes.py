@@ -260,6 +260,7 @@ class Changes(Faults):
         for site in sites:
             self.note("upgrade" if is_next else "downgrade", site)
             site.kill()
+            site.is_upgraded.value = is_next
             site.program = self.fleet.next if is_next and self.fleet.next else self.fleet.program
             site.start()
 

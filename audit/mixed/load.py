@@ -18,6 +18,8 @@ from .record import OPEN_PERIODS, Event, name_of, now, period
 from .sites import Fleet, Mood, Site
 
 PATIENT_MS = 5000
+# A repeated call at a node of 0.4.0 can get a receipt that shows no room, which `verify` rightly refuses.
+BARE_REPEAT = "check the receipt of the first call"
 MARKET_FIELDS = "granted", "reason", "kept", "free", "limit", "lost", "sites"
 
 
@@ -171,14 +173,14 @@ class Load:
             ages = [(row["seq"], row["age_min_ms"], row["age_ms"]) for row in answer["slots"]]
             self.fleet.record.add("ages", site=self.site.name, start=start, ages=ages)
 
-    def verify(self, answer: Any) -> None:
+    def verify(self, answer: Any, may_be_old: bool = False) -> None:
         path = self.fleet.folder / f"proof-{os.urandom(6).hex()}.json"
         path.write_text(json.dumps(answer))
         command = [self.fleet.next or self.fleet.program, "verify", path, "--roster", self.fleet.file]
         while self.fleet.is_withdrawing.value:
             time.sleep(0.1)
         done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
-        if done.returncode and not self.site.lie:
+        if done.returncode and not self.site.lie and not (may_be_old and BARE_REPEAT in done.stderr):
             return self.fleet.record.complain("proof", f"{path}: {done.stderr}")
         self.fleet.record.add("verified")
         path.unlink()
@@ -202,10 +204,11 @@ class Load:
             kind, body["keep"] = "give-back", body.pop("amount") // 2 * rng.randrange(2)
         else:
             kind, body["receipt"] = "reserve", rng.random() < 0.3
+        was_upgraded = self.site.is_upgraded.value
         reply = self.http.request("POST", f"/v1/{kind}{query}", json.dumps(body).encode())
         self.finish(kind, event | body, reply)
         if reply[0] == 200 and reply[1].get("receipt"):
-            self.verify(reply[1])
+            self.verify(reply[1], self.plan.upgrades and not (was_upgraded and self.site.is_upgraded.value))
 
 
 def serve(fleet: Fleet, site: Site) -> None:

@@ -65,6 +65,7 @@ class Site:
         self.is_hidden = self.is_paused = False
         self.is_faulty = False  # It counts among the f until it is ready.
         self.is_gone, self.is_demoted = (multiprocessing.RawValue(ctypes.c_bool) for _ in range(2))
+        self.is_upgraded = multiprocessing.RawValue(ctypes.c_bool)
         self.mute_until = multiprocessing.RawValue(ctypes.c_double)
 
     def run(self, *words: object) -> Done:
