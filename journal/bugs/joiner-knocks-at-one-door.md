@@ -13,3 +13,5 @@
 **Test.** `joining_is_slow_among_hidden_sites`, `every_site_gets_a_new_machine_by_way_of_the_first`
 
 **Cost.** A waiting site dials one silent voter in each turn besides one that answers, and up to 16 while none answers.
+
+**The rest.** The second test once failed on a busy machine. Retired voters go on answering, and took three turns of four. Each turn now also asks the voter that has named the latest roster. The test is `the_one_voter_that_is_neither_hidden_nor_retired_is_asked_in_every_turn`.

@@ -96,16 +96,16 @@ async fn knock_until_listed(
     let (mut doors, draw) = (Doors::default(), || u64::from_le_bytes(keys::random()));
     doors.learn(known, draw);
     let knock = async |voter: Member| {
-        let mut has_answered = false;
-        let news = ask(known, voter.clone(), way, &mut has_answered).await;
-        (voter, has_answered, news.filter(|(roster, _)| lists(roster, key)))
+        let mut under = None;
+        let news = ask(known, voter.clone(), way, &mut under).await;
+        (voter, under, news.filter(|(roster, _)| lists(roster, key)))
     };
     let (mut knocks, mut shown) = (FuturesUnordered::new(), HashMap::new());
     let (mut turn_at, mut gap) = (Instant::now(), Duration::ZERO);
     loop {
         let room = CROWD.saturating_sub(knocks.len());
         knocks.extend(std::iter::from_fn(|| doors.take_urgent()).take(room).map(&knock));
-        let (voter, has_answered, news) = tokio::select! {
+        let (voter, under, news) = tokio::select! {
             Some(ended) = knocks.next() => ended,
             () = sleep_until(turn_at) => {
                 knocks.extend(doors.take_turn().into_iter().map(&knock));
@@ -115,7 +115,7 @@ async fn knock_until_listed(
             }
         };
         let witness = voter.keys.signing;
-        doors.put_back(voter, has_answered);
+        doors.put_back(voter, under);
         let Some((roster, certificate)) = news else { continue };
         // The voters of this site's file may all have left, and then only their heirs have a certificate.
         doors.learn(&roster, draw);
@@ -132,11 +132,12 @@ async fn knock_until_listed(
 }
 
 /// The roster that `voter` says it is under, if it will say, and any certificate that proves it.
+/// If it answers at all, `under` gets the number that it names, or else 0.
 async fn ask(
     known: &Roster,
     voter: Member,
     (tls, routes): Way<'_>,
-    has_answered: &mut bool,
+    under: &mut Option<u32>,
 ) -> Option<(Roster, Option<Certificate>)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let dialler = Dialler {
@@ -160,7 +161,7 @@ async fn ask(
     loop {
         let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
             Arrival::Opened | Arrival::PartOfChange(_) | Arrival::Part => {
-                *has_answered = true;
+                *under = Some(0);
                 continue;
             }
             Arrival::Message(message) => message,
@@ -171,6 +172,10 @@ async fn ask(
             ToGuest::InForce(certificate) => {
                 let proof = certificate.proves(&roster).then_some(*certificate);
                 return Some((roster, proof));
+            }
+            ToGuest::Unlisted(number) => {
+                *under = Some(number);
+                return None;
             }
             _ => return None,
         }
