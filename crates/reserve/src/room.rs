@@ -92,18 +92,22 @@ impl Room<'_> {
         true
     }
 
-    /// Gives up one claim, period or gap between spans, from an idle book or else the largest.
-    /// An earlier key's go first.
+    /// Gives up one claim, period or gap between spans, from an idle book, or else one that begins
+    /// before the largest, or else that. An earlier key's go first.
     fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
         // Pools whose periods are within a tenth of each other most likely number them alike.
         let first = wanted.and_then(|it| Some(lowest(claims.0.get(&it.pool)?, Some(it.period))));
-        let before = first.map_or(0..0, |first| first - first / 10..first);
-        let is_idle = |book: &Book| book.pages.iter().all(|it| before.contains(&it.period));
+        let before = |first: Option<Period>| first.map_or(0..0, |it| it - it / 10..it);
+        let is_idle = |book: &Book| book.pages.iter().all(|it| before(first).contains(&it.period));
+        let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
+        let older =
+            before(claims.0.values().max_by_key(|it| weight(it)).map(|it| lowest(it, None)));
+        let age =
+            |book: &Book| Some(lowest(book, None)).filter(|it| older.contains(it)).map(Reverse);
         let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
             (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
         }));
-        let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
-        books.sort_by_cached_key(|(_, book, _)| Reverse((is_idle(book), weight(book))));
+        books.sort_by_cached_key(|(_, book, _)| Reverse((is_idle(book), age(book), weight(book))));
         let sum_in = |pool, pages: &mut [Page]| pages.iter_mut().any(|it| self.sum_one(pool, it));
         books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
             || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
@@ -257,5 +261,34 @@ mod tests {
         (1_990_000..1_990_096).for_each(|period| grant(&mut claims, 1, period));
         (2_000_000..2_000_096).for_each(|period| grant(&mut claims, 0, period));
         assert_eq!(claims.0[&0].pages.len(), 96);
+    }
+
+    #[test]
+    fn a_quiet_pools_past_leaves_before_a_busy_pools_open_periods() {
+        let hours = || (1_999_800..2_000_048).step_by(4).map(|period| (1, period));
+        let quarters = || (2_000_000..2_000_080).map(|period| (0, period));
+        for order in
+            [Vec::from_iter(hours().chain(quarters())), quarters().chain(hours()).collect()]
+        {
+            let mut claims = Claims::default();
+            order.into_iter().for_each(|(pool, period)| grant(&mut claims, pool, period));
+            assert!(claims.has_dropped(1, 1_999_800));
+            assert_eq!(claims.0[&0].pages.len(), 80);
+        }
+    }
+
+    #[test]
+    fn periods_between_those_that_were_set_aside_are_open_again() {
+        let (room, mut claims) = (Room { bytes: 2048, is_awaited: &|_| false }, Claims::default());
+        (0..90).for_each(|at| grant(&mut claims, 0, 2_000_000 + 2 * at));
+        let name = Name { pool: 0, period: 2_000_191, tag: [0; 8] };
+        let mut aside = room.shrunk(&claims, name, 1000).unwrap();
+        // This one is granted and dropped meanwhile, within a span.
+        aside.own_page(Name { period: 2_000_003, ..name });
+        let mut shelf = crate::shelf::Shelf::default();
+        shelf.keep(&claims, &aside);
+        aside.0.get_mut(&0).unwrap().drop_period(2_000_003);
+        assert!(aside.has_dropped(0, 2_000_001) && shelf.put_back(&mut aside, &room, true));
+        assert!((2_000_000..2_000_192).filter(|it| aside.has_dropped(0, *it)).eq([2_000_003]));
     }
 }
