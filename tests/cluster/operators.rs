@@ -1,4 +1,4 @@
-//! The operator's key is replaced while the cluster runs.
+//! The operator's key is replaced, or its word corrected, while the cluster runs.
 
 use std::fs;
 
@@ -76,4 +76,14 @@ async fn withdraw_names_a_change_that_it_was_too_late_for() {
 
     cluster.operate("roster move 0 --region=east --roster=unaware.toml").unwrap();
     assert!(!withdraw().unwrap().contains("NOT withdrawn"));
+}
+
+#[tokio::test]
+async fn a_second_settle_does_not_carry_out_the_earlier_period_of_the_first() {
+    let cluster = Cluster::running(4).await;
+    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    cluster.operate("roster retire 3").unwrap();
+    cluster.submit(0, "roster.toml").unwrap();
+    cluster.operate("roster settle --free-from=100").unwrap();
+    assert_says(cluster.operate("roster settle --free-from=321").unwrap_err(), "line=100");
 }

@@ -405,7 +405,9 @@ fn edits(
     | Command::Settle { word, .. } = command
     {
         pending::check_word(roster, fate, word, |it, is_given| {
-            is_given && pending::is_on_a_site(it)
+            let is_settled =
+                matches!(command, Command::Settle { .. }) && !matches!(it, Cause::Limit(_));
+            is_given && (is_settled || pending::is_on_a_site(it))
         })?;
     }
     let edits: Result<Vec<Edit>> = match command {

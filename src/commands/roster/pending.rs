@@ -21,22 +21,25 @@ pub fn check_word(
     word: &FreeFrom,
     concerns: impl Fn(&Cause, bool) -> bool,
 ) -> Result<()> {
-    let words = word.edits(roster, 0)?;
+    let (words, in_force) = (word.edits(roster, 0)?, roster.earlier(fate.in_force()));
     for pool in roster.pools().all() {
         let name = &pool.terms.name;
         let given = words.iter().find_map(|edit| match edit {
             Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) if pool == name => Some(*period),
             _ => None,
         });
-        for doubt in pool.doubts.iter().filter(|it| it.roster > fate.in_force()) {
+        // A pending change may cast a doubt, or give a period to one that is in force.
+        let settled = in_force.as_ref().and_then(|it| it.pools().named(name));
+        for doubt in
+            pool.doubts.iter().filter(|it| settled.is_none_or(|old| !old.doubts.contains(it)))
+        {
             let is_concerned = concerns(&doubt.cause, given.is_some());
             let Some(signed) = doubt.free_from.filter(|_| is_concerned) else { continue };
             ensure!(
                 given.is_some_and(|given| given <= signed),
-                "nothing was changed: roster {} was signed with --free-from {name}={signed}, and \
+                "nothing was changed: a change was signed with --free-from {name}={signed}, and \
                  would be carried out too. If that period may have gone on sale since, run \
-                 `stillframe roster withdraw` and then this command. If not, give that period again",
-                doubt.roster
+                 `stillframe roster withdraw` and then this command. If not, give that period again"
             );
         }
     }
