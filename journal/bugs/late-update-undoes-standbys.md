@@ -19,7 +19,8 @@ Early tickets first lapsed even before the node had caught up, which failed a cl
 
 **How it showed.** On real processes, a voter started while it was cut off, and got an update with a long timeout. Its standby saved a value and stopped. The update then replaced that.
 
-**Fix (R19).** A voter whose key a peer has met elsewhere signs nothing until it has caught up. If the slot then has an entry from after its disk's last vote, and a value has waited for over 3 s, the waiting values get 504 and are never signed.
+**Fix (R19).** A voter whose key a peer has met elsewhere signs nothing until it has caught up. If the slot then has an entry from after its disk's last vote, and the process is over 3 s old, its server begins a new run, and no waiting value is signed.
+A first try went by how long values had waited in the core. A model tester showed that a client's floor holds them in the server instead.
 
 **Test.** `early_update_replaces_standbys`.
 

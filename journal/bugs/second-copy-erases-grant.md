@@ -20,7 +20,7 @@ An owner also looks for another's entry in both its slot and its annex.
 **Cause.** The new copy's poll came before the claim had landed, and its entry had the higher seq.
 
 **Fix (C8).** A light site tells of a grant only once a second entry has been acknowledged. That is the one which marks the claim as granted, so the site writes no more than before. It lies above the new copy's first entry, so one of the two sees the other and stops.
-A process that sees another's late entry also drops the claims that it had made before, and its desk begins again from the slot's.
+A light site that sees another's late entry also drops the claims that it had made before, and its desk begins again from the slot's.
 
 **Cost.** A grant at a light site takes one more acknowledgment. The mark no longer shares an entry with the next call, so a site that calls in turn gets one grant in two gaps, where it got one in each.
 A call that times out between the two has been granted, as its repeat says.

@@ -59,6 +59,7 @@ pub(crate) struct Owner {
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
 pub(crate) struct Tenure<'a> {
     pub slot: NodeId,
+    pub is_light: bool,
     pub floor: Option<Round>,
     pub effects: &'a mut VecDeque<Effect>,
 }
@@ -221,7 +222,7 @@ impl Owner {
                 tenure.effects.push_back(Effect::Displaced { seq, round: snapshot.round() });
             }
             // C8: this entry has landed late, so the claims that wait may lack one of its own.
-            Some(_) if tenure.floor.is_some() => self.newest.forget_claims(),
+            Some(_) if tenure.is_light && tenure.floor.is_some() => self.newest.forget_claims(),
             _ => {}
         }
         let Some(shown) = self.shown_in(snapshot) else { return };
@@ -330,7 +331,12 @@ impl Kernel {
     }
 
     fn owning(&mut self, act: impl FnOnce(&mut Owner, Tenure)) {
-        let tenure = Tenure { slot: self.me, floor: self.floor(), effects: &mut self.effects };
+        let tenure = Tenure {
+            slot: self.me,
+            is_light: false,
+            floor: self.floor(),
+            effects: &mut self.effects,
+        };
         act(&mut self.owner, tenure);
     }
 }

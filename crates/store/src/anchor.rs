@@ -6,7 +6,8 @@
 //! created again. See `journal/bugs/earlier-roster-serves.md`.
 //!
 //! Where files have no time of creation, the anchor holds its inode's generation, since a restored
-//! file may get its old inode number again. Elsewhere it is empty.
+//! file may get its old inode number again. Elsewhere it has one byte, since backup programs
+//! that reset times of access pass over an empty file.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
@@ -34,8 +35,8 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    /// About what a file system writes to make an empty file durable: six blocks, as measured on ext4.
-    pub(crate) const WEAR_BYTES: u64 = 6 * BLOCK_BYTES as u64;
+    /// About what a file system writes to make the file durable: its block, and six more as measured on ext4.
+    pub(crate) const WEAR_BYTES: u64 = 7 * BLOCK_BYTES as u64;
 
     /// Makes the anchor of a new log. The caller must sync `folder`.
     pub(crate) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
@@ -44,6 +45,8 @@ impl Anchor {
             && let Some(generation) = birth::generation(&file)
         {
             file.write_all(&generation.to_le_bytes())?;
+        } else {
+            file.write_all(b"\n")?;
         }
         file.set_modified(UNIX_EPOCH + DATE).ok();
         file.sync_all()?;
@@ -66,8 +69,10 @@ impl Anchor {
     }
 
     /// Whether nothing has been done to its file in `folder` since that was made, not even a `chown`.
+    /// An empty one, as release 0.4.0 made, shows nothing.
     pub(crate) fn is_untouched(&self, folder: &Path, header: &Header) -> bool {
-        fs::metadata(folder.join(name(header))).is_ok_and(|it| Self::of(it).changed == self.changed)
+        fs::metadata(folder.join(name(header)))
+            .is_ok_and(|it| it.len() > 0 && Self::of(it).changed == self.changed)
     }
 
     /// A mount may renumber inodes, as on exFAT, and a container's start may change their owner.

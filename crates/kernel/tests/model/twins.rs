@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use stillframe_kernel::lattice::{Ballot, Body, Certificate, Published, Round, View};
+use stillframe_kernel::lattice::{Ballot, Body, Certificate, Published, Round, Seq, View};
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_kernel::roster::{Edit, GuestEdit};
 use stillframe_kernel::{Effect, GuestKernel, Held, Kernel, Nonce, Roster, Storage};
@@ -65,6 +65,8 @@ struct State {
     steps: Vec<Step>,
     /// The last value and the last claims that were acknowledged, or 0.
     saved: [u8; 2],
+    /// The slot's seq in the last view that each process was shown.
+    seen: [Seq; 2],
 }
 
 impl State {
@@ -79,6 +81,7 @@ impl State {
             items: BTreeMap::new(),
             steps: Vec::new(),
             saved: [0; 2],
+            seen: [0; 2],
         }
     }
 
@@ -122,6 +125,7 @@ impl State {
     fn show(&mut self, who: usize, polls: bool) -> bool {
         let ((roster, voters), certificate) = (&ROSTERS[self.roster], self.certificate());
         let Some(Process(guest)) = &mut self.processes[who] else { return false };
+        self.seen[who] = self.view.seq(LIGHT);
         guest.enter(roster.clone(), &certificate, Nonce([who as u8; 12]));
         if polls {
             let (nonce, voted) = (guest.begin_poll(NOW, &mut world::rng()), certificate.height());
@@ -190,9 +194,10 @@ impl State {
                 let claims = Body::setting_claims(ROSTERS[self.roster].0.number(), &[number]);
                 let is_claim = !matches!(step, Step::Update(_));
                 let update = if is_claim { claims } else { vec![number].into() };
+                let is_behind = self.seen[who] < self.view.seq(LIGHT);
                 let mut is_saved = self.save(who, number, update.clone())?;
-                // A desk that finds the earlier claims carried on takes them over, and writes again.
-                if is_saved && is_claim && self.claims() == self.saved[1] {
+                // A desk that had missed another's entry finds its claims carried on, and writes again.
+                if is_saved && is_claim && is_behind && self.claims() == self.saved[1] {
                     is_saved = self.save(who, number + 100, update)?;
                 }
                 if is_saved {

@@ -3,7 +3,7 @@
 //! Until then the kernel takes all that the slot holds for an earlier process's work. But peers say
 //! whether the key has been elsewhere, and the disk says how far its own last process came.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use stillframe_api::Command;
 use stillframe_core::lattice::{Body, Round, Seq, seq_of};
@@ -17,32 +17,30 @@ pub struct Arrival {
     stored_seq: Seq,
     /// The slot's, in the newest view.
     pub shown_seq: Seq,
-    /// When each waiting value came.
-    values: BTreeMap<RequestId, Time>,
+    /// The waiting updates that set a value.
+    values: BTreeSet<RequestId>,
 }
 
 impl Arrival {
     /// For a disk whose last vote was in that round.
     pub fn after(voted: Round) -> Self {
-        Self { stored_seq: seq_of(voted), shown_seq: 0, values: BTreeMap::new() }
+        Self { stored_seq: seq_of(voted), shown_seq: 0, values: BTreeSet::new() }
     }
 
-    pub fn note(&mut self, now: Time, command: &Command) {
+    pub fn note(&mut self, command: &Command) {
         match command {
             Command::Update { request, value } if Body::of(value).value.is_some() => {
-                self.values.insert(*request, now);
+                self.values.insert(*request);
             }
             Command::Cancel { request } => _ = self.values.remove(request),
             _ => {}
         }
     }
 
-    /// The updates to drop, if the key has been elsewhere. A standby waits before it writes, so none
-    /// can have passed updates that have only just come.
-    pub fn overtaken(self, now: Time) -> Vec<RequestId> {
-        let has_waited = self.values.values().any(|at| *at + PROBATION < now);
-        let is_in_doubt = has_waited && self.shown_seq > self.stored_seq;
-        self.values.into_keys().filter(|_| is_in_doubt).collect()
+    /// The updates to drop, if a standby may have written in the life of a process of that `age`. The
+    /// server may hold more. A standby waits before it writes, so none can have passed a young process.
+    pub fn overtaken(self, age: Time) -> Option<BTreeSet<RequestId>> {
+        (age > PROBATION && self.shown_seq > self.stored_seq).then_some(self.values)
     }
 }
 
@@ -51,9 +49,9 @@ fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_dis
     let dropped = |(shown_round, seconds)| {
         let mut arrival = Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9) };
         for (request, value) in [(1, "value".into()), (2, Body::setting_claims(0, b"claims"))] {
-            arrival.note(Time::ZERO, &Command::Update { request, value });
+            arrival.note(&Command::Update { request, value });
         }
         arrival.overtaken(Time::from_secs(seconds))
     };
-    assert_eq!([(10, 60), (9, 60), (10, 1)].map(dropped), [vec![1], vec![], vec![]]);
+    assert_eq!([(10, 60), (9, 60), (10, 1)].map(dropped), [Some([1].into()), None, None]);
 }

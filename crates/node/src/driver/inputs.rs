@@ -128,7 +128,7 @@ impl<P: Machine> Driver<P> {
     pub(super) fn take_commands(&mut self, now: Time) -> bool {
         let (core, me, saved) = (&mut self.core, self.config.me, self.evidence.saved());
         self.requests.take(now, |inbox, command| {
-            self.arrival.iter_mut().for_each(|it| it.note(now, &command));
+            self.arrival.iter_mut().for_each(|it| it.note(&command));
             match command {
                 Command::Update { request, value } => core.handle_update(now, request, value),
                 Command::Scan { request } => core.handle_scan(now, request),

@@ -131,7 +131,7 @@ impl<P: Machine> Driver<P> {
     fn report(&mut self, now: Time) {
         let mut status = self.core.status(now);
         if let Some(at) = self.core.fresh_at() {
-            self.greeter.note_fresh(now.saturating_sub(at), status.round_trip);
+            self.greeter.note_fresh(now.saturating_sub(at));
         }
         self.survey_a_loner(now);
         self.surveys.complete(&mut status);
@@ -209,11 +209,10 @@ impl<P: Machine> Driver<P> {
 
     fn rejoin(&mut self, now: Time, round: Round) {
         let arrival = self.arrival.take().filter(|_| self.greeter.has_rival());
-        let overtaken = arrival.map(|it| it.overtaken(now)).unwrap_or_default();
-        if !overtaken.is_empty() {
+        if let Some(overtaken) = arrival.and_then(|it| it.overtaken(now)) {
             self.requests.inbox.displaced(round);
+            overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
         }
-        overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
         self.requests.inbox.rejoined(round);
     }
 

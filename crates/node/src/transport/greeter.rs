@@ -70,9 +70,9 @@ impl Greeter {
         self.0.lock().twins.note_displaced();
     }
 
-    /// Its view was the newest so long `ago`, and peers are that `round_trip` away.
-    pub fn note_fresh(&self, ago: Duration, round_trip: Duration) {
-        self.0.lock().twins.note_fresh(ago, round_trip);
+    /// Its view was the newest so long `ago`.
+    pub fn note_fresh(&self, ago: Duration) {
+        self.0.lock().twins.note_fresh(ago);
     }
 
     /// Whether a peer has met this key in another place.

@@ -187,10 +187,10 @@ impl Twins {
         self.is_displaced = true;
     }
 
-    /// Its view was the newest so long `ago`, and peers are that `round_trip` away.
-    pub fn note_fresh(&mut self, ago: Duration, round_trip: Duration) {
+    /// Its view was the newest so long `ago`.
+    pub fn note_fresh(&mut self, ago: Duration) {
         let now = self.clock.now();
-        self.absence.note_fresh(now.saturating_sub(ago), probation_at(round_trip));
+        self.absence.note_fresh(now, now.saturating_sub(ago));
     }
 
     pub fn has_rival(&self) -> bool {
@@ -266,11 +266,8 @@ impl Twins {
 /// It goes by the median, so liars cannot hold up a process that has met a quorum.
 fn probation(mut round_trips_ms: Vec<u16>) -> Duration {
     let middle = (round_trips_ms.len() - 1) / 2;
-    probation_at(Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into()))
-}
-
-fn probation_at(round_trip: Duration) -> Duration {
-    (POLLS_WITHIN + round_trip * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
+    let median = Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into());
+    (POLLS_WITHIN + median * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
 }
 
 #[cfg(test)]
@@ -364,8 +361,10 @@ mod tests {
     fn a_process_that_has_been_away_does_not_name_its_standby_at_once() {
         let names_it = |is_away: bool| {
             let (mut peer, mut original) = (process(0, 60), process(1, 60));
-            let probation = if is_away { Duration::ZERO } else { Duration::from_secs(3600) };
-            original.absence.note_fresh(Duration::ZERO, probation);
+            // Either way it has had no fresh view, as when the fleet lacks a quorum.
+            for second in (0..=5).step_by(if is_away { 5 } else { 1 }) {
+                original.absence.note_fresh(Duration::from_secs(second), Duration::ZERO);
+            }
             meet(&mut peer, &mut process(1, 0));
             meet(&mut peer, &mut original);
             original.cards_for(0)[0].face.other != Life::default()

@@ -177,3 +177,10 @@ fn a_stop_after_a_failed_checkpoint_leaves_the_log_no_copy() {
         assert!(!is_outdated(&top, "data") && !was_copy(&top.path().join("data")), "{obstacle}");
     }
 }
+
+#[test]
+fn a_backup_that_resets_times_of_access_leaves_a_log_as_it_was() {
+    let (top, _) = backed_up();
+    shell(&top, "sleep 2; tar --atime-preserve -cf archive data");
+    assert!(!was_copy(&top.path().join("data")));
+}

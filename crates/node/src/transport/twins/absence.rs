@@ -1,25 +1,28 @@
-//! Tells whether a process has been paused or cut off for so long that a standby may have written.
+//! Tells whether a process has been paused for so long that a standby may have written.
 //!
 //! That entry will stop the process (R2). So it waits before it names another life on its card, at which
 //! a standby of release 0.4.0 would stop too.
 
-use std::time::Duration;
-
 use stillframe_core::Time;
 
-use super::PROBATION_MAX;
+use super::{PROBATION, PROBATION_MAX};
 
 #[derive(Default)]
 pub(super) struct Absence {
-    /// No standby can have signed by then, to go by when this process last had the newest view.
-    present_until: Option<Time>,
+    ran_at: Option<Time>,
+    /// When a pause ended, until the process has had a fresh view.
+    woke_at: Option<Time>,
     wary_until: Time,
 }
 
 impl Absence {
-    /// Its view was the newest `at` that time, and a standby waits for `probation`.
-    pub fn note_fresh(&mut self, at: Time, probation: Duration) {
-        self.present_until = Some(at + probation);
+    /// Call this every second. The process's view was the newest at `fresh_at`.
+    pub fn note_fresh(&mut self, now: Time, fresh_at: Time) {
+        if self.has_slept(now) {
+            self.woke_at = Some(now);
+        }
+        self.woke_at.take_if(|at| *at < fresh_at);
+        self.ran_at = Some(now);
     }
 
     /// It waits for the newest view only so long, since there may be none until one of the two has stopped.
@@ -29,8 +32,12 @@ impl Absence {
         }
     }
 
+    fn has_slept(&self, now: Time) -> bool {
+        self.ran_at.is_some_and(|at| at + PROBATION < now)
+    }
+
     fn is_absent(&self, now: Time) -> bool {
-        self.present_until.is_some_and(|end| end < now)
+        self.woke_at.is_some() || self.has_slept(now)
     }
 
     pub fn is_wary(&self, now: Time) -> bool {
