@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import re
 import subprocess
 import sys
 import threading
@@ -165,7 +166,9 @@ def test_a_program_may_exit_in_the_middle_of_a_watch(cluster: Cluster) -> None:
     script = "import stillframe, sys; views = stillframe.Client(sys.argv[1]).watch(); next(views)"
     command = [sys.executable, "-Xdev", "-c", script, cluster.urls[0]]
     run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
-    assert (run.returncode, run.stderr) == (0, "")
+    # That mode also reports each step of over 0.1 s, which any can take on a busy machine.
+    complaints = re.sub(r"(?m)^Executing <.*> took [\d.]+ seconds\n", "", run.stderr)
+    assert (run.returncode, complaints) == (0, "")
 
 
 def test_tls_and_a_token(cluster: Cluster) -> None:
