@@ -26,7 +26,7 @@ def case() -> Verdict:
 
     def is_decided() -> bool:
         done = roster("submit", at=first)
-        return done.returncode == 0 or "add a public site" in done.stderr
+        return bool(others[0].status()["retired"]) or "add a public site" in done.stderr
 
     reach(is_decided, "the change is taken or refused")
     retired = others[0].status()["retired"]
