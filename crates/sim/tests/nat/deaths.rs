@@ -1,10 +1,11 @@
-//! All public sites but one die at once, under load.
+//! Many sites die at once.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use stillframe_core::nat::Nat;
+use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -74,4 +75,22 @@ fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
         serves(&mut world, 6..12, ms(5000))
     };
     assert_eq!([0, 1, 2, 3].map(are_called), [true; 4]);
+}
+
+/// The blackout strikes as the bid spreads. With one site down, the rest are too few to deny the larger roster's quorum.
+#[test]
+fn hidden_sites_that_hold_a_bid_tell_each_other_that_they_have_not_closed() {
+    let (mut world, _) = fleet(Setup { spare: 6, ..Setup::new(19) }, &(4..13).collect());
+    assert!(serves(&mut world, 0..13, ms(5000)));
+    let next = world.sign(&world.roster, &[Step::Add; 6]).unwrap();
+    world.submit(0, &next);
+    world.run_for(ms(4)).unwrap();
+    (0..13).for_each(|pid| world.crash(pid));
+    world.processes.iter_mut().for_each(|process| process.listed = next.clone());
+    (0..12).for_each(|pid| world.start(pid));
+    // Sites that have run `join` start only once the change is made.
+    let has_changed = |world: &World| world.status(5).unwrap().round >= next.first_round();
+    assert!(!has_changed(&world) && world.run_until(ms(20_000), has_changed).unwrap());
+    world.install(&next);
+    assert!(serves(&mut world, 0..12, ms(20_000)));
 }
