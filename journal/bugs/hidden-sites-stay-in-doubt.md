@@ -11,3 +11,6 @@ A first attempt added two notes that asked for the progress. Release 0.4.0 would
 **Cost.** None. A hidden site still waits if many members hold a bid and the change adds so many voters that the old ones alone cannot deny its quorum.
 
 **Test.** `hidden_sites_end_their_doubt_after_a_blackout_though_they_never_shake_hands`, `answers_to_its_inquiry_end_a_doubt_with_no_handshake`
+
+**What is left.** `known_issue_hidden_sites_that_hold_a_bid_stay_in_doubt` shows that wait: 13 sites are to become 19, and one stays down after the blackout. It arises only where the old sites that run are no quorum of the new roster.
+An answer would have to say that its sender has not closed. A second attempt said that in place of the last vote of an answer that does not count. But a muster reads that vote too, so no node got ready. It needs a new field, and so a new wire version.

@@ -118,13 +118,6 @@ impl Kernel {
         }
     }
 
-    /// Such an answer has said what a handshake would: that `from` has not closed the member's roster.
-    pub(crate) fn hear_not_closed(&mut self, from: NodeId) {
-        if let Some(key) = self.roster.keys(from).map(|it| it.signing) {
-            self.hear_progress(key, Progress::entered(self.roster.number()));
-        }
-    }
-
     /// The voters from whom a member in doubt has not heard.
     pub fn unheard_witnesses(&self) -> Vec<NodeId> {
         let is_unheard = |id: &NodeId| {
