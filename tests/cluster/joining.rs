@@ -372,3 +372,15 @@ async fn every_site_gets_a_new_machine_by_way_of_the_first() {
         cluster.ready(node).await;
     }
 }
+
+#[tokio::test]
+async fn a_site_that_waits_becomes_the_second_voter() {
+    let mut cluster = named_cluster_of(1).await;
+    cluster.update(0, "kept").await;
+    let new = [cluster.visit(), cluster.visit()];
+    new.into_iter().for_each(|node| cluster.start(node));
+    cluster.list(0..3, 7);
+    assert_says(cluster.apply(" --wait=60").unwrap(), "with 3 voters");
+    cluster.ready(1).await;
+    assert_eq!(cluster.scan(1).await, ["kept", "", ""]);
+}

@@ -2,6 +2,7 @@
 
 mod ages;
 mod bell;
+mod callers;
 mod guests;
 mod runs;
 mod scans;
@@ -22,6 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
+pub use self::callers::Callers;
 pub(crate) use self::guests::Interest;
 pub use self::guests::Purpose;
 pub(crate) use self::runs::Run;
@@ -38,9 +40,6 @@ const QUEUED_BYTES_MAX: usize = 4 << 20;
 
 /// How many batches are kept for the sake of scans, until a view has their values.
 const EXPECTED_MAX: usize = 3;
-
-/// A site that is turned away dials again well within this time.
-const CALLS_WITHIN: Time = Time::from_secs(5);
 
 /// What clients ask of the driver, in order of arrival.
 #[derive(Debug)]
@@ -143,7 +142,7 @@ pub fn channel(
     let (keys, listed) = (roster.contact(slot), roster.number());
     let is_guest = roster.guest(slot).is_some();
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
-    let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
+    let (callers, expected) = (Callers::default(), watch::Sender::default());
     let (surveys, run) = (surveys::Surveys::default(), watch::Sender::new(0));
     let handle = Handle(Arc::new(Shared {
         slot,
@@ -163,7 +162,7 @@ pub fn channel(
         expected: expected.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
-        caller: caller.subscribe(),
+        callers: callers.clone(),
         run: run.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
@@ -180,7 +179,7 @@ pub fn channel(
             expected,
             roster,
             in_force,
-            caller,
+            callers,
             run,
             halted,
             findings,
@@ -201,7 +200,7 @@ pub struct Inbox {
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<Option<Certificate>>,
-    caller: watch::Sender<Option<(SigningKey, Time)>>,
+    callers: Callers,
     run: watch::Sender<Run>,
     findings: Findings,
     surveys: surveys::Surveys,
@@ -350,9 +349,8 @@ impl Inbox {
         self.roster.send_replace(roster);
     }
 
-    /// The holder of this key, which the roster does not list, has connected with a file that agrees.
-    pub fn note_caller(&self, key: SigningKey) {
-        self.caller.send_replace(Some((key, since_boot())));
+    pub fn callers(&self) -> &Callers {
+        &self.callers
     }
 
     /// It proves the newest roster that the node has seen in force.
@@ -386,7 +384,7 @@ struct Shared {
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
-    caller: watch::Receiver<Option<(SigningKey, Time)>>,
+    callers: Callers,
     run: watch::Receiver<Run>,
     surveys: surveys::Surveys,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
@@ -511,10 +509,7 @@ impl Handle {
     }
 
     pub(crate) fn was_called_by(&self, key: &SigningKey) -> bool {
-        self.0
-            .caller
-            .borrow()
-            .is_some_and(|(by, at)| by == *key && since_boot() < at + CALLS_WITHIN)
+        self.0.callers.contains(key)
     }
 
     pub(crate) fn in_force(&self) -> Option<Certificate> {

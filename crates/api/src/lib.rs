@@ -50,6 +50,6 @@ mod waits;
 pub use account::source_of;
 pub use clock::Clock;
 pub use fleet::is_held_back;
-pub use handle::{Command, Handle, Inbox, Purpose, channel};
+pub use handle::{Callers, Command, Handle, Inbox, Purpose, channel};
 pub use server::{Capacity, Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};

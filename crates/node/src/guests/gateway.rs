@@ -16,7 +16,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use stillframe_api::Clock;
+use stillframe_api::{Callers, Clock};
 use stillframe_config::Config;
 use stillframe_core::message::guest::{ToGateway, ToGuest};
 use stillframe_core::{Gateway, GatewayOutput, SeatId, Site};
@@ -106,12 +106,12 @@ impl GatewayThread {
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
-    pub fn spawn(self, clock: Clock, wakers: [Waker; 2]) -> Result<Door> {
+    pub fn spawn(self, clock: Clock, wakers: [Waker; 2], callers: Callers) -> Result<Door> {
         let (door, sockets) = mpsc::channel(self.door_sockets());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("gateway".into()).spawn(move || {
             lower_priority(self.nice);
-            LocalSet::new().block_on(&runtime, self.run(clock, wakers, sockets));
+            LocalSet::new().block_on(&runtime, self.run(clock, wakers, callers, sockets));
         })?;
         Ok(door)
     }
@@ -120,6 +120,7 @@ impl GatewayThread {
         self,
         clock: Clock,
         [reader, site]: [Waker; 2],
+        callers: Callers,
         mut sockets: mpsc::Receiver<std::net::TcpStream>,
     ) {
         let sockets_max = self.files.seats + self.files.porch - self.door_sockets();
@@ -146,6 +147,8 @@ impl GatewayThread {
             for (seat, event) in news.drain(..) {
                 match event {
                     Event::Seated(key, connection) => {
+                        // A site that waits to join can be seen in no other way.
+                        callers.note(key);
                         seats.insert(seat, connection);
                         gateway.handle_seat(now, seat, key);
                         set_payer(&seats, seat, &gateway);

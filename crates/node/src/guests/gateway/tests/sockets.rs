@@ -38,7 +38,7 @@ impl Port {
         let thread =
             GatewayThread::new(&voter.config, &voter.site, files, None, &mut Default::default());
         let wakers = [(); 2].map(|()| std::task::Waker::noop().clone());
-        let door = thread.unwrap().spawn(Clock::start(), wakers).unwrap();
+        let door = thread.unwrap().spawn(Clock::start(), wakers, Default::default()).unwrap();
         Self { voter, door, listener: TcpListener::bind("127.0.0.1:0").unwrap(), given: vec![] }
     }
 
