@@ -6,8 +6,11 @@
 
 **Fix.** A gateway sends each change to every seat unasked, and a retired voter's does too. A guest then leaves a gateway that is no voter, and polls, so that it is connected for the next change. One that has lost its link dials again within 5 s. Guests of 0.4.0 take the news too.
 
-A second tester froze an idle guest's one gateway, replaced all voters within the minute before its next poll, and so stranded it. Polling more often would cost metered links their bytes, and a second link for each guest would halve the seats. So `apply` waits 75 s after it has retired nearly all voters. `submit` does not, since it cannot tell how long ago the earlier steps were.
+A second tester froze an idle guest's one gateway, replaced all voters within the minute before its next poll, and so stranded it. Polling more often would cost metered links their bytes, and a second link for each guest would halve the seats. So `apply` waits 75 s after it has retired nearly all voters.
 
-**Cost.** Every guest polls once after a change. Where there are more guests than seats, idle ones keep displacing each other.
+Plain `submit`, or several runs of `apply`, still stranded it. Nobody can dial a guest, and to be sure of the news it would need links to more than f voters, so waiting is the only full cure.
+Now both commands date the notes in `operator.signed` as changes come into force. After shutting out a voter they wait, if at most f voters are left of any roster of the last 75 s.
 
-**Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`, `apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know`
+**Cost.** Every guest polls once after a change. Where there are more guests than seats, idle ones keep displacing each other. Such a `submit` takes 75 s.
+
+**Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`, `apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know`, `dead_gateway_strands_idle_guest`

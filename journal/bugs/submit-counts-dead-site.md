@@ -11,3 +11,6 @@
 **Test.** `a_change_does_not_count_on_a_site_that_has_only_just_died`.
 
 **Cost.** A `submit` takes 50 ms more, or about a second where it needs more members than a scan asks. A site that dies after the check can still stop the new roster until it or a new site runs.
+
+**What is left.** No check can see a later death. The new site and the dead one are then two faults where f is one, and the fleet serves again once either runs.
+Asking for a spare voter would forbid every move, new key and addition in a fleet of four. `death_after_submit_leaves_no_quorum` shows it.

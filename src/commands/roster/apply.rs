@@ -14,12 +14,11 @@ use stillframe_config::{keys, read_roster};
 use stillframe_core::roster::Edit;
 use stillframe_core::{NodeId, Roster};
 
+use super::idle_guests::{self, stays};
 use super::{Operator, names, submit};
 use crate::commands::port;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// An idle guest whose gateway has died silently polls within a minute, and must then find another voter.
-const GUESTS_FOLLOW_WITHIN: Duration = Duration::from_secs(75);
 
 #[derive(clap::Args)]
 #[group(id = "apply")]
@@ -109,13 +108,7 @@ impl Apply {
             say!("Roster {number} of {last} is in force, with {} voters.", next.voters().len());
         }
         let Some(before) = roster.earlier(first - 1) else { return Ok(()) };
-        if may_strand_guests(&before, &roster) {
-            say!(
-                "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running.",
-                GUESTS_FOLLOW_WITHIN.as_secs()
-            );
-            tokio::time::sleep(GUESTS_FOLLOW_WITHIN).await;
-        }
+        idle_guests::await_them(&roster, first, &operator.key_path(), &self.connection).await;
         if has_left(&roster) {
             say!(
                 "That node has left, so ask another's `stillframe status` whether all sites vote."
@@ -161,21 +154,6 @@ fn if_passing(error: anyhow::Error) -> Result<Option<String>> {
     }
 }
 
-/// Whether `id` votes under both, with one key and address. Only then can a site that has `before` find it.
-fn stays(before: &Roster, after: &Roster, id: NodeId) -> bool {
-    let door = |roster: &Roster| {
-        let member = roster.listing().members.get(usize::from(id))?;
-        roster.voters().contains(id).then(|| (member.keys.signing, member.address.clone()))
-    };
-    door(before).is_some_and(|it| door(after) == Some(it))
-}
-
-/// Whether a guest that is still under `before` may know no correct voter that stays.
-fn may_strand_guests(before: &Roster, after: &Roster) -> bool {
-    let staying = before.voters().iter().filter(|id| stays(before, after, *id));
-    before.guests().next().is_some() && staying.count() <= before.faults()
-}
-
 /// Puts `next` in force, or says what may yet pass and keeps it out. The plan ends at `last`.
 async fn attempt(
     operator: &Operator,
@@ -185,7 +163,7 @@ async fn attempt(
 ) -> Result<Option<String>> {
     let client = operator.client(connection, next).await?;
     match absentees(&client.status().await?, next, last) {
-        None => submit::one(&operator.file.roster, next, &client, None).await.map(|_| None),
+        None => submit::one(operator, next, &client, None).await.map(|_| None),
         why => Ok(why),
     }
 }

@@ -4,6 +4,7 @@ mod apply;
 mod change;
 mod first;
 mod guests;
+mod idle_guests;
 mod names;
 mod overlap;
 mod pass;

@@ -4,17 +4,34 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use stillframe_config::{create_folder, replace_text};
 use stillframe_core::Roster;
+use stillframe_core::crypto::Digest;
 
 /// A note of the change that was made of one roster. Its first line is the digest of the result.
 pub struct Signed(PathBuf);
 
 impl Signed {
     pub fn after(roster: &Roster, key_path: &Path) -> Self {
-        Self(key_path.with_extension("signed").join(hex::encode(roster.digest().0)))
+        Self::after_digest(roster.digest(), key_path)
+    }
+
+    pub fn after_digest(digest: Digest, key_path: &Path) -> Self {
+        Self(key_path.with_extension("signed").join(hex::encode(digest.0)))
+    }
+
+    /// Dates the note, if there is one, as the change is seen to be in force.
+    pub fn touch(&self) {
+        fs::File::open(&self.0).and_then(|it| it.set_modified(SystemTime::now())).ok();
+    }
+
+    /// A date in the future counts as young.
+    pub fn is_younger_than(&self, age: Duration) -> bool {
+        let date = fs::metadata(&self.0).and_then(|it| it.modified());
+        date.is_ok_and(|it| it.elapsed().unwrap_or_default() < age)
     }
 
     /// Refuses `next` if a rival of it has been signed.

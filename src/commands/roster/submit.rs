@@ -1,7 +1,5 @@
 //! Hands a node the changes that its cluster lacks, one at a time.
 
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, note, say};
 use stillframe_client::{Client, Error, Status};
@@ -10,7 +8,8 @@ use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::{Edit, number_at};
 
-use super::{File, Operator, version};
+use super::signed::Signed;
+use super::{File, Operator, idle_guests, version};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -39,7 +38,7 @@ pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u32
         let next = roster.earlier(number).expect("it leads to the file's last");
         // The change before may have replaced the operator's key.
         let client = operator.client(connection, &roster).await?;
-        let status = one(&file.roster, &next, &client, asked).await?;
+        let status = one(operator, &next, &client, asked).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
         } else {
@@ -47,18 +46,20 @@ pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u32
             say!("Roster {number} is in force.");
         }
     }
+    idle_guests::await_them(&roster, first as u32 + 1, &operator.key_path(), connection).await;
     Ok(())
 }
 
 /// Submits the last change of `next`, and notes in the file what came of that.
 pub async fn one(
-    path: &Path,
+    operator: &Operator,
     next: &Roster,
     client: &Client,
     asked: Option<u32>,
 ) -> Result<Status> {
     let (number, signed) =
         (next.number(), next.changes().last().context("the first roster is never submitted")?);
+    let path = &operator.file.roster;
     // No other command may submit it between this one's notes.
     let signer = Operator { file: File { roster: path.into() }, operator_key: None };
     let _turn = noted(signer.take_turn());
@@ -81,6 +82,7 @@ pub async fn one(
         noted(note_refused(path, next));
     }
     let status = outcome?;
+    Signed::after_digest(signed.change.previous, &operator.key_path()).touch();
     let certificate = status.certificate.as_deref().and_then(parse_certificate);
     // Another change may have followed at once.
     if let Some(certificate) = certificate.filter(|it| number_at(it.ballot.round) == number) {
