@@ -6,9 +6,10 @@
 
 **Cause.** A change had to keep a public site, but went by the status. That calls a site public until the site has found out otherwise.
 
-**Fix.** A change that retires, moves or re-keys a voter is taken only once the key of a site that stays has answered a fresh call at its address. A public node that stays needs no
-call to drop hidden or dead sites, since some routers let no site call itself.
+**Fix.** A change that retires, moves or re-keys a voter is taken only once the key of a site that stays has answered a fresh call at its address.
+
+A second tester submitted through a site whose firewall had just closed, and its call to itself counted. Now the node counts itself only once a peer has dialled it, which it asks for.
 
 **Test.** `last_public_site_is_retired`, in `tests/open`.
 
-**Cost.** One handshake for such a change. If the only public site that stays cannot call itself, submit through another.
+**Cost.** One handshake for such a change. It must end within half of the timeout, and 3 s at most.

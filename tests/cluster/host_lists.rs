@@ -30,6 +30,8 @@ fn no_site_is_retired_while_a_line_that_gave_none_may_be_its_row() {
         (format!("{THREE}# 3 Mill,10.0.0.4,7"), 5),
         (format!("Mill;10.0.0.4;7\n{THREE}"), 1),
         (THREE.replace("3,7", "3,\"7\nMill 10.0.0.4\""), 5),
+        ("feeder\tname\thost\n7\tQuay\t10.0.0.1\n\t# 3 Mill\t10.0.0.4".into(), 3),
+        (format!("{THREE}# #3,10.0.0.4,7"), 5),
         (format!("{THREE}#3 Mill 10.0.0.4"), 5),
     ] {
         assert_says(cluster.plan(&list).expect_err(&list), &format!("line {line} gives no site"));

@@ -1,6 +1,6 @@
 """A change of the roster keeps a site that the others can dial.
 
-Steps: the firewalls of three sites of four close to new connections. The operator retires the fourth.
+Steps: the firewalls of three sites of four close to new connections. The operator retires the fourth, by way of one of the three.
 Got: the three still pass for public, so the change is taken.
 Control: the firewalls stay open, and the change must be taken.
 """
@@ -25,9 +25,13 @@ def case() -> Verdict:
         site.host.filter(FIREWALL)
 
     def is_decided() -> bool:
-        done = roster("submit", at=first)
+        done = roster("submit", at=others[0])
         return bool(others[0].status()["retired"]) or "add a public site" in done.stderr
 
     reach(is_decided, "the change is taken or refused")
     retired = others[0].status()["retired"]
-    return bool(retired), f"retired: {retired}"
+    if not retired:
+        # With only the asked site open again, no call but a peer's can show that.
+        others[0].host.filter("delete table ip firewall")
+        submit(others[0])
+    return bool(retired), f"retired behind closed firewalls: {retired}"

@@ -35,6 +35,9 @@ struct State {
     signatures: BTreeMap<NodeId, (Challenge, Signature)>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
+    /// The members that are to be asked to dial this node, and when one last did.
+    diallers: Vec<NodeId>,
+    dialled_at: Option<Time>,
     precedence: Precedence,
 }
 
@@ -64,6 +67,15 @@ impl Inbox {
         std::mem::take(&mut self.surveys.state().wanted)
     }
 
+    /// Look after each [`Command::Status`](super::Command::Status), and ask them to dial this node.
+    pub fn take_diallers(&self) -> Vec<NodeId> {
+        std::mem::take(&mut self.surveys.state().diallers)
+    }
+
+    pub fn note_dialled(&self) {
+        self.surveys.state().dialled_at = Some(since_boot());
+    }
+
     /// A member's answer, which took `trip`, or this node's own figures.
     pub fn note_health(&self, from: NodeId, trip: Duration, rounds_behind: u64, health: Health) {
         let word = Word { came_at: since_boot(), trip, rounds_behind, health };
@@ -81,6 +93,15 @@ impl Handle {
         let call = self.0.surveys.state().probe.as_ref().map(|probe| probe(site));
         let Some(call) = call else { return false };
         call.await
+    }
+
+    /// They are asked to dial this node when the driver next gives its status.
+    pub(crate) fn want_dialled_by(&self, members: Vec<NodeId>) {
+        self.0.surveys.state().diallers = members;
+    }
+
+    pub(crate) fn was_dialled_since(&self, time: Time) -> bool {
+        self.0.surveys.state().dialled_at >= Some(time)
     }
 
     /// The member's last answer, unless that is older than `age`.

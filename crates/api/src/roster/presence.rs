@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use stillframe_client::Status;
 use stillframe_core::members::Members;
 use stillframe_core::roster::{Challenge, Edit, Member};
 use stillframe_core::{NodeId, Roster};
@@ -13,11 +14,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::prospects::{LOOK_EVERY, STATUS_LAG};
 use crate::app::App;
+use crate::clock::since_boot;
 use crate::failure::Failure;
 
 /// Enough for a lookup and a handshake on a slow link.
 const CALL_MAX: Duration = Duration::from_secs(3);
 const CALL_EVERY: Duration = Duration::from_millis(500);
+const DIALLERS: usize = 5;
 
 /// H13: a voter stops at a version that it does not speak, so n−f must sign that they do. The
 /// hidden ones meet only by way of public sites, so none of those is left behind unless over f stay.
@@ -102,25 +105,21 @@ pub(super) async fn check_public(
     deadline: Instant,
 ) -> Result<(), Failure> {
     let (current, deadline) = (app.handle.roster(), end_of_calls(deadline));
-    let leaving =
-        Vec::from_iter(current.voters().iter().filter(|it| !next.staying().contains(*it)));
     // One site needs no other, and a pair's new partner has a check of its own.
-    if leaving.is_empty() || next.staying().len() < 2 {
+    if next.staying().len() == current.voters().len() || next.staying().len() < 2 {
         return Ok(());
     }
     loop {
         let status = app.status().await?;
-        let is_public = |slot: &NodeId| !status.hidden.contains(slot);
-        let staying = Members::from_iter(next.staying().iter().filter(is_public));
-        // Some routers let no site call itself, and this may be the only public one.
-        let loses_none = staying.contains(status.slot)
-            && !leaving.iter().any(|slot| is_public(slot) && status.has_vote_of(*slot));
-        if loses_none || is_any_present(app, &places(next, &staying), deadline).await {
+        let mut public =
+            Vec::from_iter(next.staying().iter().filter(|it| !status.hidden.contains(it)));
+        public.sort_by_key(|slot| *slot == status.slot);
+        if timeout_at(deadline, is_any_called(app, next, &public, &status)).await == Ok(true) {
             return Ok(());
         }
         if Instant::now() + 2 * CALL_EVERY >= deadline {
             let message = format!(
-                "Roster {} could not form a quorum: no member that stays answers this node at its \
+                "Roster {} could not form a quorum: no member that stays answers a call at its \
                  address. If they can only dial out, add a public site first.",
                 next.number()
             );
@@ -131,12 +130,38 @@ pub(super) async fn check_public(
 }
 
 /// The calls begin one after another, so that the first answer spares the rest.
-async fn is_any_present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> bool {
+async fn is_any_called(app: &App, roster: &Roster, slots: &[NodeId], status: &Status) -> bool {
     let call = |at: usize| async move {
-        sleep(CALL_EVERY * at as u32 / places.len() as u32).await;
-        !present(app, &places[at..=at], deadline).await.is_empty()
+        sleep(CALL_EVERY * at as u32 / slots.len() as u32).await;
+        match slots[at] == status.slot {
+            true => is_called_back(app, status).await,
+            false => {
+                app.handle.reaches(roster.listing().members[usize::from(slots[at])].clone()).await
+            }
+        }
     };
-    FuturesUnordered::from_iter((0..places.len()).map(call)).any(std::future::ready).await
+    FuturesUnordered::from_iter((0..slots.len()).map(call)).any(std::future::ready).await
+}
+
+/// A node's call to itself passes no firewall, so it asks its peers to dial it, a few at a time.
+async fn is_called_back(app: &App, status: &Status) -> bool {
+    let (handle, roster, began) = (&app.handle, app.handle.roster(), since_boot());
+    let mut peers = Vec::from_iter(roster.voters().iter().filter(|id| *id != status.slot));
+    peers.sort_by_cached_key(|id| (!status.has_vote_of(*id), getrandom::u32().ok()));
+    for diallers in peers.chunks(DIALLERS).cycle() {
+        handle.want_dialled_by(diallers.into());
+        // The driver asks them as it gives its status.
+        handle.status().await.ok();
+        // Asking again would cut a slow handshake short.
+        let ask_at = Instant::now() + CALL_MAX / 2;
+        while Instant::now() < ask_at {
+            sleep(LOOK_EVERY).await;
+            if handle.was_dialled_since(began) {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 /// H4: a site that has been moved, but still runs at its old place, goes on voting by dialling out. So

@@ -38,7 +38,7 @@ impl Reading<'_> {
         for (line, text) in (1..).zip(self.text.lines()) {
             has_row_a_site &= !read.contains(&line) || Some(line) == self.heading_line;
             let comment = text.trim_start().strip_prefix('#');
-            let cells = self.cells(comment.unwrap_or(text))?;
+            let cells = self.cells(&text.replacen('#', "", comment.iter().len()))?;
             if filled(&cells) == 0 {
                 continue;
             }
@@ -102,7 +102,8 @@ impl Reading<'_> {
     /// A line's cells, as if it stood alone. Its quotation marks count only if they leave it a host.
     fn cells(&self, line: &str) -> Result<Vec<String>> {
         // A cell that is too narrow for its number is saved as `####`.
-        let line = line.replacen('#', "_", line.bytes().take_while(|it| *it == b'#').count());
+        let line =
+            line.replacen('#', "_", line.trim_start().bytes().take_while(|it| *it == b'#').count());
         let split = |line: &str| Ok(rows(line, self.separator)?.pop().unwrap_or_default().1);
         // A mark that is a whole cell stands for "ditto", and opens nothing.
         let separator = char::from(self.separator).to_string();

@@ -110,8 +110,11 @@ impl<'a, P: Machine> Bulk<'a, P> {
             delivery.tell(|driver| driver.to_reads.tell(ForReads::Addresses(peer, addresses)));
         }
         for dial in transport.take_dials() {
-            delivery.tell(|Driver { router, clock, config, .. }| match dial {
-                Dial::From(peer) => router.handle_dialled(clock.now(), peer),
+            delivery.tell(|Driver { router, clock, config, requests, .. }| match dial {
+                Dial::From(peer) => {
+                    requests.inbox.note_dialled();
+                    router.handle_dialled(clock.now(), peer)
+                }
                 Dial::Broken => router.handle_upheaval(clock.now()),
                 // Without datagrams, a request to be dialled would itself need that connection.
                 Dial::To { lane: Lane::Control, .. } if !config.datagrams => {}

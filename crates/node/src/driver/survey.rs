@@ -10,6 +10,7 @@ use stillframe_api::is_held_back;
 use stillframe_config::Config;
 use stillframe_core::members::Members;
 use stillframe_core::message::{Health, OWN_VERSIONS, Survey};
+use stillframe_core::nat::Nat;
 use stillframe_core::roster::Challenge;
 use stillframe_core::{Machine, Message, NodeId, Roster, Status, Time};
 
@@ -58,6 +59,11 @@ fn loners(roster: &Roster) -> Members {
 
 impl<P: Machine> Driver<P> {
     pub(super) fn survey_if_wanted(&mut self, now: Time) {
+        let mut diallers = self.requests.inbox.take_diallers();
+        diallers.retain(|id| self.config.roster.peers().contains(*id));
+        if !diallers.is_empty() {
+            self.route(now, diallers, &Nat::Test.into());
+        }
         let (mut wanted, challenge) = self.requests.inbox.take_members_to_survey();
         wanted.retain(|id| self.config.roster.voters().contains(*id));
         if !wanted.is_empty() && now >= self.surveys.may_ask_at {
