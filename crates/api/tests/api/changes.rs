@@ -12,7 +12,7 @@ use crate::fixture::{Served, healthy};
 use crate::snapshots::{roster, second_roster};
 
 impl Served {
-    /// Submits `edit` to a fleet of four that looks healthy, and in which all but `deaf` answer surveys.
+    /// Submits `edit` to a fleet of four that looks healthy, and in which all but `deaf` answer and dial back.
     /// Returns the refusal, unless the change passes the checks of the voters.
     async fn refusal_of(&mut self, edit: Edit, deaf: &[NodeId], wait: Duration) -> Option<String> {
         self.refusal_of_last(&second_roster(4, edit), deaf, wait).await
@@ -33,6 +33,9 @@ impl Served {
                     Some(Command::Status { request }) => inbox.status(request, healthy()),
                     Some(Command::Scan { .. }) => return,
                     _ => {}
+                }
+                if inbox.take_diallers().iter().any(|id| !deaf.contains(id)) {
+                    inbox.note_dialled();
                 }
                 let (asked, challenge) = inbox.take_members_to_survey();
                 for id in asked.into_iter().filter(|id| !deaf.contains(id)) {
