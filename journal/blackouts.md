@@ -87,6 +87,8 @@ The first run's machines lost 10% of their time to other tenants, and the second
 
 **What is left.** Rebuilding is now most of the time. Every node decodes four or five batches, one after another, and asks about 60 peers for each.
 
+The test that was expected to fail has since [become an ordinary one](bugs/last-sites-wait-after-a-blackout.md).
+
 ## Signing the handshake
 
 **Problem.** To make a start cheaper, `Noise_KK` gave way to `NNpsk0`, whose only proof of identity is the secret that the two members share. A thief of one node's keys has all of that node's shared secrets.

@@ -31,12 +31,16 @@ impl Restart {
     }
 
     /// Whether a fleet that is large, or must fetch shards, is on its way back, and this node has no fresh view yet,
-    /// so that no poll can succeed. It ends if answers and shards stop, since only polls then show who runs.
+    /// so that no poll can succeed, or has no processor time for one.
+    /// It ends if answers and shards stop, since only polls then show who runs.
     pub fn is_fleet_starting(&self, base: &Base, silence_max: Duration) -> bool {
         let kernel = &base.kernel;
         let news_at = self.started_at.max(self.inquiry.news_at).max(self.shards.gained_at);
         let needs_shards = kernel.is_rebuilding() || self.shards.gained_at > self.started_at;
-        kernel.floor().is_none()
+        // The last to rebuild sign nothing before R11 ends, so their updates wait for these rounds.
+        let is_rejoining =
+            needs_shards && kernel.standing() != Standing::Voting && base.pace.is_pressed();
+        (kernel.floor().is_none() || is_rejoining)
             && !kernel.awaits_first_poll()
             && (is_large(base) || needs_shards && !base.cx.grid.is_flat())
             && base.cx.now < news_at + silence_max + base.pace.crowding() * 12
@@ -48,6 +52,9 @@ impl Restart {
         base: &mut Base,
         neighbours: impl FnOnce(&Base) -> Vec<NodeId>,
     ) -> bool {
+        let has_rebuilt = base.pace.is_returning || base.kernel.is_rebuilding();
+        base.pace.is_returning =
+            has_rebuilt && !base.kernel.has_settled(base.cx.now) && !base.cx.grid.is_flat();
         self.inquiry.answer_again(base);
         if base.kernel.standing() == Standing::Voting {
             base.kernel.advance_settling(base.cx.now);

@@ -1,6 +1,7 @@
 //! Members that fall silent or run only now and then, and fleets that are busy throughout. Times are simulated.
 
 use clap::Parser;
+use rayon::prelude::*;
 use stillframe_sim::measure;
 
 #[derive(Parser)]
@@ -80,11 +81,16 @@ fn a_bare_quorum_goes_at_the_pace_of_voters_that_run_a_tenth_of_the_time() {
 }
 
 /// These machines serve that load in about a second, but a start is far more work. With polls it took over 12 s.
+/// The longest update of a seed takes 4.2 s, give or take 0.4, so a rare one may just miss the timeout.
 #[test]
 fn polls_leave_slow_processors_to_the_shards_after_a_blackout() {
-    let report = report(
-        "-n 40 --work 8 --nodes-a-machine 8 --updates 1 --scans 1 --blackout --settle 1s \
-         --warm-up 5s --span 2s --drain 30s --start-speedup 64",
-    );
-    assert!(figure(&report, "update", 5) < 8000.0, "{report}");
+    let longest = (0..12).into_par_iter().map(|seed| {
+        let report = report(&format!(
+            "-n 40 --work 8 --nodes-a-machine 8 --updates 1 --scans 1 --blackout --settle 1s \
+             --warm-up 5s --span 2s --drain 30s --start-speedup 64 --seed {seed}"
+        ));
+        figure(&report, "update", 5).max(figure(&report, "scan", 5))
+    });
+    let late: Vec<_> = longest.filter(|it| *it >= 5000.0).collect();
+    assert!(matches!(late[..], [] | [..6000.0]), "{late:?}");
 }

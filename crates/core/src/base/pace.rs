@@ -46,6 +46,9 @@ pub(crate) struct Pace {
     pub round_at: Time,
     /// Whether a collector has asked for this node's shares of that round.
     pub is_awaited: bool,
+    /// It has had to rebuild, and has not settled since. After a blackout even a small fleet has more work than
+    /// time, so it is paced like a large one.
+    pub is_returning: bool,
     aged_at: Time,
     woke_at: Time,
     patience_min: Duration,
@@ -70,6 +73,7 @@ impl Pace {
             queued_until: Time::ZERO,
             round_at: cx.now,
             is_awaited: false,
+            is_returning: false,
             aged_at: cx.now,
             woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
@@ -91,7 +95,7 @@ impl Pace {
     }
 
     pub fn is_large(&self) -> bool {
-        self.is_large
+        self.is_large || self.is_returning
     }
 
     /// Whether a large fleet's processors are full, or a load has begun that may fill them.
@@ -101,11 +105,11 @@ impl Pace {
 
     /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
     pub fn poll_spacing(&self) -> Duration {
-        self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large)
+        self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large())
     }
 
     fn for_surge(&self) -> Duration {
-        self.surge.allowance() * u32::from(self.is_large)
+        self.surge.allowance() * u32::from(self.is_large())
     }
 
     /// When this node last woke from a pause.

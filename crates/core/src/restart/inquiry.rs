@@ -47,7 +47,7 @@ pub(crate) struct Inquiry {
 impl Inquiry {
     pub fn handle_inquiry(&mut self, base: &mut Base, from: NodeId, nonce: Nonce) {
         answer(base, from, nonce);
-        if is_large(base) && !base.kernel.may_answer() {
+        if is_sparing(base) && !base.kernel.may_answer() {
             self.owed.insert(from, nonce);
         }
     }
@@ -92,7 +92,7 @@ impl Inquiry {
             Vec::from_iter(base.cx.roster.voters().iter().filter(|id| !settled.contains(*id)));
         let mut wait = doubled(base.pace.step(), self.repeats / 4, INQUIRE_EVERY_MAX);
         // One that rebuilds has no use for the answers yet, and its peers have shards to serve.
-        let is_heavy = (is_large(base) || base.kernel.is_rebuilding())
+        let is_heavy = (is_sparing(base) || base.kernel.is_rebuilding())
             && to.len() > base.cx.cap(2 * SAMPLED_MAX, 1);
         if is_heavy {
             wait = wait.max(INQUIRE_EVERY_MAX / 2);
@@ -122,7 +122,7 @@ impl Inquiry {
         // But some die after they were heard, and some that live were never heard. So once answers have dried up,
         // and not for want of a link or of processor time, it asks as many as a small fleet would.
         let is_in_touch = self.answered.len() > base.cx.roster.faults() && !base.pace.is_pressed();
-        let have_dried_up = is_large(base) && is_in_touch && self.news <= SAMPLED_MAX;
+        let have_dried_up = !base.kernel.is_rebuilding() && is_in_touch && self.news <= SAMPLED_MAX;
         let mut room = [if have_dried_up { INQUIRED_MAX } else { SAMPLED_MAX }; 2];
         self.left_out.extend(to.extract_if(.., |id| {
             let room = &mut room[usize::from(is_heard(*id))];
@@ -140,6 +140,10 @@ impl Inquiry {
 
 pub(super) fn is_large(base: &Base) -> bool {
     base.cx.roster.voters().len() > base.cx.cap(INQUIRED_MAX, 1)
+}
+
+fn is_sparing(base: &Base) -> bool {
+    is_large(base) || base.pace.is_returning
 }
 
 fn answer(base: &mut Base, to: NodeId, nonce: Nonce) {

@@ -1,0 +1,25 @@
+# The last sites' updates timed out after a blackout
+
+**Found by** [runs of the fleet](../blackouts.md), and then the simulator, with 40 voters on slow processors.
+
+**How it showed.** The longest update missed the 5 s timeout in 25 of 48 seeds, and took up to 9.3 s.
+
+**Cause.** The last nodes to rebuild find the rounds running, so they do not muster, and sign nothing until R11 has ended four rounds later. That is the safe way, and stays.
+But those rounds were slow. Polls began again as soon as a node had its floor, and filled the processors. A node that had rebuilt also asked all the others again and again, since only large fleets held back.
+
+**Fix.** From its rebuild until it has settled, a fleet of over 12 is paced like a large one, in its polls, waits and inquiries. A node that has fetched shards, and whose processor is full, does not poll until R11 has ended.
+
+| Changes | Seeds over 5 s | Longest |
+|---|---|---|
+| None | 25 of 48 | 9.3 s |
+| Inquiries as in a large fleet | 13 of 24 | 7.8 s |
+| That, and no polls until R11 ends | 1 of 36 | 5.4 s |
+| The first, and the pace of a large fleet | 4 of 36 | 5.9 s |
+| The first, and that pace only until R11 ends | 8 of 24 | 5.8 s |
+| All three (**kept**) | 0 of 48 | 4.98 s |
+
+**Test.** `polls_leave_slow_processors_to_the_shards_after_a_blackout` runs 12 seeds, of which five were late before. The margin is only about two standard deviations, so it lets one seed be late by under a second.
+
+**Cost.** On such machines the first scans come up to 1.5 s later, and the median update a little later too.
+
+**Left.** Nothing was run among 600, where only the hold on polls is new. Slower machines still miss the timeout.
