@@ -43,6 +43,8 @@ impl Incumbency {
     /// Call this when a round has begun, before the wave hears of it. Gives that round's incumbent.
     pub fn choose(&mut self, base: &mut Base, stock: &Stock) -> Option<NodeId> {
         let (ended, mut incumbent) = (base.round() - 1, base.incumbent());
+        let first = base.order(ended).members()[0];
+        base.peers.note_turn(first, self.cuts.get(&first).is_some_and(|it| it.0.round == ended));
         let author = |cut: &Cut| {
             let offers = self.cuts.iter().filter(|(_, (offered, _))| offered == cut);
             offers.min_by_key(|(_, (_, at))| *at).map(|(cutter, _)| *cutter)

@@ -127,7 +127,11 @@ impl Base {
         let is_waited_for = |other: &&NodeId| !peers.is_passed_over(**other, now);
         let before = order.members().iter().take_while(|other| **other != id);
         if !peers.said_slow().contains(id) {
-            return before.filter(is_waited_for).count() as u32;
+            // Nodes differ over who is late, so this one stands in for a late first cutter, and does not cut beside it.
+            let first = order.members()[0];
+            let defers =
+                id == self.cx.me && peers.cuts_though_late(first) && !self.cx.grid.is_flat();
+            return (before.filter(is_waited_for).count() as u32).max(defers.into());
         }
         let slow_before = before.filter(|other| peers.said_slow().contains(**other)).count();
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32

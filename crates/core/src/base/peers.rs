@@ -13,6 +13,7 @@ const BAN_FOR: Duration = Duration::from_secs(600);
 /// One strike is forgiven in this time.
 const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 12;
+const MISSED_TURNS_MAX: u8 = 8;
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -36,6 +37,8 @@ pub(crate) struct Peers {
     pub skipping: Members,
     /// Those whose answers to polls are usually late, as far as a quorum can do without them.
     late: Members,
+    /// Up by two for each late first cutter whose cut missed its round, and down by one for each other.
+    missed_turns: u8,
     said_slow: Members,
     /// The owners that the kernel has convicted. It keeps the proofs.
     equivocators: Members,
@@ -53,6 +56,7 @@ impl Peers {
             slow: Members::default(),
             skipping: Members::default(),
             late: Members::default(),
+            missed_turns: 0,
             said_slow: Members::default(),
             equivocators,
             bad_shares,
@@ -78,6 +82,22 @@ impl Peers {
     /// Whether it is absent, and not only late.
     pub fn is_unheard(&self, id: NodeId) -> bool {
         self.absent.contains(id) && !self.late.contains(id)
+    }
+
+    /// A round has ended whose first cutter was `id`.
+    pub fn note_turn(&mut self, id: NodeId, has_cut: bool) {
+        if self.late.contains(id) {
+            self.missed_turns = if has_cut {
+                self.missed_turns.saturating_sub(1)
+            } else {
+                (self.missed_turns + 2).min(MISSED_TURNS_MAX)
+            };
+        }
+    }
+
+    /// Whether it is late for polls, and yet likely to cut in its turn, as those on slow links do.
+    pub fn cuts_though_late(&self, id: NodeId) -> bool {
+        self.late.contains(id) && self.missed_turns == 0
     }
 
     /// Those that have given up their turns. Nodes may differ over who is late, but all have the same word of these.

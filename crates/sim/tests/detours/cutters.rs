@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use rayon::prelude::*;
 use stillframe_core::Message;
 use stillframe_core::lattice::round_of;
-use stillframe_sim::{Verdict, ms, wire};
+use stillframe_sim::{Setup, Verdict, ms, wire};
 
 use crate::fleet::{Fleet, MEMBERS, X, count, cuts, views_wanted};
 
@@ -139,13 +140,21 @@ fn a_cutter_whose_own_shares_are_bad_costs_no_time() {
 
 #[test]
 fn no_one_stands_in_when_polls_are_as_slow_as_ballots() {
-    let mut fleet = Fleet::busy();
+    (0..24).into_par_iter().for_each(no_one_stands_in);
+}
+
+fn no_one_stands_in(seed: u64) {
+    let mut fleet = Fleet::loaded(Fleet::settled(Setup { seed, ..Setup::new(MEMBERS) }, 5000));
     // Pings leave out the slowest, but a quorum needs some of these.
     (0..MEMBERS).filter(|pid| pid % 5 < 2).for_each(|pid| fleet.world.network.lag[pid] = ms(10));
     fleet.watch(2000);
     let log = fleet.watch(2000);
     let rounds = BTreeSet::from_iter(cuts(&log).map(|(_, it)| it.cut.round));
-    assert!(cuts(&log).count() <= rounds.len() * 5 / 4, "{} in {rounds:?}", cuts(&log).count());
+    assert!(
+        cuts(&log).count() <= rounds.len() * 5 / 4,
+        "seed {seed}: {} in {rounds:?}",
+        cuts(&log).count()
+    );
     fleet.finish();
 }
 
