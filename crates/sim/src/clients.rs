@@ -230,7 +230,7 @@ impl World {
         }
     }
 
-    /// What a displaced node's server does: it ends the updates that wait, with an unknown outcome.
+    /// Ends the updates that wait at `pid` with an unknown outcome, as a displaced node's server does.
     pub(crate) fn end_updates(&mut self, pid: Pid) {
         let waiting = self.clients.pending().filter(|(_, op)| op.pid == pid && op.value.is_some());
         for request in Vec::from_iter(waiting.map(|(request, _)| request)) {

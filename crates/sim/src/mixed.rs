@@ -39,6 +39,10 @@ pub struct Mix {
     pub queue: Duration,
     pub outage: Duration,
     pub clients: Clients,
+    /// Whether updates stop, and are given up, as the outage begins. No round is then open at the healing.
+    pub gives_up: bool,
+    /// Whether all honest members that are not healed die then, so that a quorum needs all the rest.
+    pub rest_die: bool,
 }
 
 /// What the clients do from the outage on, until all that they have asked is answered.
@@ -97,6 +101,8 @@ impl Plan {
                 [rng.usize(..3)],
             clients: [Clients::GoOn, Clients::GoOn, Clients::OnlyScan, Clients::Wait]
                 [rng.usize(..4)],
+            gives_up: rng.bool(),
+            rest_die: rng.u8(..3) == 0,
         };
         Self { mix: Some(mix), ..plan }
     }
@@ -117,7 +123,7 @@ impl Mix {
 
         let loads = world.clients.loads.clone();
         self.cut_victims_off(&mut world);
-        let loaded_for = self.outage.mul_f64(rng.f64().powi(2));
+        let loaded_for = self.outage.mul_f64(rng.f64().powi(2)) * u32::from(!self.gives_up);
         world.run_for(loaded_for)?;
         self.quieten_clients(&mut world);
         world.run_for(self.outage - loaded_for)?;
@@ -125,6 +131,11 @@ impl Mix {
         world.network.cuts.clear();
         let preferred = self.to_heal(&world, &mut rng);
         let (healed, healed_at) = (plan.heal_first(&mut world, &mut rng, preferred), world.now());
+        for pid in (0..plan.setup.members).filter(|pid| self.rest_die && !healed.contains(pid)) {
+            if !world.watch.dishonest.contains(pid as NodeId) {
+                world.crash(pid);
+            }
+        }
         if self.clients == Clients::GoOn {
             return plan.finish(world, &healed, healed_at);
         }
@@ -159,6 +170,9 @@ impl Mix {
             return;
         }
         world.guests.iter_mut().for_each(|guests| guests.crowd.per_second = 0.0);
+        if self.gives_up {
+            (0..world.setup.members).for_each(|pid| world.end_updates(pid));
+        }
         for load in &mut world.clients.loads {
             load.updates_per_second = 0.0;
             if self.clients == Clients::Wait {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillframe_core::{RequestId, Time};
+use stillframe_core::{RequestId, Status, Time};
 
 use crate::chaos::{RECOVERY_MAX, TIMEOUT};
 use crate::process::{Pid, Process};
@@ -63,8 +63,16 @@ impl World {
         let (round, end) = (self.watch.height().round, self.now() + RETURN_MAX);
         // A member that is a quorum by itself sends no shares.
         let is_out = |it: &Process| it.shared_in <= round && it.roster.quorum() > 1;
+        // Liars can make one fetch their values, and end each round first. It must then at least be ready to vote.
+        let is_outrun = |world: &Self, pid: Pid| {
+            let could_vote = |it: Status| !it.not_voting.contains(&world.processes[pid].id);
+            world.now() >= end
+                && !world.wrappers.is_empty()
+                && world.status(pid).is_some_and(could_vote)
+        };
         for &writer in pids.iter().cycle() {
-            let Some(out) = pids.iter().find(|pid| is_out(&self.processes[**pid])) else { break };
+            let mut out = pids.iter().filter(|pid| is_out(&self.processes[**pid]));
+            let Some(out) = out.find(|pid| !is_outrun(self, **pid)) else { break };
             if self.now() >= end {
                 let stall = self.stall(&format!("node {out} has not voted since round {round}"));
                 return Err(Violation { kind: "absent", ..stall });

@@ -30,6 +30,7 @@ pub enum Hints {
     Wrong,
 }
 
+type Loss = Box<dyn Fn(&Parcel) -> bool>;
 type Filter = Box<dyn FnMut(&Parcel, NodeId) -> Verdict>;
 
 #[derive(Default)]
@@ -39,6 +40,8 @@ pub struct Transport {
     pub log: Option<Vec<Arc<Parcel>>>,
     /// For each member with a twin: the twin, and the members that talk to it instead.
     pub(crate) twins: BTreeMap<NodeId, (Pid, Members)>,
+    /// Picks the messages that are lost whatever the filter says.
+    pub lost: Option<Loss>,
     filter: Option<Filter>,
     held: Vec<(NodeId, Arc<Parcel>)>,
     /// Until when the bulk between two members is lost, because one has said that it skips and the
@@ -108,6 +111,7 @@ impl World {
         let is_open = cut.is_none() && there.is_up() && here.knows(there) && there.knows(here);
         self.hint(sender, to, is_open);
         let verdict = match (cut, &mut self.transport.filter) {
+            _ if self.transport.lost.as_ref().is_some_and(|picks| picks(parcel)) => Verdict::Drop,
             (Some(true), _) => Verdict::Hold,
             (Some(false), _) => Verdict::Drop,
             (None, Some(filter)) => filter(parcel, to),

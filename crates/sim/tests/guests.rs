@@ -14,6 +14,7 @@ use stillframe_liars::guests::{GatewayLie, GuestLie};
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::changes::Step;
 use stillframe_sim::chaos::{Plan, TIMEOUT};
+use stillframe_sim::clients::Operation;
 use stillframe_sim::guests::{Crowd, Guests, Wish};
 use stillframe_sim::load::Load;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -76,10 +77,10 @@ fn guests_soon_find_the_few_voters_that_can_be_dialled() {
 }
 
 /// The voters' p99 for scans and for updates, once they have started.
-fn voters_p99(world: &World) -> [Duration; 2] {
+fn voters_p99(operations: &[Operation]) -> [Duration; 2] {
     [false, true].map(|is_update| {
-        let all = world.clients.operations.iter();
-        let timed = all.filter(|it| it.start > ms(3000) && it.value.is_some() == is_update);
+        let timed =
+            operations.iter().filter(|it| it.start > ms(3000) && it.value.is_some() == is_update);
         let mut waits =
             Vec::from_iter(timed.flat_map(|it| Some(it.answer.as_ref()?.at - it.start)));
         waits.sort_unstable();
@@ -87,20 +88,26 @@ fn voters_p99(world: &World) -> [Duration; 2] {
     })
 }
 
+/// A p99 needs many calls. Even among calm voters, one scan in a hundred meets a vote, and a stand-in now and then
+/// slows the updates of a few rounds.
 #[test]
 fn hostile_light_sites_slow_the_voters_by_less_than_half() {
     const LIGHT: NodeId = 40;
-    let p99 = |voters, lies: Vec<GuestLie>| {
+    let p99 = |(voters, scans), lies: Vec<GuestLie>| {
         let crowd = Crowd { light: lies.len() as NodeId, per_second: 20.0, ..Crowd::default() };
         let crowd = Crowd { guest_lies: lies, adjacent: Some(20), ..crowd };
-        let mut world = fleet(Setup::new(voters), crowd);
-        run(&mut world, 12);
-        voters_p99(&world)
+        let operations = (0..2).flat_map(|seed| {
+            let mut world = fleet(Setup { seed, ..Setup::new(voters) }, crowd.clone());
+            world.clients.loads.iter_mut().for_each(|it| it.scans_per_second = scans);
+            run(&mut world, 12);
+            world.clients.operations
+        });
+        voters_p99(&Vec::from_iter(operations))
     };
-    [7, 16].into_par_iter().for_each(|voters| {
-        let calm = p99(voters, Vec::new());
+    [(7, 70.0), (16, 5.0)].into_par_iter().for_each(|size @ (voters, _)| {
+        let calm = p99(size, Vec::new());
         GuestLie::ALL.into_par_iter().for_each(|lie| {
-            let slowed = p99(voters, vec![lie; LIGHT.into()]);
+            let slowed = p99(size, vec![lie; LIGHT.into()]);
             let is_within = (0..2).all(|kind| slowed[kind] <= calm[kind] * 3 / 2);
             assert!(is_within, "{lie:?} among {voters} makes {calm:?} into {slowed:?}");
         });
@@ -114,7 +121,7 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
     let crowd = Crowd { light: 40, per_second: 20.0, guest_lies, ..Crowd::default() };
     let mut world = fleet(Setup::new(16), crowd);
     world.start_all();
-    world.run_for(ms(3000)).unwrap();
+    world.run_for(ms(4000)).unwrap();
 
     // The guests' polls, the messages that they took, and the different entries.
     let counts = Rc::new(RefCell::new((0, 0, BTreeSet::new())));
@@ -134,12 +141,13 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
         (*polls, *messages) = (*polls + count, *messages + count.min(1));
         Verdict::Pass
     });
-    let signatures = Work::of(|| world.run_for(ms(1000)).unwrap()).signatures as usize;
+    let signatures = Work::of(|| world.run_for(ms(2000)).unwrap()).signatures as usize;
     let (polls, messages, entries) = counts.take();
-    assert!(polls > 5000 && polls > messages * 10, "{polls} polls in {messages} messages");
+    assert!(polls > 10_000 && polls > messages * 10, "{polls} polls in {messages} messages");
     // A voter checks an entry as a gateway, as a row mate and for its wrong tag, and voters write too.
+    // That makes 47 or 48 for each entry, and 90 if the copies from several gateways share no check.
     let entries = entries.len();
-    assert!(entries > 50 && signatures < entries * 16 * 4, "{signatures} for {entries} entries");
+    assert!(entries > 100 && signatures < entries * 52, "{signatures} for {entries} entries");
 }
 
 #[test]
@@ -257,7 +265,8 @@ fn guests_polls_do_not_push_a_voters_own_out() {
     };
     let mut world = fleet(setup, crowd);
     run(&mut world, 10);
-    assert!(voters_p99(&world)[0] < ms(500), "{:?}", voters_p99(&world));
+    let [scans, _] = voters_p99(&world.clients.operations);
+    assert!(scans < ms(500), "{scans:?}");
 }
 
 /// A light site's bytes a second, with 130 for each message's headers and acknowledgment.

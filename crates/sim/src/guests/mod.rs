@@ -16,6 +16,7 @@ use stillframe_core::{Gateway, GatewayOutput, LinkId, NodeId, SeatId, Site, Time
 use stillframe_liars::guests::LyingGateway;
 
 pub use self::plans::Crowd;
+use self::visitor::Request;
 pub use self::visitor::{Visitor, Wish};
 use crate::chaos::RECOVERY_MAX;
 use crate::process::Pid;
@@ -174,11 +175,15 @@ impl World {
     pub fn serve_guests(&mut self) -> Result<(), Violation> {
         let visitors = self.guests.iter_mut().flat_map(|it| &mut it.visitors);
         visitors.for_each(|it| it.wishes.extend(Wish::ALL));
-        self.drain_guests()
+        self.await_guests(|_, _| true)
     }
 
-    /// The same, with no further request.
+    /// The same, with no further request. No view need follow then, so a watch is owed none that was given already.
     pub fn drain_guests(&mut self) -> Result<(), Violation> {
+        self.await_guests(|visitor, it| it.wish != Wish::Watch || it.floor > visitor.shown)
+    }
+
+    fn await_guests(&mut self, is_owed: fn(&Visitor, &Request) -> bool) -> Result<(), Violation> {
         let Some(guests) = &mut self.guests else { return Ok(()) };
         guests.crowd.faults_per_second = 0.0;
         let asked_by = guests.visitors.iter().map(|it| it.paused_until).fold(self.now, Time::max);
@@ -186,7 +191,7 @@ impl World {
         loop {
             self.run_for(ms(50))?;
             let mut visitors = self.guests.iter().flat_map(|it| &it.visitors);
-            match visitors.find_map(|it| it.unfinished(asked_by)) {
+            match visitors.find_map(|it| it.first_owed(asked_by, is_owed)) {
                 None if self.now > asked_by => return Ok(()),
                 Some(what) if self.now > asked_by + RECOVERY_MAX => return Err(self.stall(&what)),
                 _ => {}

@@ -95,7 +95,18 @@ impl Visitor {
 
     /// Describes a request of a correct guest that began by `at`, and is still open.
     pub fn unfinished(&self, at: Time) -> Option<String> {
-        let request = self.open.values().find(|it| it.began_at <= at && self.lie.is_none())?;
+        self.first_owed(at, |_, _| true)
+    }
+
+    pub(super) fn first_owed(
+        &self,
+        at: Time,
+        is_owed: fn(&Self, &Request) -> bool,
+    ) -> Option<String> {
+        let request = self
+            .open
+            .values()
+            .find(|it| it.began_at <= at && is_owed(self, it) && self.lie.is_none())?;
         Some(format!("guest {} has not finished {request:?}", self.id))
     }
 

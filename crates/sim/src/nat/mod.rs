@@ -250,6 +250,7 @@ impl Machine for Routed {
 impl World {
     /// Gives every site a router from its next start on, and each of the `hidden` a NAT of its own.
     pub fn hide(&mut self, hidden: &Members) -> Net {
+        self.watch.has_routers = true;
         let net = self.net.get_or_insert_default();
         hidden.iter().for_each(|id| net.put(id, Some(id)));
         net.clone()

@@ -51,6 +51,8 @@ pub struct Watch {
     /// That of the node whose output is being checked.
     pub(crate) roster: Arc<Roster>,
     enabled: bool,
+    /// A router may hold a share until it has found a way, and so send it after later ones.
+    pub(crate) has_routers: bool,
     violation: Option<Violation>,
     certified: Chain,
     shares: Shares,
@@ -81,6 +83,7 @@ impl Watch {
             now: Time::ZERO,
             roster,
             enabled,
+            has_routers: false,
             violation: None,
             certified: Chain::default(),
             shares: Shares::default(),

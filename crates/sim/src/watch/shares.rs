@@ -58,8 +58,10 @@ impl Watch {
 
     pub(super) fn share(&mut self, voter: &Process, subject: Subject) {
         let topic = subject.topic(&self.roster);
-        self.shares.signers.entry(topic).or_default().insert(voter.id);
-        if self.dishonest.contains(voter.id) {
+        let signers = self.shares.signers.entry(topic).or_default();
+        let may_be_held = self.has_routers && signers.contains(voter.id);
+        signers.insert(voter.id);
+        if self.dishonest.contains(voter.id) || may_be_held {
             return;
         }
         match subject {

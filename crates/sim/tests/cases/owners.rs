@@ -1,6 +1,6 @@
 //! An owner talks to the twin of a cutter that stands for ever. Seeds 1711, 10524, 13310 and 114621 found this.
 
-use stillframe_core::NodeId;
+use stillframe_core::{Message, NodeId};
 use stillframe_sim::{Setup, ms};
 
 use crate::script::Script;
@@ -10,6 +10,11 @@ fn owner_behind_a_twin(mut setup: Setup) {
     setup.tuning.cutter_rounds = u64::MAX;
     let mut script = Script::settled(setup);
     let cutter = script.status(0).unwrap().lead;
+    // Among over twelve, a stand-in whose cut was sealed would keep the first turn.
+    if !script.grid().is_flat() {
+        script.transport.lost =
+            Some(Box::new(move |it| it.from != cutter && matches!(it.message, Message::Cut(_))));
+    }
     let others =
         Vec::from_iter((0..script.setup.members).filter(|pid| *pid != usize::from(cutter)));
     let owner = others[script.setup.seed as usize % others.len()];
@@ -46,5 +51,5 @@ fn it_does_on_far_links_with_the_least_caps() {
 
 #[test]
 fn it_does_where_values_are_relayed() {
-    with_seeds(0..4, &spread_out(13, 4, 60), owner_behind_a_twin);
+    with_seeds(0..16, &spread_out(13, 4, 60), owner_behind_a_twin);
 }
