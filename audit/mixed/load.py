@@ -173,14 +173,14 @@ class Load:
             ages = [(row["seq"], row["age_min_ms"], row["age_ms"]) for row in answer["slots"]]
             self.fleet.record.add("ages", site=self.site.name, start=start, ages=ages)
 
-    def verify(self, answer: Any, may_be_old: bool = False) -> None:
+    def verify(self, answer: Any, may_be_bare: bool = False) -> None:
         path = self.fleet.folder / f"proof-{os.urandom(6).hex()}.json"
         path.write_text(json.dumps(answer))
         command = [self.fleet.next or self.fleet.program, "verify", path, "--roster", self.fleet.file]
         while self.fleet.is_withdrawing.value:
             time.sleep(0.1)
         done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
-        if done.returncode and not self.site.lie and not (may_be_old and BARE_REPEAT in done.stderr):
+        if done.returncode and not self.site.lie and not (may_be_bare and BARE_REPEAT in done.stderr):
             return self.fleet.record.complain("proof", f"{path}: {done.stderr}")
         self.fleet.record.add("verified")
         path.unlink()
@@ -196,7 +196,8 @@ class Load:
             event["period"] = max(0, period() + rng.randrange(-2, OPEN_PERIODS))
             reply = self.http.request("GET", f"/v1/free{query}&pool=line&period={event['period']}")
             return self.finish("free", event, reply)
-        if draw > 0.55 or not claims:
+        is_repeat = draw <= 0.55 and bool(claims)
+        if not is_repeat:
             when, amount = period() + rng.randrange(OPEN_PERIODS), rng.randint(1, RATING)
             claims.append({"pool": "line", "period": when, "id": os.urandom(6).hex(), "amount": amount})
         body = dict(claims[-1] if draw > 0.55 else rng.choice(claims))
@@ -208,7 +209,8 @@ class Load:
         reply = self.http.request("POST", f"/v1/{kind}{query}", json.dumps(body).encode())
         self.finish(kind, event | body, reply)
         if reply[0] == 200 and reply[1].get("receipt"):
-            self.verify(reply[1], self.plan.upgrades and not (was_upgraded and self.site.is_upgraded.value))
+            may_be_old = self.plan.from_release and not (was_upgraded and self.site.is_upgraded.value)
+            self.verify(reply[1], may_be_bare=may_be_old and is_repeat)
 
 
 def serve(fleet: Fleet, site: Site) -> None:

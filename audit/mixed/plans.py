@@ -22,6 +22,7 @@ class Plan:
     equal: bool = False  # Most values are one of two.
     ranked: bool = False  # Updates have stamps or fences, and come from rival programs.
     upgrades: bool = False  # It needs a next release.
+    from_release: bool = False  # The first program is the last release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     asks_ages: bool = False  # Each site's status page is open.
     gap: float = 0.1  # A client's mean pause, in seconds.
@@ -118,6 +119,6 @@ PLANS = {
         gap=0.4,
         storms=1,
     ),
-    "rolling": Plan("", upgrades=True, gap=0.3, needs="granted, verified, downgrade"),
+    "rolling": Plan("", upgrades=True, from_release=True, gap=0.3, needs="granted, verified, downgrade"),
 }
 HOUR = Plan("", light=4, observers=2)
