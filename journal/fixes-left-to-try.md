@@ -1,0 +1,31 @@
+# Lost data and wrong answers: what no fix can cure, and what is left to try
+
+Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model tester who wrote none of them read each argument. It built nothing.
+
+## Arguments that it found sound
+
+- No restart can bring back an update that no disk holds.
+- [Some words of an operator cannot be checked](bugs/words-that-nothing-can-check.md), nor [a thief's give-back](bugs/claims-rest-on-words.md).
+- [A proof of 0.2.0 names no roster](bugs/votes-bind-only-a-number.md), and [a repeat's receipt of 0.4.0 can look like a liar's](bugs/self-granted-receipt.md).
+- What is left of [restart-passes-over-a-site](bugs/restart-passes-over-a-site.md) and [late-update-undoes-standbys](bugs/late-update-undoes-standbys.md).
+- [A disk image cannot be told from the disk](bugs/earlier-roster-serves.md).
+
+## Fixes that the arguments overlook
+
+| Bug | A fix to try | Its cost |
+|---|---|---|
+| [Folders of 0.3.0, and exFAT](bugs/earlier-roster-serves.md) | Always count them as copies | A `trust-copy` after each blackout |
+| [A hot backup restored in place](bugs/restore-keeps-anchor.md) | Note the log's length in `/dev/shm` | It helps only within one boot |
+| [A machine rolled back with its memory](bugs/first-log-believed-twice.md) | Look for the node's own forgotten vote in certificates | It fails if all are rolled back |
+| [A folder that takes no note](bugs/locked-folder-forgets-roster.md) | Count its log as a copy at each start | Availability |
+| [A disk that spoils much around a write](bugs/write-covers-synced-bytes.md) | A second file | More writes, and still no guarantee |
+| [Too early a `--free-from`](bugs/claims-rest-on-words.md) | Refuse a period below others' sales, or in the site's dropped span | It needs an override |
+| [A liar's old rating](bugs/claims-rest-on-words.md) | Bind the site's list at the change of the roster | |
+| [A late bare update](bugs/late-update-undoes-newer.md) | Answer with a 307 to a URL that has a ticket | curl needs `-L` |
+| [A placeholder as a host](bugs/totals-row-becomes-members.md) | Require `HOST:PORT` for every plain word | |
+| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a cell with no claims, and then read the other cell | A new format |
+| [An opening undoes a late entry](bugs/opening-undoes-late-entry.md) | Open in the annex, with a field for the writer's number | A new API |
+
+## Known fixes that have not been built
+
+These entries weigh a fix and find it costly, which does not show that none works: [restart-hides-known-loss](bugs/restart-hides-known-loss.md), [forgotten-vote](bugs/forgotten-vote.md), [ended-roster-rejoins-in-silence](bugs/ended-roster-rejoins-in-silence.md), [liars-own-entries](bugs/liars-own-entries.md) and [guest-takes-mark-back](bugs/guest-takes-mark-back.md).
