@@ -128,9 +128,13 @@ impl Locked {
     /// Whether the log and its receipt have been given earlier dates, and the anchor was passed over.
     /// `rsync --inplace` does just that. `chown -R` and its like change the anchor's inode too.
     fn is_backdated(&self, found: &Recovered) -> bool {
-        // A write sets both times, though a file system may round them differently.
-        let is_backdated =
-            |name| fs::metadata(self.path.join(name)).is_ok_and(|it| it.ctime() - 1 > it.mtime());
+        // A write sets both times, though a file system may round them differently. A renaming
+        // changes the inode too, but it also dates the folder.
+        let renamed = self.handle.metadata().map_or(i64::MAX, |it| it.mtime());
+        let is_backdated = |name| {
+            fs::metadata(self.path.join(name))
+                .is_ok_and(|it| it.ctime() - 1 > it.mtime().max(renamed))
+        };
         [LOG, receipt::NAME].into_iter().all(is_backdated)
             && found.anchor.is_some_and(|it| it.is_untouched(&self.path, &found.header))
     }

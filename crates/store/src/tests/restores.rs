@@ -159,7 +159,10 @@ fn a_backup_from_before_a_lost_disk_is_outdated_although_the_clock_has_gone_back
 fn after_a_crash_a_restore_of_what_differs_shows_without_extended_attributes() {
     let (top, _) = backed_up();
     // As `rsync -aX --inplace` does it, a minute later.
-    shell(&top, "cd backup; touch -d '1 minute ago' log receipt; cp -a log receipt ../data");
+    shell(
+        &top,
+        "cd backup; touch -d '1 minute ago' log receipt ../data; cp -a log receipt ../data",
+    );
     drop_attributes(&top);
     let data = top.path().join("data");
     assert!(was_copy(&data) && was_copy(&data));
@@ -182,5 +185,12 @@ fn a_stop_after_a_failed_checkpoint_leaves_the_log_no_copy() {
 fn a_backup_that_resets_times_of_access_leaves_a_log_as_it_was() {
     let (top, _) = backed_up();
     shell(&top, "sleep 2; tar --atime-preserve -cf archive data");
+    assert!(!was_copy(&top.path().join("data")));
+}
+
+#[test]
+fn a_log_that_is_moved_away_and_back_is_no_copy() {
+    let (top, _) = backed_up();
+    shell(&top, "sleep 2; mv data/log data/receipt .; mv log receipt data");
     assert!(!was_copy(&top.path().join("data")));
 }
