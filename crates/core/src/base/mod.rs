@@ -15,7 +15,7 @@ pub(crate) use pace::{Pace, RETRY_GAP_MAX, stagger};
 pub(crate) use peers::Peers;
 pub(crate) use rations::Chore;
 use rations::Rations;
-use stillframe_kernel::{Held, Kernel, Standing};
+use stillframe_kernel::{Held, Kernel};
 
 use crate::context::Context;
 use crate::lattice::Round;
@@ -57,9 +57,7 @@ impl Base {
     }
 
     pub fn may_sign(&self) -> bool {
-        // An acknowledgment tells its client that the node no longer counts among the f.
-        let votes = matches!(self.kernel.saved_standing(), Standing::Mustered | Standing::Voting);
-        votes && self.kernel.may_sign()
+        self.kernel.has_recovered() && self.kernel.may_sign()
     }
 
     pub fn sign_update(&mut self) -> Option<Arc<Held>> {
