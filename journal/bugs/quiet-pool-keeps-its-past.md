@@ -6,7 +6,9 @@
 
 **Cause.** Room came from the largest book, unless every period of another was past.
 
-**Fix.** A book that begins before the largest, and seems to number its periods alike, gives way first.
+**What failed.** Going by a book's lowest period. A second model tester saw a pool of whole days lose today at noon, as `a_day_that_has_begun_outlasts_its_past_quarters_of_an_hour` shows.
+
+**Fix.** A book whose second period is before the largest's first, and seems to number its periods alike, gives way first.
 
 **Test.** `a_quiet_pools_past_leaves_before_a_busy_pools_open_periods`
 

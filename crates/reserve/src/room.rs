@@ -92,8 +92,8 @@ impl Room<'_> {
         true
     }
 
-    /// Gives up one claim, period or gap between spans, from an idle book, or else one that begins
-    /// before the largest, or else that. An earlier key's go first.
+    /// Gives up one claim, period or gap between spans, from an idle book, or else one with a period
+    /// that has ended before the largest begins, or else that. An earlier key's go first.
     fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
         // Pools whose periods are within a tenth of each other most likely number them alike.
         let first = wanted.and_then(|it| Some(lowest(claims.0.get(&it.pool)?, Some(it.period))));
@@ -102,8 +102,10 @@ impl Room<'_> {
         let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
         let older =
             before(claims.0.values().max_by_key(|it| weight(it)).map(|it| lowest(it, None)));
-        let age =
-            |book: &Book| Some(lowest(book, None)).filter(|it| older.contains(it)).map(Reverse);
+        // A period may be long, so it is past only once the next has begun.
+        let age = |book: &Book| {
+            sorted(&book.pages).get(1).copied().filter(|it| older.contains(it)).map(Reverse)
+        };
         let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
             (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
         }));
@@ -275,6 +277,14 @@ mod tests {
             assert!(claims.has_dropped(1, 1_999_800));
             assert_eq!(claims.0[&0].pages.len(), 80);
         }
+    }
+
+    #[test]
+    fn a_day_that_has_begun_outlasts_its_past_quarters_of_an_hour() {
+        let (mut claims, today) = (Claims::default(), 1_799_971_200);
+        (0..2).for_each(|day| grant(&mut claims, 1, today + 86_400 * day));
+        (1..120).for_each(|quarter| grant(&mut claims, 0, today + 900 * quarter));
+        assert!(claims.has_dropped(0, today + 900) && !claims.has_dropped(1, today));
     }
 
     #[test]
