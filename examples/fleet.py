@@ -4,12 +4,44 @@ import math
 import time
 from typing import Literal
 
+import msgspec
+
 import stillframe
 
 SILENT_SECONDS = 2.0
 """A value that has not changed for this long no longer describes its site."""
 
 State = Literal["live", "silent", "lying", "retired"]
+
+
+class Message(msgspec.Struct):
+    at_ms: int | None
+    """None if the broker had retained it, so that it can be of any age."""
+
+
+class Bridged(msgspec.Struct, forbid_unknown_fields=True):
+    """A value that `stillframe mqtt` wrote."""
+
+    at_ms: int
+    connected: bool
+    topics: dict[str, Message]
+
+
+def arrivals(value: bytes | None) -> set[tuple[str, int]] | None:
+    """The topics and times of a bridge's messages, or None if the value is no bridge's."""
+    try:
+        topics = msgspec.json.decode(value or b"", type=Bridged).topics
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return None
+    return {(topic, it.at_ms) for topic, it in topics.items() if it.at_ms is not None}
+
+
+def has_news(old: bytes | None, new: bytes | None) -> bool:
+    """Of a bridge only new messages count, since it writes on when its devices are dead."""
+    if old == new:
+        return False
+    heard = arrivals(new)
+    return heard is None or not heard <= (arrivals(old) or set())
 
 
 class Fleet:
@@ -27,7 +59,7 @@ class Fleet:
         # Seqs would not do: a dead agent's value may be signed again. A change is dated as early
         # as it can have been, so that no value passes for new after a gap between scans.
         for old, new in zip(self.view.slots, view.slots, strict=False):
-            if old.value != new.value:
+            if has_news(old.value, new.value):
                 self._changed[new.slot] = self._began
         self.view, self._began = view, began
 

@@ -89,6 +89,23 @@ def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
     assert fleet.state(slot) == "retired"
 
 
+@pytest.mark.parametrize(
+    ("topics", "state"),
+    [
+        ({"charge": {"at_ms": 1, "json": 80}}, "silent"),
+        ({"charge": {"at_ms": None, "json": 70}}, "silent"),
+        ({}, "silent"),
+        ({"charge": {"at_ms": 5000, "json": 80}}, "live"),
+    ],
+)
+def test_a_bridges_site_is_live_only_after_a_new_message(topics: object, state: str) -> None:
+    fleet = Fleet()
+    for seq, shown in enumerate([{"charge": {"at_ms": 1, "json": 80}}, topics], 1):
+        value = msgspec.json.encode({"at_ms": 5000 * seq, "connected": True, "topics": shown})
+        fleet.observe(View(seq, "", (Slot(0, seq, value),)), time.monotonic())
+    assert fleet.state(fleet.view.slots[0]) == state
+
+
 async def writing(node: AsyncClient, value: bytes) -> Writer:
     writer = Writer(node)
     await writer.open(value)
