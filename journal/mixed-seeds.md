@@ -42,3 +42,15 @@ The last took `gives_up` and `rest_die`, without which some update opens a round
 That last test failed by chance in two ways. Among seven voters its p99 was the fourth slowest of 315 scans, and broke the bound in 2 of 8 seeds. With 8,800 scans it is no higher than among calm voters.
 And a stand-in's cut may equal the first cutter's. Nodes then differ over its author, and so over the incumbent, and two members cut for a few rounds. Once their cuts differ, updates take a round longer.
 Calm fleets have such hiccups too. They are not cured.
+
+## Sweeps
+
+Each ran on the code of its hour, and later changes to the core give the seeds other courses. Plain seeds with over 40 members were left out.
+
+| Kind | Seeds | Core-seconds a seed | Failed |
+|---|---|---|---|
+| Plain | 0 to 19,999 | 0.34 | 12344, a false alarm |
+| `--guests` | 0 to 3,999 | 0.58 | None |
+| `--changes` | 0 to 4,999 | 0.47 | None |
+| `--rivals` | 0 to 6,499 | 0.28 | None |
+| `--mixed` | 0 to 1,249 | 1.25 | [Five are late](bugs/late-mixed-seeds.md) |

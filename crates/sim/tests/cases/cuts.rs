@@ -297,3 +297,31 @@ fn a_voter_vouches_for_rival_cuts_in_the_order_of_their_cutters() {
     let ranks = vouched.flat_map(|cut| cuts.iter().position(|it| it == cut));
     assert_eq!(Vec::from_iter(ranks), Vec::from_iter(0..cuts.len()));
 }
+
+/// A needed voter's slow link makes the steps long, and it waits 8 s for the cutter's next turn. Mixed seed 735
+/// found this, where the voter had been away.
+#[test]
+#[should_panic(expected = "the round stays open")]
+fn known_issue_a_slow_voter_among_a_few_waits_long_for_a_missed_cut() {
+    with_seeds(0..8, &spread_out(7, 1, 1), |setup| {
+        let mut script = Script::settled(setup);
+        let correct = script.leave_a_bare_quorum();
+        let slow = correct[0];
+        script.network.lag[slow] = ms(200);
+        script.load(&correct, busy(2.0));
+        script.assert_serves(&correct, ms(10_000));
+        let (round, mut cutter, mut has_missed) = (script.round() + 1, None, false);
+        script.filter(move |parcel, to| {
+            let is_lost = matches!(parcel.message, Message::Cut(_))
+                && (*cutter.get_or_insert(parcel.from) != parcel.from
+                    || usize::from(to) == slow && !std::mem::replace(&mut has_missed, true));
+            if is_lost { Verdict::Drop } else { Verdict::Pass }
+        });
+        // It would otherwise make the same cut itself.
+        script.transport.lost = Some(Box::new(|it| matches!(it.message, Message::Bundle(_))));
+        script.forget();
+        script.update(correct[1]);
+        script.until("a cut", |world| correct.iter().any(|pid| cuts_of(world, *pid).count() > 0));
+        assert_round_ends(&mut script, round, TIMEOUT);
+    });
+}
