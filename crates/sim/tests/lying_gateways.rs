@@ -275,3 +275,40 @@ fn a_client_that_asks_again_keeps_its_view_coming() {
     });
     assert_eq!(closed_at, None);
 }
+
+#[test]
+fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
+    let (mut guest, certificate) = scanning(1, None);
+    let (mut sending, mut ends) = (None, Vec::new());
+    for step in 0..400 {
+        let now = ms(step * 100);
+        match step {
+            50 | 150 => guest.handle_cancel(1),
+            100 => guest.handle_scan(1, None),
+            _ => {}
+        }
+        sending.into_iter().for_each(|link| guest.handle_part(now, link));
+        for output in outputs(&mut guest, now) {
+            match output {
+                GuestOutput::Dial { link, .. } => guest.handle_opened(link),
+                GuestOutput::Send { link, message: ToGateway::Ask(ask) }
+                    if sending.replace(link) != Some(link) =>
+                {
+                    let (certificate, (path, marks)) =
+                        (certificate.clone().into(), Default::default());
+                    let view = ToGuest::View { number: ask.number, certificate, path, marks };
+                    guest.handle_message(now, link, view);
+                }
+                GuestOutput::Close(_) => ends.push(now),
+                _ => {}
+            }
+        }
+        // The poll that follows the first is for a voter's slot, which no client wants after the second scan.
+        match step {
+            60 => guest.handle_scan(2, Some((0..1).collect())),
+            100 => guest.handle_cancel(2),
+            _ => {}
+        }
+    }
+    assert_eq!(ends, [ms(7000), ms(31_000)]);
+}

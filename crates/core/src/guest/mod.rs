@@ -97,6 +97,8 @@ pub struct Guest {
     own_poll_at: Option<Time>,
     served_at: Option<Time>,
     wants_poll: bool,
+    /// The slots of the last view that it gave up, and how many it has given up since those last came.
+    given_up: (Chosen, u32),
     singly_until: Time,
     hard_until: Time,
     entries: Budget,
@@ -128,6 +130,7 @@ impl Guest {
             own_poll_at: None,
             served_at: None,
             wants_poll: false,
+            given_up: Default::default(),
             singly_until: Time::ZERO,
             hard_until: Time::ZERO,
             entries: Budget::default(),
@@ -307,6 +310,9 @@ impl Guest {
         }
         if self.kernel.poll().is_none() {
             let poll = self.finish(now, SCANS, (lane == SCANS).then_some(link));
+            if poll.as_ref().is_some_and(|job| job.chosen == self.given_up.0) {
+                self.given_up.1 = 0;
+            }
             self.served_at = self.served_at.max(poll.map(|job| job.began_at));
         } else if let Some(job) = self.jobs[SCANS].as_mut().filter(|_| lane == SCANS) {
             job.ask_singly(&mut self.links);
@@ -399,6 +405,7 @@ impl Guest {
 
     /// Stops a poll's view once no client has wanted its slots for a while. A client that asks again at once
     /// keeps it coming, so that a view which takes longer than one call is not begun again from nothing.
+    /// Each further view gets eight times as long, so a client that pauses between its calls is served too.
     fn give_up_poll(&mut self, now: Time) {
         let Some(job) = &mut self.jobs[SCANS] else { return };
         let both = self.kernel.chosen_by_scans().zip(self.kernel.chosen_by_watches());
@@ -408,8 +415,11 @@ impl Guest {
         });
         job.unwanted_since = (!is_wanted).then(|| job.unwanted_since.unwrap_or(now));
         let since = job.unwanted_since.filter(|_| job.is_receiving());
-        if since.is_some_and(|since| self.is_due(now, since + WAIT_MAX)) {
-            self.finish(now, SCANS, None);
+        let grace = WAIT_MAX * 8_u32.saturating_pow(self.given_up.1);
+        if since.is_some_and(|since| self.is_due(now, since + grace))
+            && let Some(job) = self.finish(now, SCANS, None)
+        {
+            self.given_up = (job.chosen, self.given_up.1 + 1);
             self.wants_poll = true;
         }
     }
