@@ -14,4 +14,7 @@ It closes one of the kind that holds most. Among answers that is the one most ov
 **A first try** only spared the kinds that hold little. The writer was safe, but of three scanners that read at once beside the crowd, six calls in 20 s were still reset: the old measure of cost goes by
 what a connection has held lately, and a fresh crowd has held nothing yet. With the measure of lateness, none of 21,000 was.
 
-**Left.** In its first pause, a distant reader on a new connection looks just like the crowd. It is closed if the crowd takes 48 MiB within that round trip.
+**A new connection** had no pause to go by, so a distant reader in its first round trip looked just like the crowd. A model found that in the code.
+The ledger now begins with the round trip that the kernel measured in the handshake, and closes connections first from addresses that hold much. The test is `nor_one_in_its_first_round_trip`.
+
+**Left.** A crowd that has the reader's rights, address and distance cannot be told from it in that first round trip. Behind a proxy, all have the same address and distance.

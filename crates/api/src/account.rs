@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use stillframe_core::Snapshot;
@@ -111,6 +112,10 @@ impl Account {
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    pub fn note_round_trip(&self, trip: Duration) {
+        self.ledger().note_round_trip(self.0.id, trip);
     }
 
     /// Notes a request with these rights.

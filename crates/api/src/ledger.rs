@@ -227,6 +227,11 @@ impl Ledger {
         self.edit(id, |balance| balance.is_greedy = is_greedy);
     }
 
+    /// No answer can be read in less than the connection's round trip.
+    pub fn note_round_trip(&mut self, id: u64, trip: Duration) {
+        self.edit(id, |balance| balance.pause = balance.pause.max(trip).min(STUCK));
+    }
+
     /// Closes every connection that has made a request with these rights.
     pub fn revoke(&mut self, rights: Rights) {
         let holders = self.balances.iter().filter(|(_, balance)| balance.shown.contains(&rights));
@@ -373,20 +378,24 @@ impl Ledger {
     }
 
     /// For when none has been stuck for long. It closes one of the kind that holds most, among the
-    /// fewest rights that hold much, so a crowd costs no other kind a connection.
+    /// fewest rights that hold much, and first from a source that holds much of that. So a crowd costs no
+    /// other kind or source a connection.
     fn close_one_of_a_crowd(&mut self) -> bool {
-        let mut kinds = BTreeMap::<Kind, usize>::new();
+        let mut kinds = BTreeMap::<Kind, BTreeMap<IpAddr, usize>>::new();
         for balance in self.balances.values().filter(|balance| balance.rights() > Rights::None) {
             let share = |view: &ViewKey| view.1.min(VIEW_BYTES_USUAL) / self.views[view];
             let held = balance.counted() + balance.views.iter().map(share).sum::<usize>();
-            *kinds.entry(balance.kind()).or_default() += held;
+            *kinds.entry(balance.kind()).or_default().entry(balance.source).or_default() += held;
         }
-        let blame =
-            |(kind, held): &(Kind, usize)| (*held > CROWD_BYTES_MIN, Reverse(kind.0), *held);
-        let Some((kind, _)) = kinds.into_iter().max_by_key(blame) else { return false };
+        let blame = |(kind, sources): &(Kind, BTreeMap<_, usize>)| {
+            let held = sources.values().sum::<usize>();
+            (held > CROWD_BYTES_MIN, Reverse(kind.0), held)
+        };
+        let Some((kind, sources)) = kinds.into_iter().max_by_key(blame) else { return false };
         let now = Instant::now();
         let crowd = self.balances.iter().filter(|(_, balance)| balance.kind() == kind);
-        let costliest = crowd.map(|(id, balance)| (balance.cost_in_crowd(now), *id)).max();
+        let cost = |it: &Balance| (sources[&it.source] > CROWD_BYTES_MIN, it.cost_in_crowd(now));
+        let costliest = crowd.map(|(id, balance)| (cost(balance), *id)).max();
         costliest.inspect(|(_, id)| self.close(*id)).is_some()
     }
 
@@ -447,6 +456,22 @@ mod tests {
             ledger.set_greedy(writer, is_greedy);
             (0..500).for_each(|_| _ = connect(&mut ledger, Item::Chunk(192 << 10)));
             assert!(ledger.is_open(writer) && ledger.held <= HELD_BYTES_MAX);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_one_in_its_first_round_trip() {
+        for (host, trip_ms) in [(1, 300), (2, 0)] {
+            let (mut ledger, chunk) = (Ledger::default(), Item::Chunk(192 << 10));
+            let reader = ledger.admit(1024, [127, 0, 0, host].into(), &Arc::default()).unwrap();
+            ledger.note_round_trip(reader, Duration::from_millis(trip_ms));
+            ledger.show(reader, Rights::Write);
+            ledger.add(reader, chunk);
+            for _ in 0..300 {
+                tokio::time::advance(Duration::from_millis(1)).await;
+                (0..2).for_each(|_| _ = connect(&mut ledger, chunk));
+            }
+            assert!(ledger.is_open(reader) && ledger.held <= HELD_BYTES_MAX, "from host {host}");
         }
     }
 

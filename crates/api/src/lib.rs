@@ -45,6 +45,7 @@ mod status;
 mod stream;
 mod ticket;
 mod turns;
+mod vitals;
 mod waits;
 
 pub use account::source_of;
@@ -53,3 +54,4 @@ pub use fleet::is_held_back;
 pub use handle::{Callers, Command, Handle, Inbox, Purpose, channel};
 pub use server::{Capacity, Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};
+pub use vitals::Vitals;

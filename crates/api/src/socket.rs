@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use crate::Vitals;
 use crate::account::Account;
 use crate::queues::{SendQueues, unacknowledged};
 
@@ -39,6 +40,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
+        account.note_round_trip(Vitals::of(&stream).usual_trip);
         let socket = Self { stream, account, queues, pause: None, owes_acknowledgment: false };
         socket.queues().add(socket.stream.as_raw_fd(), socket.account.clone());
         Ok(socket)

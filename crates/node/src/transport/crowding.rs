@@ -5,7 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::vitals::Vitals;
+use stillframe_api::Vitals;
+
 use super::{Stage, Transport};
 
 /// A round trip has queued if it takes this much more than twice the least.

@@ -31,7 +31,6 @@ mod twins;
 mod upkeep;
 mod versions;
 mod visit;
-mod vitals;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io::{self, ErrorKind};

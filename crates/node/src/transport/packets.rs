@@ -11,13 +11,13 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
+use stillframe_api::Vitals;
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
 use super::crowding::WIDE_SEGMENT_BYTES;
 use super::link::LinkId;
 use super::stream::UNACKNOWLEDGED_MAX;
-use super::vitals::Vitals;
 use super::{Dial, Fault, LANES, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.

@@ -3,10 +3,11 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use stillframe_api::Vitals;
+
 use super::link::LinkId;
 use super::packets::YOUNG;
 use super::queue::Queue;
-use super::vitals::Vitals;
 use super::{Connection, Fault, Stage, Transport};
 
 const UPKEEP_GAP: Duration = Duration::from_millis(500);

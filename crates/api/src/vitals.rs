@@ -3,9 +3,6 @@
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use mio::net::TcpStream;
-use nix::libc;
-
 /// All zero where the system does not say.
 #[derive(Clone, Copy, Default)]
 pub struct Vitals {
@@ -22,7 +19,7 @@ pub struct Vitals {
 
 impl Vitals {
     #[expect(unsafe_code, reason = "no library has this call")]
-    pub fn of(socket: &TcpStream) -> Self {
+    pub fn of(socket: &impl AsRawFd) -> Self {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: the struct holds only integers, and the call writes at most `length` bytes of it.
         let info = unsafe {
