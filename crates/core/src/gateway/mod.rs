@@ -27,7 +27,7 @@ use crate::message::guest::{Errand, ToGateway, ToGuest};
 use crate::read::Board;
 use crate::roster::SigningKey;
 use crate::spread::{Dues, light_cost};
-use crate::{NodeId, Roster, Time, Tuning};
+use crate::{NodeId, Roster, Time, Tuning, VALUE_BYTES_MAX};
 
 /// A guest's last connection may be dead without either end's knowing.
 const SEATS_EACH_MAX: usize = 2;
@@ -118,6 +118,11 @@ fn lists(roster: &Roster, id: NodeId, key: SigningKey) -> bool {
         || roster.voters().contains(id) && roster.keys(id).is_some_and(|it| it.signing == key)
 }
 
+/// What a new or idle guest counts as having had: two large values less than the busy ones.
+fn with_head_start(fair: Duration) -> Duration {
+    fair.saturating_sub(SAVED * (2 * VALUE_BYTES_MAX) as u32 / SENT_BYTES_PER_SECOND as u32)
+}
+
 /// What guests take turns at.
 #[derive(Clone, Copy)]
 enum Ration {
@@ -141,6 +146,10 @@ pub struct Gateway {
     seats_max: usize,
     /// Each with the time until which it is left to grow.
     budgets: [(Budget, Time); RATIONS],
+    /// How much each guest has had of the budget for bytes, on any of its connections.
+    had: BTreeMap<NodeId, Duration>,
+    /// What a busy one has had by now.
+    fair: Duration,
     dues: Dues,
     /// The next slot whose key it is to derive, and when.
     preparing: (usize, Time),
@@ -152,7 +161,7 @@ impl Gateway {
     pub(crate) fn new(board: Arc<Board>, me: NodeId, tuning: Tuning, waker: Waker) -> Self {
         board.desk().waker = Some(waker.clone());
         let (grid, deadline) = (Grid::new(board.witness.roster(), &tuning), Time::ZERO);
-        let (stock, seats, budgets, dues, preparing, outputs) = Default::default();
+        let (stock, seats, budgets, had, fair, dues, preparing, outputs) = Default::default();
         Self {
             board,
             me,
@@ -163,6 +172,8 @@ impl Gateway {
             seats,
             seats_max: usize::MAX,
             budgets,
+            had,
+            fair,
             dues,
             preparing,
             outputs,
@@ -217,7 +228,7 @@ impl Gateway {
             return self.outputs.push_back(GatewayOutput::Close(id));
         };
         let (distance, (tasks, unsent_bytes)) = (distance(guest, self.me), Default::default());
-        let (is_retired, turn_at) = (!lists(roster, guest, key), [now; RATIONS]);
+        let is_retired = !lists(roster, guest, key);
         let seat = Seat {
             key,
             guest,
@@ -227,7 +238,7 @@ impl Gateway {
             tasks,
             unsent_bytes,
             sent_at: now,
-            turn_at,
+            turn_at: [now; RATIONS],
         };
         self.seats.insert(id, seat);
         let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
@@ -267,6 +278,12 @@ impl Gateway {
         if let Some(seat) = self.seats.get_mut(&id) {
             (seat.unsent_bytes, seat.sent_at) = (seat.unsent_bytes - bytes, now);
         }
+    }
+
+    /// The driver has had to rest for so long, for want of processor time. The budgets do not grow meanwhile, so
+    /// guests wait in their fair order here, and not all alike for the driver.
+    pub fn handle_rest(&mut self, now: Time, rest: Duration) {
+        self.budgets.iter_mut().for_each(|(it, _)| it.spend(now.saturating_sub(rest), rest));
     }
 
     /// Does all the work that events, time and the site have made due.
@@ -345,18 +362,23 @@ impl Gateway {
     }
 
     /// Gives each seat one turn while the budget lasts, first those that have gone longest without.
+    /// Turns at bytes differ in cost, so there it is those that have had least.
     /// Says whether any has used its turn.
     fn ration(&mut self, now: Time, ration: Ration, stock: &mut Stock) -> bool {
         let is_for_retired = matches!(ration, Ration::BytesForRetired);
         let own = self.seats.iter().filter(|(_, seat)| seat.is_retired == is_for_retired);
         let busy = own.filter(|(_, seat)| seat.tasks.iter().any(Option::is_some));
-        let mut line = Vec::from_iter(busy.map(|(id, seat)| (seat.turn_at[ration as usize], *id)));
+        let rank = |seat: &Seat| match ration {
+            Ration::Bytes => self.had.get(&seat.guest).copied().unwrap_or_default(),
+            _ => seat.turn_at[ration as usize],
+        };
+        let mut line = Vec::from_iter(busy.map(|(id, seat)| (rank(seat), *id, seat.guest)));
         if line.is_empty() {
             return false;
         }
         line.sort_unstable();
         let (mut room, mut has_acted) = (self.room(ration), false);
-        for (_, id) in line {
+        for &(rank, id, guest) in &line {
             let (budget, refilled_at) = &mut self.budgets[ration as usize];
             if budget.ready_at(SAVED) > now {
                 *refilled_at = budget.ready_at(SAVED) + REFILL;
@@ -373,6 +395,12 @@ impl Gateway {
             if let Some(cost) = cost {
                 self.budgets[ration as usize].0.spend(now, cost);
                 self.seats.entry(id).and_modify(|seat| seat.turn_at[ration as usize] = now);
+                if let Ration::Bytes = ration {
+                    let had = self.had.entry(guest).or_default();
+                    *had = with_head_start(self.fair).max(*had) + cost;
+                    // It also creeps on, or newcomers could keep the rest waiting for long.
+                    self.fair = rank.max(self.fair + cost / (2 * line.len() as u32));
+                }
                 has_acted = true;
             }
         }

@@ -168,6 +168,9 @@ impl GatewayThread {
                     }
                 }
             }
+            let rest = hall.effort.rested.take();
+            hall.listed.skip(rest);
+            gateway.handle_rest(now, rest);
             gateway.advance(now);
             while let Some(output) = gateway.poll_output() {
                 match output {

@@ -23,20 +23,50 @@ pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
 /// Turns that connections wait for in their order of arrival, and so share equally. One that ends while it
 /// waits has cost nothing.
 pub struct Turns {
-    began: Instant,
+    began: Cell<Instant>,
     budget: Mutex<Budget>,
 }
 
 impl Turns {
     pub fn new(saved: u32, gap: Duration) -> Self {
-        Self { began: Instant::now(), budget: Budget::new(saved, gap).into() }
+        Self { began: Instant::now().into(), budget: Budget::new(saved, gap).into() }
+    }
+
+    /// No turn has become due during `rest`.
+    pub fn skip(&self, rest: Duration) {
+        self.began.update(|at| at + rest);
     }
 
     pub async fn take(&self) {
         let mut budget = self.budget.lock().await;
-        while !budget.take(self.began.elapsed()) {
-            sleep_until(self.began + budget.ready_at()).await;
+        while !budget.take(self.began.get().elapsed()) {
+            sleep_until(self.began.get() + budget.ready_at()).await;
         }
+    }
+}
+
+/// The time in which one connection had nothing to be read. Each tenth of a second earns it a prompt turn.
+pub struct Pauses {
+    saved: Duration,
+    since: Instant,
+}
+
+impl Pauses {
+    const TURNS_SAVED: u32 = 20;
+
+    pub fn new() -> Self {
+        Self { saved: EFFORT_SAVED / 5, since: Instant::now() }
+    }
+
+    pub fn begin(&mut self) {
+        self.since = Instant::now();
+    }
+
+    /// Ends the pause, and says whether the piece that has come has earned a prompt turn.
+    pub fn allow_piece(&mut self) -> bool {
+        self.saved = (self.saved + self.since.elapsed()).min(EFFORT_SAVED);
+        let left = self.saved.checked_sub(EFFORT_SAVED / Self::TURNS_SAVED);
+        left.inspect(|left| self.saved = *left).is_some()
     }
 }
 
@@ -44,6 +74,8 @@ impl Turns {
 /// are no part of it, or a crowd at the door would leave nothing for those who have come in.
 pub struct Effort {
     paid_at: Cell<Instant>,
+    /// How long it has rested since this was last taken.
+    pub rested: Cell<Duration>,
 }
 
 pub fn processor_time() -> Duration {
@@ -52,14 +84,16 @@ pub fn processor_time() -> Duration {
 
 impl Effort {
     pub fn new() -> Self {
-        Self { paid_at: Instant::now().into() }
+        Self { paid_at: Instant::now().into(), rested: Cell::default() }
     }
 
     /// Pays for the thread's work since its [`processor_time`] was `before`, and rests if it must.
     pub fn pay(&self, before: Duration) {
         let (used, now) = (processor_time() - before, Instant::now());
         self.paid_at.update(|at| at.max(now) + used * CORE_DIVIDED_BY);
-        std::thread::sleep(self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED));
+        let rest = self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED);
+        std::thread::sleep(rest);
+        self.rested.update(|it| it + rest);
     }
 
     /// Runs `work`, and pays for each of its steps.

@@ -9,11 +9,11 @@ use stillframe_core::SeatId;
 use stillframe_core::message::guest::{TO_GATEWAY_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Mutex, Notify, mpsc, watch};
 use tokio::time::timeout;
 
 use super::Metrics;
-use super::budgets::{Effort, Turns, Unfinished};
+use super::budgets::{Effort, Pauses, Turns, Unfinished};
 use super::porch::Porch;
 use crate::guests::frames;
 use crate::transport::Tls;
@@ -54,8 +54,10 @@ pub enum Event {
 pub struct Hall {
     porch: Porch,
     events: mpsc::UnboundedSender<(SeatId, Event)>,
-    listed: Turns,
+    pub listed: Turns,
     retired: Turns,
+    /// Connections that send without pause join the rest one at a time, so they all count as one. The lock is fair.
+    eager: Mutex<()>,
     unfinished: RefCell<Unfinished>,
     pub effort: Effort,
     pub metrics: Metrics,
@@ -75,6 +77,7 @@ impl Hall {
                 PIECES_SAVED / RETIRED_DIVIDED_BY,
                 PIECE_COSTS * RETIRED_DIVIDED_BY,
             ),
+            eager: Mutex::default(),
             unfinished: RefCell::default(),
             effort: Effort::new(),
             metrics,
@@ -128,11 +131,15 @@ impl Hall {
         traffic: &Notify,
     ) -> Result<()> {
         payer.wait_for(|it| *it != Payer::Unknown).await.map_err(Error::other)?;
+        let pauses = RefCell::new(Pauses::new());
         let pay = async |body: &[u8], _| {
             let wasteful = self.unfinished.borrow_mut().grow(seat, body.len());
             wasteful.into_iter().for_each(|it| self.tell(it, Event::Closed));
             let is_listed = *payer.borrow() == Payer::Listed;
+            let is_eager = is_listed && !pauses.borrow_mut().allow_piece();
+            let _place = if is_eager { Some(self.eager.lock().await) } else { None };
             if is_listed { &self.listed } else { &self.retired }.take().await;
+            pauses.borrow_mut().begin();
         };
         loop {
             let (message, bytes) = frames::read(&mut input, TO_GATEWAY_BYTES_MAX, &pay).await?;

@@ -126,3 +126,38 @@ fn a_guest_is_sent_a_change_once_and_need_not_ask() {
     gateway.handle_message(LIGHT as SeatId, watch(2), 40);
     assert_eq!(drain(&voter, &mut gateway), 0);
 }
+
+/// The gateway has a hundredth of the processor time that its budgets need.
+#[test]
+fn a_small_answer_does_not_wait_for_every_greedy_seats_large_one() {
+    let mut voter = Voter::new();
+    voter.change(admit(100..400, None));
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let watch = |number, slots| {
+        let (errand, (held, marked)) = (Errand::Watch(Default::default()), Default::default());
+        ToGateway::Ask(Ask { number, roster: 1, errand, slots, held, marked }.into())
+    };
+    (100..400).for_each(|seed| seat(&voter, &mut gateway, seed, watch(0, None)));
+    let (mut large_ones, step) = (0, Duration::from_millis(100));
+    for number in 1.. {
+        if number == 2000 {
+            seat(&voter, &mut gateway, LIGHT, watch(0, Some(Default::default())));
+        }
+        voter.now += step;
+        gateway.handle_rest(voter.now, step * 99 / 100);
+        gateway.advance(voter.now);
+        while let Some(output) = gateway.poll_output() {
+            let GatewayOutput::Send { seat, message, bytes } = output else { continue };
+            gateway.handle_sent(voter.now, seat, bytes);
+            match message {
+                ToGuest::Slots { .. } if seat == LIGHT as SeatId => return,
+                ToGuest::Slots { is_last: true, .. } => {
+                    gateway.handle_message(seat, watch(number, None), 40);
+                    large_ones += usize::from(number >= 2000);
+                }
+                _ => {}
+            }
+            assert!(large_ones < 100);
+        }
+    }
+}
