@@ -28,7 +28,7 @@ The figures are from `crates/sim/tests/nat/searches.rs`: 600 routers, of which o
 
 **A wrong first form** took 35 s among 199 dead. The one more loss ended the sparing, and all the searches that had been spared went first, as they had not had their four steps. New searches now go first.
 
-**Left.** If a member is cut off just as many die, the first relay tried cannot reach it, at most f are lost in all and it does not search itself, it waits for a turn of one a second among the dead.
+**Left.** If a member is cut off just as many die, neither of the [first two relays](bugs/search-waits-among-the-dead.md) can reach it, at most f are lost in all and it does not search itself, it waits for a turn of one a second among the dead.
 With f dead, a single live member that is lost by lateness ends the sparing until it answers.
 
 ## Many lying relays

@@ -32,3 +32,5 @@ Answers to requests took up whatever the rest gave way, since nothing stretched 
 
 **Four nodes on one shared line.** A model tester had found half of the last release's throughput with 60 KB on 2 Mbit/s. In two further runs of 40 s each, that release finished 38 and 14 updates,
 and this build 17 and 13. None failed. So the release has a good mode that this build has not shown, and the cause is not known.
+
+**Measured again.** With [tracers both ways](../tracers-both-ways.md), seeds 0 to 3 take 18, 23, 36 and 22 s. No further fix was tried. `known_issue_largest_values_on_full_links_take_many_waves` shows it.

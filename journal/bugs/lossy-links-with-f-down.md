@@ -20,3 +20,5 @@ and 0.9 to 2.0 s where the dead are hidden sites.
 **A failed attempt.** Reminding after a round trip in every fleet repeated five cuts a round to voters that were only slow. So the wait is the pace's whole patience unless over a third of f are absent.
 
 **Limit.** With one in seven lost on each of two hops, one round of twelve took 6 s. From one in five, datagrams go [by TCP too](lossy-udp.md).
+
+**Another failed attempt.** At one in seven, 2 rounds of 24 took over 5 s. With the reminders' gap doubled after twelve in place of four, none did. But at one in six, 2 of 12 then did, where none had. That is no clear gain, so it was not kept. `known_issue_very_lossy_links_stall_a_bare_quorum` shows the bug.

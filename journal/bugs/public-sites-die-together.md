@@ -1,6 +1,6 @@
 # Public sites that died together were waited for one by one
 
-**Found by** two model testers, with real nodes ([the first reports](dead-public-sites-asked-first.md)). It is fixed in the simulator, and **still open with real nodes**.
+**Found by** two model testers, with real nodes ([the first reports](dead-public-sites-asked-first.md)). It is [fixed where processors have room](#the-third-attempt), and **still open where they are full**.
 
 **How it showed.** Of 40 sites, 14 were public, and 13 of those were killed under load. Updates under way failed, and service returned after 6 or 7 s.
 The simulator shows it if all round trips take 40 ms and the load begins before the deaths. Counts of messages by kind, for each quarter of a second, then showed two causes.
@@ -61,3 +61,22 @@ So steady service has not regressed while the public sites run. Two things have,
 When the shared machine fell quiet, the test itself passed three times of three with each of e60e089e's code and 0.3.0, in turn. In the 16 s that it judges, they finished 463, 469 and 272 updates against 583, 551 and 508,
 and the longest took 1.4, 1.5 and 4.7 s against 0.9, 1.2 and 1.1. So a fleet with one public site left is slower than it was.
 I suspected e60e089e's longer waits, wrongly: run side by side with e0be7b11, it finished 537 updates against 509. In a second pair, under load, both failed, with 3 timeouts against 29.
+
+## The third attempt
+
+**Causes.** The simulated router heard of a silent relay at once. A real one hears only after datagrams have gone unanswered for a second, and only then looked at the other relays. And the core waited out its own 2.5 s for members that the router had already lost.
+
+**Fix.** The router looks ahead as soon as the ways through a relay fall silent. It tells the core of each public member that it has lost. In a fleet with hidden members, a public one whose link is down counts as absent after half of the usual silence.
+
+| The longest update | Simulated, mean of 8 seeds | `scripts/bench/behind-nat`, three runs each on a quiet 32-core machine |
+|---|---|---|
+| Before | 3.5 s | 4.9, 4.8 and 4.8 s |
+| Looking ahead sooner, alone | 3.4 s | |
+| Telling the core, alone | 3.1 s | |
+| Both | 3.0 s | 2.9, 3.5 and 3.3 s |
+
+The longest real scan fell from 3.6–4.0 s to 2.6–2.7. No call failed in any of the six runs. 0.3.0 was not run again.
+
+**Tests.** `relays_that_fall_silent_together_are_missed_well_within_the_timeout`. `dead_public_sites_stall_updates` now judges the calls that meet the deaths too. It stays an expected failure, since a full machine still stalls.
+
+**Cost.** The runs took 7% more processor time. Their median update before the deaths took 450, 500 and 317 ms, against 284, 276 and 329. Three runs cannot show whether the fix causes that. Service with one public site left is as it was.

@@ -18,3 +18,5 @@
 **What is left.** A rare seed still has an update of over 5 s, such as 5.3. A round takes a second here, and an update up to four of them.
 
 **Dropped.** The table was measured with that ping after four pongs. With four or five, `where_every_hop_is_slow_a_member_that_no_relay_reaches_costs_the_rest_little` fails, at 29% against 25; it is at 24.6% without the ping, so chance decides it. Passing over slow row mates at all times kept a member of a far region at a lossy source, since only a mate's answer counted against that. Only leaving out slow peers' pongs missed some runs. Going by eight different peers took up to 10 s to find a slow link. Asking every hub of such a block: each passed the poll on to an absent one, since the scanner did not know the block's beat. Asking the holder first for whole views too made a region fetch from one peer.
+
+**Tried again.** Seeds 24 to 119 of `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips` had no update of over 5 s, so this has no expected failure. Nothing was done to fix it.

@@ -103,3 +103,22 @@ fn a_large_crowded_fleet_meets_the_timeout_when_its_load_begins() {
     let longest = longest_wait(&format!("{fleet} {load}"));
     assert!(longest < 5.0, "an operation took {longest} s");
 }
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn known_issue_largest_values_on_full_links_take_many_waves() {
+    for seed in 0..4 {
+        let load = "-n 16 --regions 1 --link-mbit 2 --value-bytes 65536 --span 5s --updates 2";
+        let longest = longest_wait(&format!("{load} --drain 60s --seed {seed}"));
+        assert!(longest < 12.0, "an update took {longest} s, and a wave takes 4");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn known_issue_round_trips_of_seconds_make_updates_time_out() {
+    let load = "--updates 1 --scans 1 --settle 30s --span 20s --drain 60s";
+    let longest = longest_wait(&format!("-n 4 --regions 1 --round-trip-near 2s {load}"));
+    assert!(longest.is_finite(), "one never finished");
+    assert!(longest < 5.0, "an update took {longest} s");
+}

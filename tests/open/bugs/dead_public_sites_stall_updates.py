@@ -1,7 +1,7 @@
 """A fleet behind NAT with f+1 public sites tolerates the death of f of them.
 
 Steps: of 40 sites in three regions, on round trips of 40 ms, 14 are public. 13 of those are killed.
-Got: updates under way time out, and on a busy machine later ones too.
+Got: on a busy machine, updates time out.
 See journal/bugs/public-sites-die-together.md.
 Control: 13 hidden sites are killed.
 """
@@ -26,7 +26,10 @@ def case() -> Verdict:
         raise MissedRace("calls failed with no fault")
     dead = sites[-FAULTS:] if CONTROL else sites[:FAULTS]
     left = [it for it in sites if it not in dead]
+    died_at = time.monotonic()
     kill(dead)
-    failed = load.failures(left, after=5, seconds=16)
+    # A call that was under way then began at most one timeout earlier.
+    failures = load.failures(left, after=-6, seconds=22)
+    failed = [it for it in failures if it.ended > died_at]
     need_running(left)
-    return bool(failed), f"{len(failed)} calls failed from 5 s after the deaths"
+    return bool(failed), f"{len(failed)} calls failed after the deaths"

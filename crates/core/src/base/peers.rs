@@ -189,6 +189,10 @@ impl Peers {
         *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
     }
 
+    pub fn is_down(&self, id: NodeId) -> bool {
+        self.peers[usize::from(id)].is_down
+    }
+
     pub fn is_gone(&self, id: NodeId) -> bool {
         self.peers[usize::from(id)].is_down || self.absent.contains(id)
     }

@@ -17,6 +17,15 @@ pub(super) struct Fan {
 }
 
 impl Fan {
+    /// As [`Fan::pick`], for a direct way that is lost. A cut that parts two members often parts their neighbours
+    /// too, so the nearest relays take turns with the furthest.
+    pub fn pick_from_both_ends(&self, relays: &[NodeId], step: usize) -> Option<NodeId> {
+        let width = relays.iter().take_while(|it| self.likely.contains(**it)).count();
+        let step = step.checked_rem(relays.len())?;
+        let turn = if step % 2 == 0 { step / 2 } else { width.saturating_sub(step.div_ceil(2)) };
+        Some(relays[if step < width { turn } else { step }])
+    }
+
     /// The one of `relays` to try at `step`. All get a turn. Step 0 sets `start`, for the later ones.
     pub fn pick(&mut self, relays: &[NodeId], step: usize, start: &mut usize) -> Option<NodeId> {
         let first = *relays.first()?;

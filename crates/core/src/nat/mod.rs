@@ -334,6 +334,12 @@ impl Router {
         self.verdicts.1.contains(peer) || self.ways.is_in_relayed_way(peer)
     }
 
+    /// The public members that have stopped answering since the last call, if any member is hidden. The site is to
+    /// be told that their links are down.
+    pub fn take_lost_relays(&mut self) -> Members {
+        std::mem::take(&mut self.ways.lost_relays)
+    }
+
     pub fn hidden(&self) -> &Members {
         &self.verdicts.0
     }

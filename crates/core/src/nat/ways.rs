@@ -50,8 +50,9 @@ const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
 const CHECK_COSTS: Duration = Duration::from_millis(5);
 const STEP_COSTS: Duration = Duration::from_millis(50);
 const SAVED: Duration = Duration::from_secs(2);
-/// While a node can do without all that it has lost, only the first step of each search is sure. For
-/// the rest, new searches share one step in each [`STEP_GAP_MAX`], and all share another. So many of
+/// While a node can do without all that it has lost, only so many steps of each search are sure.
+const SURE_STEPS: u32 = 2;
+/// For the rest, new searches share one step in each [`STEP_GAP_MAX`], and all share another. So many of
 /// each can be saved up.
 const SPARE_STEPS_SAVED: u32 = 40;
 /// A relay may lose one letter in this time, and two at once.
@@ -178,6 +179,8 @@ pub(super) struct Ways {
     far: Members,
     /// When each relay's last strike will be forgiven.
     forgiven_at: BTreeMap<NodeId, Time>,
+    /// The public members whose direct way has been lost, until the router takes them.
+    pub lost_relays: Members,
     fan: Fan,
     checks: Budget,
     steps: Budget,
@@ -410,7 +413,17 @@ impl Ways {
         let used = Members::from_iter(
             self.ways.values().filter(|way| way.is_in_use(now)).flat_map(|way| way.relay),
         );
-        if used.iter().any(|relay| self.is_silent(now, relay)) {
+        // The transport takes a second to doubt a relay itself, and its ways show that sooner.
+        let is_answered =
+            |way: &&Way| way.latest.is_some_and(|(at, _)| now < at + PATIENCE / 2 + self.lateness);
+        let answering =
+            Members::from_iter(self.ways.values().filter(is_answered).flat_map(|way| way.relay));
+        let is_doubted = |(id, way): (&WayId, &Way)| {
+            way.relay.is_some_and(|it| !answering.contains(it))
+                && !id.1
+                && self.is_silent(now, id.0)
+        };
+        if used.iter().any(|relay| self.is_silent(now, relay)) || self.ways.iter().any(is_doubted) {
             let next = relays.iter().filter(|id| !self.hidden.contains(**id));
             for &id in next.take(CHECKED_AHEAD) {
                 let way = self.ways.entry((id, false)).or_default();
@@ -475,6 +488,8 @@ impl Ways {
         self.own_lateness.note_timer((now - self.review_at) * self.was_busy.into());
         self.lateness = self.lateness(now);
         let cut_off = self.notice_losses(now);
+        let is_relay = |id: &NodeId| !self.hidden.is_empty() && !self.hidden.contains(*id);
+        self.lost_relays.extend(cut_off.iter().filter(is_relay));
         self.fan.serving = self.serving(now);
         let relays = self.relays(cx);
         self.fan.likely = self.likely(now, &relays);
@@ -619,7 +634,7 @@ impl Ways {
             let spend =
                 |it: &mut Budget| it.try_spend(now, STEP_GAP_MAX, STEP_GAP_MAX * SPARE_STEPS_SAVED);
             let is_allowed = needs_lost
-                || way.steps == 0
+                || way.steps < SURE_STEPS
                 || (way.is_new_search(now) && spend(&mut self.new_spare_steps))
                 || spend(&mut self.spare_steps);
             if !is_allowed {
@@ -631,7 +646,7 @@ impl Ways {
             let others = Vec::from_iter(relays.iter().copied().filter(is_new));
             let other = match way.relay {
                 Some(_) => self.fan.pick(&others, way.steps as usize, &mut way.start),
-                None => others.get(way.steps as usize % others.len().max(1)).copied(),
+                None => self.fan.pick_from_both_ends(&others, way.steps as usize),
             };
             if others.is_empty() || (way.steps as usize > others.len() && since + SEARCH_OLD <= now)
             {

@@ -57,8 +57,13 @@ impl Node {
             let is_behind = is_behind && !self.base.kernel.is_rebuilding();
             self.publisher.age(&mut self.base, are_links_full, is_behind);
             let is_absent = |id: &NodeId| {
-                let is_recent = notices.heard_at[usize::from(*id)]
-                    .is_some_and(|at| now < at + self.silence_max());
+                // Where some are hidden, all work falls to the public members, and each wait for a dead one adds up.
+                let hidden = self.base.hidden();
+                let is_lost =
+                    !hidden.is_empty() && !hidden.contains(*id) && self.base.peers.is_down(*id);
+                let silence_max = self.silence_max() / (1 + u32::from(is_lost));
+                let is_recent =
+                    notices.heard_at[usize::from(*id)].is_some_and(|at| now < at + silence_max);
                 !is_recent || notices.abstaining.contains(*id)
             };
             let (roster, absent) =

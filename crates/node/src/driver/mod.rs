@@ -241,6 +241,7 @@ impl<P: Machine> Driver<P> {
 
     fn run_errands(&mut self, now: Time) {
         self.router.advance(now);
+        self.router.take_lost_relays().iter().for_each(|id| self.core.handle_link(now, id, false));
         while let Some(errand) = self.router.poll_errand() {
             match errand {
                 Errand::Send(to, message) => self.send(now, to, &message),

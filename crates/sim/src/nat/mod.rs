@@ -50,6 +50,7 @@ struct Facts {
     /// Those that each member counts as hidden.
     found: BTreeMap<usize, Members>,
     lies: BTreeMap<NodeId, Lie>,
+    vouched_until: Time,
 }
 
 #[derive(Clone, Default)]
@@ -68,6 +69,16 @@ impl Net {
 
     pub fn lie(&self, member: NodeId, lie: Lie) {
         self.0.lock().unwrap().lies.insert(member, lie);
+    }
+
+    /// No router hears of a doubt about a way to a public member before then. Datagrams take a second to raise one.
+    pub fn vouch_until(&self, at: Time) {
+        self.0.lock().unwrap().vouched_until = at;
+    }
+
+    fn is_vouched(&self, now: Time, member: NodeId) -> bool {
+        let facts = self.0.lock().unwrap();
+        now < facts.vouched_until && !facts.nats.contains_key(&member)
     }
 
     fn lie_of(&self, member: NodeId) -> Option<Lie> {
@@ -130,7 +141,9 @@ impl Routed {
 
     fn send(&mut self, now: Time, to: Vec<NodeId>, message: Message) {
         if Router::needs_way(&message) {
-            to.iter().for_each(|id| self.router.handle_unvouched(now, *id, message.lane()));
+            for &id in to.iter().filter(|id| !self.net.is_vouched(now, **id)) {
+                self.router.handle_unvouched(now, id, message.lane());
+            }
         }
         self.sent_at.extend(to.iter().map(|id| (*id, now)));
         // The checks must see a share even if it goes only through relays.
@@ -211,6 +224,7 @@ impl Machine for Routed {
             self.send(now, to, message);
         }
         self.router.advance(now);
+        self.router.take_lost_relays().iter().for_each(|id| self.site.handle_link(now, id, false));
         while let Some(errand) = self.router.poll_errand() {
             match errand {
                 Errand::Send(to, message) => self.pass(now, to, message),

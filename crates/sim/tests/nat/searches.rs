@@ -122,6 +122,22 @@ fn a_member_that_is_cut_off_as_others_die_is_reached_in_its_first_turn() {
 }
 
 #[test]
+fn one_that_is_cut_off_from_the_neighbours_too_is_reached_in_its_second_turn() {
+    let took = Routers::new(150).time_to_reach(40);
+    assert!(took < ms(16_000), "{took:?}");
+}
+
+#[test]
+#[should_panic(expected = "the search took")]
+fn known_issue_one_that_few_relays_reach_waits_among_the_dead() {
+    let mut it = Routers::new(150);
+    it.cut_from_writer.insert(CUT);
+    it.cut_from_reader = (0..MEMBERS).filter(|id| !(100..110).contains(id)).collect();
+    it.run(60);
+    assert!(it.indirect.contains(CUT), "the search took over a minute");
+}
+
+#[test]
 fn a_node_that_is_short_of_a_quorum_does_not_spare_its_steps() {
     let mut it = Routers::new(200);
     it.run(60);

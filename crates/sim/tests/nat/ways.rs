@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
@@ -263,4 +264,39 @@ fn values_are_taken_from_hidden_sites_before_dead_public_ones() {
 fn lossy_links_stall_no_update_while_f_are_down() {
     let times = times_with_loss(0..13, 10, 4);
     assert!(times[3] < ms(5000), "operations took {times:?}");
+}
+
+/// All public members but one fall silent, with no reset of any connection. Real nodes also wait for new connections
+/// and for their processors, so the simulated ones must leave them much of the timeout.
+#[test]
+fn relays_that_fall_silent_together_are_missed_well_within_the_timeout() {
+    let longest_wait = |seed: u64| {
+        let geography = Geography { regions: 3, round_trip_near: ms(40), round_trip_far: ms(40) };
+        let setup = Setup { seed, geography, measuring: true, ..Setup::new(40) };
+        let (mut world, net) = fleet(setup, &(14..40).collect());
+        net.vouch_until(Duration::MAX);
+        let values = ValueKind::Random(2048);
+        let load = Load { updates_per_second: 2.0, scans_per_second: 2.0, values, impatience: 0.0 };
+        world.clients.loads.fill(load);
+        (0..40).for_each(|pid| world.begin_load(pid));
+        world.run_for(ms(3000 + seed * 137)).unwrap();
+        net.vouch_until(world.now() + ms(1100));
+        (0..13).for_each(|pid| world.set_paused(pid, true));
+        world.run_for(ms(6000)).unwrap();
+        let live = world.clients.operations.iter().filter(|it| it.pid >= 13);
+        live.map(|it| it.answer.as_ref().map_or(world.now(), |it| it.at) - it.start).max().unwrap()
+    };
+    let waits: Vec<_> = (0..8).into_par_iter().map(longest_wait).collect();
+    assert!(waits.iter().sum::<Duration>() / 8 < ms(3300), "{waits:?}");
+    assert!(waits.iter().all(|it| *it < ms(5000)), "{waits:?}");
+}
+
+/// Only about one round of operations in twelve is late, so this goes on until it meets one.
+#[test]
+#[should_panic(expected = "operations took")]
+fn known_issue_very_lossy_links_stall_a_bare_quorum() {
+    for (every, count) in [(7, 12), (6, 24), (7, 96)] {
+        let times = times_with_loss(0..13, every, count);
+        assert!(times[count - 1] < ms(5000), "operations took {times:?}");
+    }
 }
