@@ -26,3 +26,9 @@ The last change brought the longest update of `thin_voters_time_out_when_a_load_
 **Tests.** `small_values_do_not_lure_it_back_while_its_link_is_thin` and `one_whose_pings_and_values_are_lost_leaves_although_its_polls_are_answered`. Each fails without its part, and so does the older `one_whose_link_stays_thin_is_spared_an_early_trial` if every view counts as only far.
 
 **Cost.** Ballast takes up to a fifth of a thin link. No message changed, but a sponsor of 0.4.0 sends no ballast, so during an upgrade a voter with small values stays out until it asks a newer one, a quorum needs it, or its hourly trial comes. It changes its sponsor each minute.
+
+## The fix kept modest links out
+
+A model tester found that a voter on 1 Mbit/s, among four, stayed out after a blip of 8 s, though it had followed the rounds with ease. Ballast had to come at about 2 Mbit/s whatever the fleet.
+
+It now has to come only at the rate that the rounds' small messages need, by an estimate from the number of voters and the rounds' pace (`ballast::time_for`). Two thirds of that earn an early trial. `one_whose_modest_link_can_carry_the_rounds_votes_again_after_a_blip` failed before. The end of a [draft](needed-thin-voter-is-flooded.md) still takes the fixed rate, which costs only speed.

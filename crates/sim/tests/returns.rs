@@ -201,3 +201,23 @@ fn one_whose_pings_and_values_are_lost_leaves_although_its_polls_are_answered() 
     });
     assert!(world.run_until(ms(3000), |_| has_left.get()).unwrap());
 }
+
+#[test]
+fn one_whose_modest_link_can_carry_the_rounds_votes_again_after_a_blip() {
+    [(4, 500_000), (7, 1_000_000), (16, 1_000_000)].into_par_iter().for_each(|(members, bits)| {
+        let mut world = World::new(Setup::new(members));
+        world.clients.loads[..4].fill(Load { values: ValueKind::Random(300), ..load(3.0) });
+        world.start_all();
+        world.run_for(ms(5000)).unwrap();
+        world.set_link_rate(3, Some(50_000));
+        let has_left = |it: &Message| matches!(it, Message::Away(true));
+        assert!(sends_within(&mut world, 3, has_left, ms(30_000)), "it stayed among {members}");
+        world.set_link_rate(3, Some(bits));
+        let is_back = |it: &Message| matches!(it, Message::Away(false));
+        assert!(sends_within(&mut world, 3, is_back, ms(20_000)), "it is out among {members}");
+        assert!(
+            !sends_within(&mut world, 3, has_left, ms(20_000)),
+            "it left again among {members}"
+        );
+    });
+}

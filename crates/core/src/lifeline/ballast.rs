@@ -2,6 +2,8 @@
 //!
 //! The rounds' messages are far more than a view of small values, which comes quickly on the thinnest link.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::PIECE_BYTES_MIN;
@@ -13,6 +15,16 @@ use crate::message::Lifeline;
 pub(crate) const PIECE: u16 = u16::MAX;
 /// No packed answer is all zeros.
 pub(super) static CONTENT: [u8; PIECE_BYTES_MIN] = [0; _];
+
+/// About what a link must carry for each voter, besides values: in each second for polls, and in each round.
+const POLL_BYTES: f64 = 1500.0;
+const ROUND_BYTES: f64 = 300.0;
+
+/// How long so many `bytes` take on a link that can just carry such a fleet's small messages.
+pub(super) fn time_for(bytes: usize, voters: usize, rounds_a_second: f64) -> Duration {
+    let bytes_a_second = voters as f64 * (POLL_BYTES + ROUND_BYTES * rounds_a_second);
+    Duration::from_secs_f64(bytes as f64 / bytes_a_second)
+}
 
 /// `number` is that of the errand whose view is to follow, or zero if there is none.
 pub(super) fn ask(number: u32, bytes: usize) -> Lifeline {

@@ -34,7 +34,7 @@ use crate::context::{Context, doubled, shuffle};
 use crate::crypto::encode;
 use crate::gateway::SLOTS_BYTES;
 use crate::guest::{TAGS_PER_VOTER_MAX, distance};
-use crate::lattice::may_cut;
+use crate::lattice::{Round, may_cut};
 use crate::members::Members;
 use crate::message::guest::{MARKS_MAX, TO_GUEST_BYTES_MAX, ToGuest};
 use crate::message::{self, Proof};
@@ -108,6 +108,8 @@ struct Away {
     trip: Duration,
     /// When the last view came that was large enough to judge the link by, and whether it was quick.
     verdict: Option<(Time, bool)>,
+    /// The round and the time of the view from which it measures the rounds' pace.
+    first_view: Option<(Round, Time)>,
     is_needed: bool,
     /// Those that have said so since its last view.
     callers: Members,
@@ -548,12 +550,21 @@ impl Away {
             let is_telling = view.carried() * 4 >= ballast::bytes_to_show(streak) * 3;
             if is_in_time && is_telling && cx.now >= self.rests_until { streak + 1 } else { 0 }
         };
-        let was_quick = view.was_quick(cx, self.trip.min(least_trip + SLOW_BY));
+        let round = view.certified.ballot.round;
+        let (first_round, first_at) = *self.first_view.get_or_insert((round, view.began_at));
+        let span = view.began_at.saturating_sub(first_at).max(LOOK_EVERY);
+        let pace = round.saturating_sub(first_round) as f64 / span.as_secs_f64();
+        let for_ballast = ballast::time_for(view.ballast_bytes, cx.roster.voters().len(), pace);
+        // The load may have changed since.
+        self.first_view.take_if(|_| span > AWAY_FOR);
+        let was_quick = view.was_quick(cx, self.trip.min(least_trip + SLOW_BY), for_ballast);
         if view.carried() >= ballast::bytes_to_show(1) {
             self.verdict = Some((cx.now, was_quick));
         }
         self.quick = counts(self.quick, was_quick);
-        self.only_far = counts(self.only_far, is_trial_due && view.was_only_far(cx, self.trip));
+        // That need is only an estimate, so a link that comes near it is worth a trial.
+        let is_only_far = view.was_only_far(cx, self.trip, for_ballast * 3 / 2);
+        self.only_far = counts(self.only_far, is_trial_due && is_only_far);
         if view.has_ballast() && self.quick + self.only_far == 0 {
             self.rests_until = cx.now + ((cx.now - view.began_at) * 4).min(AWAY_FOR / 6);
         }

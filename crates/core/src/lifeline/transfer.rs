@@ -39,7 +39,7 @@ pub(super) struct Transfer {
     pub bytes: usize,
     /// What the link has carried of the view, and of ballast.
     pub packed_bytes: usize,
-    ballast_bytes: usize,
+    pub ballast_bytes: usize,
     pub pieces: u16,
     piece_bytes: usize,
     /// How often each piece that has yet to come has been asked for.
@@ -227,21 +227,22 @@ impl Transfer {
 
     /// Once it is done: whether it took little more than a round trip or two, and a wave of its size. The link would
     /// then carry the rounds.
-    pub fn was_quick(&self, cx: &Context, trip: Duration) -> bool {
+    pub fn was_quick(&self, cx: &Context, trip: Duration, for_ballast: Duration) -> bool {
         let at_once = self.window(self.owed.len() - 1) * self.owed.len();
         let trips = (usize::from(self.pieces) / at_once).clamp(1, 2) as u32;
         // A connection that has carried only small views needs a further one to open its window.
         let trips = trips + u32::from(self.ballast_bytes > ballast::bytes_to_show(1));
-        cx.now <= self.began_at + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
+        cx.now
+            <= self.began_at + for_ballast + trip * trips + cx.time_for(self.bytes) + LOOK_EVERY / 2
     }
 
     /// Once it is done: whether such round trips explain its time. A thin link takes that
     /// long for every piece.
-    pub fn was_only_far(&self, cx: &Context, trip: Duration) -> bool {
+    pub fn was_only_far(&self, cx: &Context, trip: Duration, for_ballast: Duration) -> bool {
         let trips = 1 + usize::from(self.pieces).div_ceil(WINDOW * self.owed.len()).min(2) as u32;
         let trips = trips + u32::from(self.ballast_bytes > ballast::bytes_to_show(1));
         let took = trip * trips + cx.time_for(self.bytes);
-        cx.now <= self.began_at + took
+        cx.now <= self.began_at + for_ballast + took
     }
 
     /// Once it is done: those who have sent a piece first, and those whose piece the sponsor has contradicted.
