@@ -101,6 +101,8 @@ def test_no_wrong_clock_frees_a_sale_or_stops_a_site(
         assert sites[1].free("line", NOW).free == LINE_KW - 500
         assert all(sites[0].reserve("line", NOW + ahead, 1) for ahead in range(20, 24))
     assert sites[0].reserve("line", NOW, 1).reason == "dropped"
+    # Until the site has saved its shorter list, the others rightly go by the sale itself.
+    wait_for("that list to be saved", lambda: sites[1].free("line", NOW).free != LINE_KW - 500)
     assert_room(sites[1], NOW, LINE_KW - SITE_KW)
     assert_room(sites[0], NOW + 1, SITE_KW)
 
