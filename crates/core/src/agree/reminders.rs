@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::voter::SHARES_SENT_MAX;
 use super::{Collector, Recaps, Voter};
-use crate::base::{Base, Chore, RETRY_GAP_MAX};
+use crate::base::{Base, COLLECTORS, Chore, RETRY_GAP_MAX};
 use crate::context::doubled;
 use crate::lattice::{Cut, Round};
 use crate::members::Members;
@@ -89,7 +89,9 @@ impl Reminders {
         // Each stand-in collects too, and must not begin afresh with a voter that is short of processor time.
         let since = tally.grew_at.max(self.sent_at);
         let open_for = since.saturating_sub(voter.first_share_at.unwrap_or(since));
-        let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(RETRY_GAP_MAX));
+        // In the end, all of them together remind it no more often than the usual collectors would.
+        let most = RETRY_GAP_MAX * (1 + voter.stand_ins() / COLLECTORS) as u32;
+        let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(most));
         if !base.cx.is_due(since + lull) {
             return;
         }

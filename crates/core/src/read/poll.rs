@@ -14,7 +14,7 @@ use crate::{NodeId, Time};
 
 /// What a busy machine adds to a poll.
 pub(super) const SLACK: Duration = Duration::from_millis(12);
-const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
+pub(super) const HEDGE_AFTER_MAX: Duration = Duration::from_millis(500);
 
 struct Ask {
     turn: Turn,

@@ -12,7 +12,7 @@ use super::choice::{Choice, Turn};
 use super::confirm::OWN;
 use super::hub::ANSWERS_EACH_MAX;
 use super::intake::POLLS_EACH_MAX;
-use super::poll::Poll;
+use super::poll::{HEDGE_AFTER_MAX, Poll};
 use super::rota::Rota;
 use super::strain::Strain;
 use super::{Board, RoundTrips, fair_gap, gap, tick_length};
@@ -35,6 +35,8 @@ const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
 const DIRECT_SAVED: Duration = Duration::from_secs(1);
+/// While polls stall, it is charged this many times as much.
+const STALLED_COSTS: u32 = 16;
 /// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
 const PATIENT_FROM_VOTERS: usize = 100;
 const START_GAP: Duration = Duration::from_millis(2);
@@ -59,6 +61,8 @@ pub(super) struct Scanner {
     asked_at: Option<Time>,
     pub strain: Strain,
     is_strained: bool,
+    /// How long its polls have gone unserved, beyond what further hubs would need to mend that.
+    stalled_for: Duration,
     census_at: Time,
     /// Rounds suffer while nodes differ over who is late, so a scanner with few scans then polls more often.
     is_unsettled: bool,
@@ -86,6 +90,7 @@ impl Scanner {
             asked_at: None,
             strain: Strain::default(),
             is_strained: false,
+            stalled_for: Duration::ZERO,
             census_at: Time::ZERO,
             is_unsettled: false,
             singly_until: Time::ZERO,
@@ -199,6 +204,13 @@ impl Scanner {
             notices.scans = (self.freshness.has_scans(), self.served);
             let sent = self.polls.iter().map(|poll| poll.sent_at).chain(notices.unanswered_since);
             notices.unanswered_since = sent.filter(|at| Some(*at) > notices.quorum_heard_at).min();
+            let awaited = self.polls.iter().find(|poll| self.is_awaited(poll));
+            let since =
+                awaited.map(|poll| poll.sent_at).into_iter().chain(notices.unanswered_since);
+            let patience = (HEDGE_AFTER_MAX * 3).max(trips.least * 16);
+            // A start has its own pace.
+            let since = since.filter(|_| notices.quorum_heard_at.is_some());
+            self.stalled_for = cx.now.saturating_sub(since.fold(cx.now, Time::min) + patience);
             if notices.is_fleet_starting {
                 return;
             }
@@ -211,6 +223,9 @@ impl Scanner {
             self.direct = Budget::default();
             self.direct.spend(cx.now, DIRECT_SAVED + direct_cost(cx));
         }
+        // The voters that the quorum lacks may be overloaded. Every scanner's hedges would keep them so.
+        gap = gap.max(self.stalled_for.min(HEDGE_AFTER_MAX));
+        cx.strain = gap;
         if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
             gap = gap.max(START_GAP * cx.roster.voters().len() as u32);
         }
@@ -451,9 +466,10 @@ impl Scanner {
 
     /// Is its own hub for the poll that serves the most scans, if the budget allows.
     fn ask_directly(&mut self, cx: &Context) {
+        let cost = direct_cost(cx) * if self.stalled_for.is_zero() { 1 } else { STALLED_COSTS };
         if let Some(newest) = self.polls.iter().rfind(|poll| self.is_awaited(poll))
             && !cx.grid.is_flat()
-            && self.direct.try_spend(cx.now, direct_cost(cx), DIRECT_SAVED)
+            && self.direct.try_spend(cx.now, cost, DIRECT_SAVED)
         {
             let request = Request { thorough: true, ..newest.request };
             self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));

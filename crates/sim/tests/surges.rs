@@ -1,0 +1,45 @@
+//! A fleet serves again soon after a load that it could not carry has fallen. Times are simulated.
+
+use clap::Parser;
+use stillframe_sim::measure;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: measure::Options,
+}
+
+/// For 10 s the fleet gets the full rates, and then a fiftieth. Gives the whole seconds after which no call
+/// that begins times out.
+fn seconds_to_recover(fleet: &str) -> usize {
+    const SPAN: usize = 10;
+    let flags = format!(
+        "measure {fleet} --updates 0.4 --scans 0.1 --surge 50 --warm-up 10s --timeout 5s \
+         --span {SPAN}s --drain 5s --timeline 1s"
+    );
+    let report = measure::run(&Arguments::parse_from(flags.split_whitespace()).options, None);
+    let report = report.unwrap();
+    println!("{report}");
+    // The report ends with a row for each second, in which a call that failed has an infinite wait.
+    SPAN - report.trim_end().lines().rev().take(SPAN).take_while(|it| !it.contains("inf")).count()
+}
+
+/// The other voters' hedges and reminders once kept those machines full for good.
+#[test]
+fn a_bare_quorum_recovers_though_polls_filled_two_of_its_machines() {
+    let fleet = "--fleet -n 62 --starved 10,30 --starved-by 6 --dead 20 --side-by-side";
+    assert!(seconds_to_recover(fleet) <= 5);
+}
+
+#[test]
+fn a_fleet_of_unequal_machines_recovers() {
+    let fleet =
+        "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --start-speedup 256 --settle 2s";
+    assert!(seconds_to_recover(fleet) <= 5);
+    assert!(seconds_to_recover(&format!("{fleet} --dead 13 --side-by-side")) <= 5);
+}
+
+#[test]
+fn a_fleet_whose_clients_filled_its_processors_recovers() {
+    assert!(seconds_to_recover("-n 40 --work 20 --nodes-a-machine 8 --start-speedup 64") <= 5);
+}

@@ -1,0 +1,26 @@
+# An overload went on after its load had fallen
+
+**Found by** a model, in the simulator. Of 62 voters, 20 were dead and eight had a sixth of the usual processor time. After 15 s at the full rates, the load fell to a fiftieth, which that fleet serves in half a second.
+No call succeeded in the 12 s that were watched.
+
+| Cause | Fix |
+|---|---|
+| Only a scanner whose own processor was full held back. The healthy ones hedged and asked every voter directly, which made eight times the usual questions | Once its polls have stalled for 1.5 s, a scanner leaves up to 500 ms between asks, shares hubs' turns, and asks directly a sixteenth as often |
+| Every stand-in reminded the missing voters twice a second, and each reminder cost those four shares | In a round that stays open, all stand-ins together remind no more often than four collectors would |
+
+**Tests.** `crates/sim/tests/surges.rs` has clients that give up after 5 s, and wants no call to fail that begins 5 s after the fall. In its bare quorum, that took 8 s with only the second fix.
+
+**Cost.** In a long stall, a lost share is asked for again later, by up to a quarter of the stall.
+
+**Failed attempts.** Holding back after 1 s made updates miss their timeout when relays had died. Holding back after 3.5 s gained almost nothing.
+
+**Left.** These are the seconds from the fall until calls succeed again, each from one seed, after 15 s of overload.
+
+| Fleet | Seconds |
+|---|---|
+| The one above, in a draft of the fix | About 6 |
+| 40 voters whose clients ask for five times the full rates, at `--work 8` | 6 |
+| 104 voters on three slow cores | 6 to 8, and it barely serves the light load at any time |
+| 100 voters on 1 Mbit/s, which stand for a fleet that is all cellular | 2 before the fix, and 6 in a draft of it |
+
+The first three finish hardly a round while the overload lasts. The simulator gives clients' threads a strict priority over the rounds, which a real kernel does not.
