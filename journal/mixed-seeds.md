@@ -49,7 +49,7 @@ Each ran on the code of its hour, and later changes to the core give the seeds o
 
 | Kind | Seeds | Core-seconds a seed | Failed |
 |---|---|---|---|
-| Plain | 0 to 19,999 | 0.34 | 12344, a false alarm |
+| Plain | 0 to 28,999 | 0.34 | 12344, a false alarm, and [25025 and 25397](bugs/fast-clock-is-drafted.md) |
 | `--guests` | 0 to 3,999 | 0.58 | None |
 | `--changes` | 0 to 4,999 | 0.47 | None |
 | `--rivals` | 0 to 6,499 | 0.28 | None |
