@@ -15,14 +15,29 @@
 
 The host was busier during the first pair. In the other two, acknowledgments take 3 to 5 ms longer, mostly in the stages that sync. The log's new checks for a restore are the likely cause, but that was not traced.
 
-## Checks that second readers found weaker
+## Changed checks that no second reader has seen
 
-Model testers read most of the changed tests. What they found weaker was restored, and nobody has read the restored tests. These gaps remain:
+Model testers read most of the changed tests, and what they found weaker was restored. They have not read these:
 
-- The simulator ignores `Output::Displaced`.
+- The retry of a claim in the model of twins, since it was narrowed.
+- `test_no_wrong_clock_frees_a_sale_or_stops_a_site`, which now waits for a dropped period to be saved. It had failed once on a busy machine, with nothing oversold.
+- `test_a_program_may_exit_in_the_middle_of_a_watch`, which now ignores asyncio's reports of slow steps.
+- `dead_public_sites_stall_updates`, which now judges the first 5 s too, and the fake driver in `crates/api/tests/api/changes.rs`.
+
+## Fixes that have no test of their own
+
+- A repeat's receipt, after a timeout between a light site's two entries.
+- An early update from `stillframe update`, which its floor held back. A tester's script holds.
+- The shorter wait for a deaf sponsor.
+- A wait for the roster counts against a call's timeout.
+- The node's side of `stillframe_disk_sync_seconds`.
 
 ## Leads, from reading only
 
-- In a host list, `Err:502` becomes a host and a port, and a heading of `# host,port` turns ports into regions. A line that only gets a note does not stop `apply --retire`.
-- If removing an old anchor fails during a checkpoint, an intact log may count as a copy.
+- In a host list, `Err:502` may become a host and a port, and a heading of `# host,port` may turn ports into regions.
 - Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
+- The systemd unit has `PrivateTmp=yes`, so a node's notes in `/var/tmp` do not outlast it. `trust-copy` as root may miss the service's notes there.
+- A second run of `apply` waits only for the last step's sites.
+- An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
+- A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.
+- A bid that is then refused can still merge claims that have no ids. A site that is never idle never clears its shelf.
