@@ -23,6 +23,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [guest-takes-mark-back](guest-takes-mark-back.md) | A guest took a liar's mark back when it restarted |
 | [locked-folder-forgets-roster](locked-folder-forgets-roster.md) | A node that could write only to `data/` served an earlier roster |
 | [lost-sector-passes-for-torn](lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
+| [new-program-accepts-slot-going-back](new-program-accepts-slot-going-back.md) | A new program accepted a slot that had gone back |
 | [old-disks-from-before-a-change](old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
 | [older-log-drops-proof](older-log-drops-proof.md) | A start with an older log dropped the proof that a member lied |
 | [operators-file-after-restart](operators-file-after-restart.md) | After a restart the operator's file never became current, and let a restored site serve the old roster |
@@ -41,31 +42,73 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [agent-ends-at-rate-limit](agent-ends-at-rate-limit.md) | The example agent's `reserve` raised at a light site's rate limit |
+| [agent-raises-after-unsure](agent-raises-after-unsure.md) | The example agent's `reserve` raised after `unsure` |
+| [apply-compares-slots](apply-compares-slots.md) | `apply` took a re-keyed site for one that stays |
 | [apply-ignores-the-fleet](apply-ignores-the-fleet.md) | `apply` planned with no regard to the fleet |
+| [apply-plans-blind](apply-plans-blind.md) | `apply` signed a plan with no knowledge of the dead |
+| [bad-heading-erases-names](bad-heading-erases-names.md) | One bad byte in a heading erased every site's name |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
+| [claims-rest-on-words](claims-rest-on-words.md) | Three wrong counts that no view can tell from right ones |
+| [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
+| [comma-cell-loses-row](comma-cell-loses-row.md) | `apply --retire` still retired a listed site |
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
+| [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalls the upgrade (open) |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
+| [failed-checkpoint-makes-copy](failed-checkpoint-makes-copy.md) | One error in a checkpoint made an intact log count as a copy |
+| [false-floor](false-floor.md) | A false round shuts clients out of that node |
+| [false-signature-outlives-true-one](false-signature-outlives-true-one.md) | A liar's false signature outlived the true one, and a round stayed open |
+| [fast-clock-is-drafted](fast-clock-is-drafted.md) | A voter with a very fast clock finishes nothing in a bare quorum (open) |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
+| [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answers no scan after its voters are set back (open) |
+| [hasty-repeat-ends-patient-call](hasty-repeat-ends-patient-call.md) | A repeat with a short timeout ended a patient call as `contested` |
 | [hidden-site-ignores-file](hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
+| [hostile-guests-fail-correct-ones](hostile-guests-fail-correct-ones.md) | Hostile guests made a correct guest's calls fail |
+| [joined-site-as-second-voter](joined-site-as-second-voter.md) | A site that had run `join` could not become the second voter |
+| [last-sites-wait-after-a-blackout](last-sites-wait-after-a-blackout.md) | The last sites' updates timed out after a blackout |
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
+| [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds are late after the healing (open) |
+| [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
+| [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
+| [many-moves-block-moves](many-moves-block-moves.md) | After 500 changes of sites, no site could move |
 | [mark-shed-at-roster-change](mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
 | [moved-site-takes-wrong-port](moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
+| [mqtt-broker-crash](mqtt-broker-crash.md) | A crash of the broker set a topic back |
+| [mqtt-busy-link-hides-clearing](mqtt-busy-link-hides-clearing.md) | On a busy link a cleared topic stayed for over a minute, in silence |
 | [mqtt-cleared-message-stays](mqtt-cleared-message-stays.md) | A retained message that was cleared in an outage stayed |
+| [mqtt-first-survey](mqtt-first-survey.md) | Topics behind a huge retained message were never saved |
 | [mqtt-frozen-topic](mqtt-frozen-topic.md) | A full slot showed an old charge, and no error named it |
+| [mqtt-last-five-seconds](mqtt-last-five-seconds.md) | The last changes before an outage were misjudged |
+| [mqtt-new-key-drops-messages](mqtt-new-key-drops-messages.md) | A new key lost messages, or signed old topics |
 | [mqtt-old-message-returns](mqtt-old-message-returns.md) | A reconnection set a topic back to an old retained message |
+| [mqtt-opening-hides-news](mqtt-opening-hides-news.md) | After a reboot the slot kept `on`, though the broker retained `off` |
 | [mqtt-outage-erases-topic](mqtt-outage-erases-topic.md) | An outage of the broker erased a full slot's largest topic |
+| [mqtt-proxy-erases-topics](mqtt-proxy-erases-topics.md) | A proxy's 413 erased saved topics |
+| [mqtt-refused-names](mqtt-refused-names.md) | A broker that refuses single topics kept cleared ones in the slot |
+| [mqtt-restart-ignores-returning-payload](mqtt-restart-ignores-returning-payload.md) | After a restart, the bridge ignored an alarm that had come again |
+| [mqtt-restart-takes-old-message](mqtt-restart-takes-old-message.md) | A restart of the bridge set a topic back |
+| [mqtt-retained-again](mqtt-retained-again.md) | A message that is retained again in an outage is not followed |
+| [needed-thin-voter-is-flooded](needed-thin-voter-is-flooded.md) | A quorum that needed a very thin link flooded it |
 | [new-key-frees-listed-grants](new-key-frees-listed-grants.md) | A new key freed what the last one had sold |
 | [old-fleet-serves-beside-restart](old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
+| [overload-outlasts-its-load](overload-outlasts-its-load.md) | An overload went on after its load had fallen |
+| [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
+| [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token (open) |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
+| [restart-passes-over-a-site](restart-passes-over-a-site.md) | A site that `begin` had refused followed the restart, and dropped its update |
 | [restarted-node-never-musters](restarted-node-never-musters.md) | A restarted node never mustered |
+| [rival-cuts-lose-their-turns](rival-cuts-lose-their-turns.md) | Voters took rival cuts in different orders, and a bare quorum met on none |
 | [rivals-leapfrog](rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
+| [search-waits-among-the-dead](search-waits-among-the-dead.md) | A member that was cut off as many died was not found for minutes |
+| [second-cutter-cuts-beside-first](second-cutter-cuts-beside-first.md) | A member cut beside the first cutter, which it took for late |
+| [second-settle-keeps-first-period](second-settle-keeps-first-period.md) | A second `settle` carried out the period that it was to correct |
 | [second-site-on-empty-volume](second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
 | [seqs-run-out](seqs-run-out.md) | Nothing checked that a roster's seqs run out |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
 | [votes-bind-only-a-number](votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
@@ -74,6 +117,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [withdraw-hides-a-change-in-force](withdraw-hides-a-change-in-force.md) | `withdraw` did not say that one of two changes was in force |
 | [withdrawn-change-comes-into-force](withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
 | [withdrawn-restart-strands-site](withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
+| [words-that-nothing-can-check](words-that-nothing-can-check.md) | A wrong word of the operator's lets old disks vote |
 
 ## The last copy was overwritten, or was not read
 
@@ -143,6 +187,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [replaced-agent-goes-on](replaced-agent-goes-on.md) | Two agents with equal values both went on |
 | [replaced-writer-still-writes](replaced-writer-still-writes.md) | A writer that had been replaced still got 200, and undid its successor's opening |
 | [reservation-undoes-standbys-update](reservation-undoes-standbys-update.md) | A reservation undid a standby's update |
+| [restart-ignores-given-back-claim](restart-ignores-given-back-claim.md) | `roster restart` freed a period that its salvage showed on sale |
 | [rival-of-a-step](rival-of-a-step.md) | The operator's key signed a rival of a step of `apply` |
 | [second-apply-keeps-early-period](second-apply-keeps-early-period.md) | A second `apply` kept the first one's period |
 | [second-copy-erases-grant](second-copy-erases-grant.md) | A light site's old copy erased its spare's grant |
@@ -199,6 +244,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [agent-frozen-at-slow-light-site](agent-frozen-at-slow-light-site.md) | A restarted agent never opened a slow light site |
+| [agent-hangs-in-opening](agent-hangs-in-opening.md) | The example agent stood still for ten minutes if its opening hung |
 | [apply-passes-on-old-file](apply-passes-on-old-file.md) | `apply` reported success on an old file |
 | [armed-upgrade-switches-early](armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
 | [call-begins-from-an-old-view](call-begins-from-an-old-view.md) | A reservation began from an old view or roster |
@@ -207,11 +253,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [forgotten-connection](forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
 | [gateway-teaches-guest-to-wait](gateway-teaches-guest-to-wait.md) | A lying gateway doubled a guest's wait with each scan |
 | [hand-over-waits-outlast-an-outage](hand-over-waits-outlast-an-outage.md) | After an outage, a late node sat out long waits for the hand-over, and one liar could have several |
+| [hung-handshake-blocks-client](hung-handshake-blocks-client.md) | A TLS handshake that hung blocked the Rust client |
 | [lagging-node-denies-slot](lagging-node-denies-slot.md) | A node that had missed a change said that a slot does not exist |
 | [large-owner-misses-rounds](large-owner-misses-rounds.md) | An owner of large values missed many rounds |
 | [large-salvage-times-out](large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [late-watch-returns-old-view](late-watch-returns-old-view.md) | A Rust watch that was read late returned an old view |
 | [light-site-keeps-old-gap](light-site-keeps-old-gap.md) | A light site went on refusing by a gap that had been cut |
+| [mqtt-exits-before-clock-is-set](mqtt-exits-before-clock-is-set.md) | The bridge exited if it started before the clock was set |
 | [opening-never-ends-at-slow-site](opening-never-ends-at-slow-site.md) | No program could open a slow light site's slot |
 | [owner-waits-ever-longer](owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
 | [queue-outlasts-full-links](queue-outlasts-full-links.md) | Updates stalled for seconds after full links had cleared |
@@ -223,6 +272,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [slow-rounds-stretch-later-waits](slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
 | [slower-mode-never-ends](slower-mode-never-ends.md) | A distant voter never voted again after a passing fault |
 | [staggered-boot-stalls](staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
+| [thin-voter-returns-too-soon](thin-voter-returns-too-soon.md) | Thin voters kept returning to rounds that they could not follow |
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [vouches-slow-after-outage](vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
 | [watch-hangs](watch-hangs.md) | `stillframe watch` hung for ever when its node went silent |
@@ -248,6 +298,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [crowd-resets-writer](crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
+| [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
 | [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
 | [flood-delays-newcomers](flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
 | [floods-by-a-member](floods-by-a-member.md) | One member's flood of datagrams drowned the others', and bundles were read at any rate |
@@ -258,16 +309,20 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [idle-memory-growth](idle-memory-growth.md) | One liar made an idle node's memory grow without bound |
 | [idle-pool-keeps-the-room](idle-pool-keeps-the-room.md) | An idle pool's past pushed another pool's open periods out |
 | [large-salvage-is-reset](large-salvage-is-reset.md) | A large salvage broke off on every try |
+| [large-scan-jams-thin-guest](large-scan-jams-thin-guest.md) | A large scan jammed a guest's thin line |
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
+| [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones (open) |
 | [mqtt-surveys-starve](mqtt-surveys-starve.md) | Busy topics kept later names from their survey |
 | [newest-update-times-out-in-queue](newest-update-times-out-in-queue.md) | The newest updates timed out in the Rust client's queue |
 | [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
 | [one-report-slows-every-agent](one-report-slows-every-agent.md) | One liar's report slowed every agent |
 | [open-periods-are-dropped](open-periods-are-dropped.md) | Sites dropped periods that were open for sale |
 | [python-calls-starve](python-calls-starve.md) | The Python client collapsed past 100 calls at once |
+| [quiet-pool-keeps-its-past](quiet-pool-keeps-its-past.md) | A quiet pool kept its past while a busy one lost open periods |
 | [reader-blocks-upgrade](reader-blocks-upgrade.md) | The read-only token could block `roster version` |
 | [refusals-starve-writer](refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
+| [refused-burst-drops-periods](refused-burst-drops-periods.md) | A burst of refused bids closed open periods |
 | [refused-entries-are-charged](refused-entries-are-charged.md) | One observer's refused entries stopped light sites' updates |
 | [retired-key-drains-gateway](retired-key-drains-gateway.md) | A retired guest's key drew megabytes from a voter |
 | [retirements-slow-reservations](retirements-slow-reservations.md) | Each reservation cost the slots times the retirements |
@@ -291,15 +346,19 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [guest-needs-dns-for-next-voter](guest-needs-dns-for-next-voter.md) | A guest needed DNS to find its next voter |
 | [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
+| [hidden-voter-misses-moved-sites](hidden-voter-misses-moved-sites.md) | A hidden voter misses the move of all public sites |
 | [hidden-voters-not-called-back](hidden-voters-not-called-back.md) | Hidden voters that were away were not called back |
 | [idle-guests-miss-a-change](idle-guests-miss-a-change.md) | Idle guests were lost when the voters were replaced |
+| [joiner-knocks-at-one-door](joiner-knocks-at-one-door.md) | A joining site waited for hidden voters, and never asked the heirs of those it knew |
 | [joining-site-awaits-own-vote](joining-site-awaits-own-vote.md) | A joining site waited for a certificate that needed its vote |
 | [lossy-links-with-f-down](lossy-links-with-f-down.md) | With f sites down, links that lost a tenth stalled updates |
 | [lossy-udp](lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
 | [lost-return-stops-scans](lost-return-stops-scans.md) | Peers missed a voter's word that it was back |
+| [lying-relays-hide-the-correct-one](lying-relays-hide-the-correct-one.md) | Over 16 lying relays hid the correct one for half a minute |
 | [one-collector](one-collector.md) | With one public site left, lost messages stalled updates |
 | [one-path](one-path.md) | A message had one path, chosen by a guess, and a wrong guess stalled the fleet |
 | [owner-cut-off-from-cutter](owner-cut-off-from-cutter.md) | An owner that could not reach a standing cutter waited for its slot's turn |
@@ -318,6 +377,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [framed-relay](framed-relay.md) | A liar spoke ill of the correct relay, and won back the ways that had left it |
 | [liar-keeps-voter-away](liar-keeps-voter-away.md) | One liar kept a voter away |
 | [liars-keep-thin-voter-in](liars-keep-thin-voter-in.md) | Liars kept a thin voter in the rounds |
+| [liars-own-entries](liars-own-entries.md) | A liar can write past its rate, or with no good signature |
+| [liars-pass-for-guests](liars-pass-for-guests.md) | Two liars among five scraped voters raised a critical alert |
 | [marked-light-site-goes-on-writing](marked-light-site-goes-on-writing.md) | One liar let a light site that had equivocated go on writing |
 | [one-site-breaks-alert-rules](one-site-breaks-alert-rules.md) | One lying site silenced the alerts about others |
 | [one-site-moves-alerts](one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
@@ -334,20 +395,27 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
 | [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
+| [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
+| [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
 | [guests-move-alerts](guests-move-alerts.md) | Guests silenced alerts, or raised a false one |
 | [hung-disk-not-shown](hung-disk-not-shown.md) | A hung disk stayed in the margin |
 | [light-site-ready-while-updates-fail](light-site-ready-while-updates-fail.md) | A light site was ready while all its updates failed |
 | [margin-counts-the-dead](margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
 | [margin-counts-the-laggard](margin-counts-the-laggard.md) | The margin counted a site that could not keep up, and status showed old waits |
+| [margin-misses-closed-ports](margin-misses-closed-ports.md) | The margin misses ports that have closed (open) |
 | [no-alert-in-blackout](no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [overview-says-never-written](overview-says-never-written.md) | The overview said that written slots never were |
+| [page-misleads-again](page-misleads-again.md) | The status page misled in four more ways |
 | [page-misleads](page-misleads.md) | The status page misled in small ways |
 | [page-own-age-unknown](page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
 | [page-stays-green](page-stays-green.md) | The page stayed green after its node went silent |
 | [readiness-outlasts-quorum](readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-while-timing-out](ready-while-timing-out.md) | A node said that it served while every operation there timed out |
+| [restarted-site-stays-hidden](restarted-site-stays-hidden.md) | A site that restarted with its port open was taken for hidden for a minute |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
+| [slow-syncs-raise-no-alert](slow-syncs-raise-no-alert.md) | Syncs of 0.8 s raised no alert |
+| [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log (open) |
 | [submit-counts-dead-site](submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
 | [submit-counts-deaf-voter](submit-counts-deaf-voter.md) | `submit` counted a voter that heard nothing |
 
@@ -357,6 +425,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [admit-orders-by-length](admit-orders-by-length.md) | `admit` ordered keys by the length of their names |
 | [apply-erases-all-names](apply-erases-all-names.md) | One bad cell made `apply` erase every name |
+| [dead-addresses-pass-for-public](dead-addresses-pass-for-public.md) | `apply` swapped a fleet for sites that nobody could dial |
 | [dotted-placeholder](dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [empty-file-is-staged](empty-file-is-staged.md) | An empty file was staged as the next release |
 | [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
