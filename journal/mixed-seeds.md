@@ -25,7 +25,7 @@ The last took `gives_up` and `rest_die`, without which some update opens a round
 
 - A router holds letters until it has a way, so a vote may never be seen on the wire, or be seen after a later one. The checks now see each share as the site gives it out.
 - A guest's core gives a second watch no view that it has given already, so none is owed while nothing is written.
-- Liars that withhold their values, and vote, can end every round before one correct voter has fetched them (seed 12344). With liars it is enough that such a voter is ready to vote.
+- Liars that withhold their values, and vote, can end every round before one correct voter has fetched them (seed 12344). Its calls finish. The check excuses such a voter if its own status says that it can vote, but that seed still fails as `absent`.
 
 ## Checks that had grown weaker
 
@@ -49,7 +49,7 @@ Each ran on the code of its hour, and later changes to the core give the seeds o
 
 | Kind | Seeds | Core-seconds a seed | Failed |
 |---|---|---|---|
-| Plain | 0 to 28,999 | 0.34 | 12344, a false alarm, and [25025 and 25397](bugs/fast-clock-is-drafted.md) |
+| Plain | 0 to 34,999 | 0.34 | 12344, as above, and [seven stalls](bugs/fast-clock-is-drafted.md) |
 | `--guests` | 0 to 3,999 | 0.58 | None |
 | `--changes` | 0 to 4,999 | 0.47 | None |
 | `--rivals` | 0 to 6,499 | 0.28 | None |
