@@ -54,6 +54,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
 | [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalls the upgrade (open) |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
+| [exfat-ignores-anchors-date](exfat-ignores-anchors-date.md) | On exFAT, a copy passed for its log if it was made within the same second |
 | [failed-checkpoint-makes-copy](failed-checkpoint-makes-copy.md) | One error in a checkpoint made an intact log count as a copy |
 | [false-floor](false-floor.md) | A false round shuts clients out of that node |
 | [false-signature-outlives-true-one](false-signature-outlives-true-one.md) | A liar's false signature outlived the true one, and a round stayed open |

@@ -10,3 +10,5 @@ and its certificates then come too late by its own clock to be dated (R17).
 **Fix.** None yet. Leaving that test out would undo part of the other fix. **Test.** `a_few_rare_seeds_stall`, which is expected to fail.
 
 **More seeds.** 30425, 32537, 32629, 34373 and 34829 stall too, which makes seven in 15,000. They have the same kind of plan, and 5 of them pass on the earlier code. They were not traced.
+
+**Tried.** Without that test all seven pass, but a bare quorum with one thin link then waits over 15 s in `a_bare_quorum_finds_its_pace_after_one_link_has_become_thin`. That takes no wild clock, so the test stays.

@@ -9,7 +9,7 @@
 //! file may get its old inode number again. Elsewhere it has one byte, since backup programs
 //! that reset times of access pass over an empty file.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, FileTimes, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -48,7 +48,9 @@ impl Anchor {
         } else {
             file.write_all(b"\n")?;
         }
-        file.set_modified(UNIX_EPOCH + DATE).ok();
+        // exFAT through FUSE sets neither time unless it is given both.
+        let date = UNIX_EPOCH + DATE;
+        file.set_times(FileTimes::new().set_accessed(date).set_modified(date)).ok();
         file.sync_all()?;
         file.metadata().map(Self::of)
     }
