@@ -15,6 +15,8 @@
 
 The host was busier during the first pair. In the other two, acknowledgments take 3 to 5 ms longer, mostly in the stages that sync. The log's new checks for a restore are the likely cause, but that was not traced.
 
+Three more pairs compared 0.4.0 with e08769b3, and every run passed. Scan p50 was 4.8, 4.6 and 4.7 ms against 4.7, 4.6 and 4.8, and p99 was 11.5, 11.2 and 11.8 against 12.4, 12.4 and 12.7. Both used about 0.171 cores a node. The acknowledgments' figures were not kept.
+
 ## Changed checks that no second reader has seen
 
 Model testers read most of the changed tests, and what they found weaker was restored. They have not read these:

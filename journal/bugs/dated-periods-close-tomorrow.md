@@ -7,3 +7,5 @@
 **Fix.** A period that looks wild goes before the lowest only if it was claimed earlier than that, or is over twice as high as the granted one.
 
 **Tests.** `periods_that_are_written_as_dates_leave_from_the_past`.
+
+**Cost.** A wild period that is under twice the granted one now outlasts the periods that were claimed before it.

@@ -7,3 +7,5 @@
 **Fix.** They name the highest round that the node has. No head can know the rounds that follow it, so the manual also tells other clients to take those from the views, as ours do.
 
 **Tests.** `a_head_that_leaves_before_its_view_gives_the_nodes_round_as_the_floor`.
+
+**Cost.** None is known. The head had that field already.

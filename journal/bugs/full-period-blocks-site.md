@@ -7,3 +7,5 @@
 **Fix.** Only those of the same period do.
 
 **Tests.** `a_claim_that_finds_no_room_holds_up_no_other_period`.
+
+**Cost.** Claims in different periods no longer keep their order in the queue.

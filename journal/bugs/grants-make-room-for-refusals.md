@@ -7,3 +7,5 @@
 **Fix.** It leaves their bytes out of the count.
 
 **Tests.** `a_grant_makes_no_room_for_claims_that_are_being_refused`.
+
+**Cost.** None is known.

@@ -7,3 +7,5 @@
 **Fix.** Both use `stall::Wait`.
 
 **Test.** `the_waits_of_updates_that_were_given_up_add_up_to_a_stall`.
+
+**Cost.** None is known.

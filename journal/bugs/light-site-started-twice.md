@@ -7,3 +7,5 @@
 **Fix.** A light site locks its folder. It warns and runs on if the file system has no locks.
 
 **Test.** `a_second_process_on_a_light_sites_folder_is_refused`.
+
+**Cost.** One open file.

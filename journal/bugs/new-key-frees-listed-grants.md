@@ -7,3 +7,5 @@
 **Fix.** Only periods far ahead go so. Near ones are dropped, the highest first. A thief can thus close near periods, as it can by listing its full rating there.
 
 **Tests.** `a_new_key_that_makes_room_frees_nothing_that_the_last_one_sold`.
+
+**Cost.** The near periods that a thief can close stay unsold.

@@ -7,3 +7,5 @@
 **Fix.** A value that finds no room yields to the next, and takes its acknowledgment. If that one fails, it is sent after all, with its lower ticket.
 
 **Tests.** `a_backlog_yields_to_the_newest_value_that_can_be_saved`.
+
+**Cost.** Some values of a backlog never reach the node. One that is sent after all has waited for its successor's failure.

@@ -10,3 +10,5 @@ That alone still took up to 37 s, since an opening was admitted with only 200 ms
 **Not chosen.** To refuse an opening until two entries are due. A program that writes as often as it may would never let that happen.
 
 **Test.** `an_opening_needs_only_one_entry_of_a_light_sites_rate`.
+
+**Cost.** The first update after an opening waits up to one gap more.

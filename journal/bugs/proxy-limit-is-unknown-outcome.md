@@ -7,3 +7,5 @@
 **Fix.** Both take any 413 for `value_too_large`, since the node cannot have had the whole value.
 
 **Tests.** `a_value_that_is_too_large_for_a_proxy_is_refused`, in Rust and in Python.
+
+**Cost.** None is known.

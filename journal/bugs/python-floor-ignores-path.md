@@ -7,3 +7,5 @@
 **Fix.** The name has the path too. The Rust client, which refused a path, now treats it alike.
 
 **Tests.** `test_a_later_program_knows_the_round_of_its_own_path`.
+
+**Cost.** A client whose URL has a path begins with a new folder of floors.

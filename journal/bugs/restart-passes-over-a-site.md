@@ -12,3 +12,5 @@
 A second restart could bring the value back only by joining views of ended rosters, which would also revive what the operator gave up on purpose. That was not built.
 
 **Test.** `restart_passes_over_a_sites_update`, which is expected to fail.
+
+**Cost.** The operator must begin at the sites with data first.

@@ -7,3 +7,5 @@
 **Fix.** That step ends at period 0. The search now compares whole timetables.
 
 **Tests.** `no_doubt_frees_power_and_no_settling_moves_a_limit`.
+
+**Cost.** None is known.

@@ -7,3 +7,5 @@
 **Fix.** When bytes are short, gaps of a repeated width below all listed periods close before a period is dropped. Other such gaps close last. A pool keeps two spans, so a light site still cannot sell in more than about 80 pools.
 
 **Tests.** `spans_of_dropped_periods_never_fill_the_room`.
+
+**Cost.** A number inside a closed gap counts as a dropped period.

@@ -7,3 +7,5 @@
 **Fix.** That check takes the operator's word, as the promise does.
 
 **Tests.** `a_receipt_takes_the_operators_word_that_a_retired_site_was_granted_nothing`.
+
+**Cost.** `verify` also passes a receipt that rests on [too early a word](claims-rest-on-words.md).

@@ -7,3 +7,5 @@
 **Fix.** A call that must wait for the lock or the dial joins the queue, and goes on as a task.
 
 **Tests.** `calls_that_nobody_polls_hold_up_no_other`.
+
+**Cost.** One task for each call that has to wait. It was not timed.

@@ -7,3 +7,5 @@
 **Fix.** Both sign through `Base`, which holds the one entry in flight.
 
 **Test.** `an_entry_that_was_lost_while_it_was_away_is_sent_again_once_it_is_back`.
+
+**Cost.** None is known.
