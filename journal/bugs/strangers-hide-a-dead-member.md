@@ -1,4 +1,4 @@
-# Strangers keep a dead member out of the log (open)
+# Strangers keep a dead member out of the log
 
 **Found by** a model tester.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `crates/node/src/transport/complaints.rs` logs ten warnings a minute, and those about strangers and members share them.
 
-**Fix.** None has been tried. Strangers could have an allowance of their own.
+**Fix.** Warnings that anybody can provoke, by a refused greeting or a failed accept, have an allowance of their own.
 
-**Test.** `strangers_hide_a_dead_member` is expected to fail.
+**Test.** `strangers_hide_a_dead_member` showed the bug without the fix, and holds with it.
+
+**Cost.** Up to ten more lines a minute.

@@ -182,7 +182,8 @@ impl Transport {
                     // Upkeep tries again.
                     self.listener_is_ready = false;
                     if error.kind() != ErrorKind::WouldBlock {
-                        self.complaints.log(self.now, || format!("cannot accept a peer: {error}"));
+                        self.strangers_complaints
+                            .log(self.now, || format!("cannot accept a peer: {error}"));
                     }
                 }
             }
@@ -346,7 +347,8 @@ impl Transport {
                 self.forget_stranger(key, remote);
                 if fault.is_refusal() {
                     self.metrics.refused.inc();
-                    self.complaints.log(self.now, || format!("refused {remote}: {fault}"));
+                    self.strangers_complaints
+                        .log(self.now, || format!("refused {remote}: {fault}"));
                 }
                 return;
             }

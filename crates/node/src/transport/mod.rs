@@ -182,6 +182,8 @@ pub struct Transport {
     relocated: Vec<NodeId>,
     other_versions: BTreeMap<NodeId, u16>,
     complaints: Complaints,
+    /// Those that anybody can provoke, who could otherwise crowd out the ones about members.
+    strangers_complaints: Complaints,
     metrics: PeerMetrics,
 }
 
@@ -242,6 +244,7 @@ impl Transport {
             relocated: (0..config.roster.peer_slots() as NodeId).collect(),
             other_versions: BTreeMap::new(),
             complaints: Complaints::default(),
+            strangers_complaints: Complaints::default(),
             metrics,
         })
     }
