@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stillframe_client::Error;
+use stillframe_client::wire::Pass;
 
 use crate::common::{Cluster, PATIENCE, Process, program, succeed, until};
 use crate::guarded::{Guarded, READ_TOKEN, TOKEN};
@@ -168,6 +169,27 @@ async fn the_operators_key_stands_in_for_a_token_and_the_roster_alone_does_not()
     assert!(roster("submit --timeout-ms=60000"));
     assert!(roster("move 2 --region=north") && roster("withdraw --timeout-ms=60000"));
     assert_eq!(node.client(TOKEN).status().await.unwrap().roster, 2);
+}
+
+/// Another site has handed this node's challenge to the operator, who had dialled that site.
+#[tokio::test]
+async fn a_pass_opens_one_request_at_the_host_that_was_dialled_and_shows_no_value() {
+    let node = Guarded::running(1).await;
+    node.client(TOKEN).update("a secret").await.unwrap();
+    let dir = node.cluster.dir.path();
+    let roster = stillframe_config::read_roster(&dir.join("roster.toml")).unwrap();
+    let key = stillframe_config::keys::read_secret(&dir.join("operator.key")).unwrap();
+    let challenge = node.client(TOKEN).challenge().await.unwrap();
+    let token = move |host: &str, method: &str, path: &str| {
+        let pass = Pass { serial: 1, host };
+        pass.token(&hex::encode(roster.sign_pass(&pass.text(&challenge, method, path), &key)))
+    };
+    let borrowed = token("mill.example.net", "GET", "/v1/scan");
+    assert!(curl(&node, &borrowed, "GET", "/v1/scan").ends_with("401"));
+
+    let operator = node.client(TOKEN).with_passes(token).unwrap();
+    assert_eq!(operator.scan().await.unwrap().slots, []);
+    assert!(matches!(operator.scan().await, Err(Error::Refused { status: 401, .. })));
 }
 
 /// If it differed, dpkg would stop an unattended upgrade at each site that has edited it.

@@ -3,6 +3,7 @@
 //! Its requests run inside its own task. So it gets one share of the thread however many it has,
 //! and closing it frees all that they hold at once.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -128,15 +129,17 @@ impl Desk {
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let account = self.account.clone();
         let Port { routers, handle, challenges, protection } = &self.port;
+        let (protection, by_pass) = (protection.borrow(), Cell::new(false));
         let is_pass = |token: &str| {
-            challenges.admits(
-                &handle.roster(),
-                crate::clock::since_boot(),
-                token,
-                request.uri().path(),
-            )
+            let (certificate, now) = (protection.certificate.as_ref(), crate::clock::since_boot());
+            let route = (request.method(), request.uri().path());
+            by_pass.set(challenges.admits(&handle.roster(), now, token, certificate, route));
+            by_pass.get()
         };
-        let (rights, refusal) = guard::judge(protection.borrow().tokens, &request, is_pass);
+        let (rights, refusal) = guard::judge(protection.tokens, &request, is_pass);
+        if by_pass.get() {
+            request.extensions_mut().insert(crate::pass::ByPass);
+        }
         account.show(rights);
 
         // A copy, so that the request does not keep the connection's buffer alive.

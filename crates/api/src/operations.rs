@@ -181,11 +181,15 @@ pub(crate) async fn scan(
     Params(query): Params<ScanQuery>,
     mut demand: Demand,
     wish: Option<Wish>,
+    by_pass: Option<axum::Extension<crate::pass::ByPass>>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
     let proof = query.proof;
-    let (chosen, limit) =
-        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let (chosen, limit) = match by_pass {
+        // The operator's commands need only the certificate.
+        Some(_) => (chosen::none(), query.timeout_ms.0),
+        None => chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?,
+    };
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && is_large()

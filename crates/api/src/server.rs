@@ -63,7 +63,7 @@ impl Server {
         let protection = watch::Sender::new(settings.load(listener.local_addr()?)?);
         let challenges = crate::pass::Challenges::new();
         let port = Port {
-            routers: app::routers(handle.clone(), challenges),
+            routers: app::routers(handle.clone(), challenges.clone()),
             handle,
             challenges,
             protection: protection.subscribe(),

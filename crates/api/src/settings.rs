@@ -49,6 +49,7 @@ pub enum ServeError {
 
 pub(crate) struct Protection {
     pub tls: Option<TlsAcceptor>,
+    pub certificate: Option<CertificateDer<'static>>,
     pub tokens: Tokens,
 }
 
@@ -68,8 +69,8 @@ impl Settings {
         if let Some(missing) = missing.filter(|_| !address.ip().to_canonical().is_loopback()) {
             return Err(ServeError::Exposed { address, missing });
         }
-        let tls = self.tls.as_ref().map(TlsFiles::load).transpose()?;
-        Ok(Protection { tls, tokens: self.load_tokens()? })
+        let (tls, certificate) = self.tls.as_ref().map(TlsFiles::load).transpose()?.unzip();
+        Ok(Protection { tls, certificate, tokens: self.load_tokens()? })
     }
 
     fn load_tokens(&self) -> Result<Tokens, ServeError> {
@@ -86,16 +87,16 @@ impl Settings {
 }
 
 impl TlsFiles {
-    fn load(&self) -> Result<TlsAcceptor, ServeError> {
+    fn load(&self) -> Result<(TlsAcceptor, CertificateDer<'static>), ServeError> {
         let read = |role, path: &PathBuf| {
             std::fs::read(path).map(|file| pem_in(&file)).map_err(|why| bad_file(role, path, why))
         };
         let chain = CertificateDer::pem_slice_iter(&read("certificate", &self.certificate)?)
             .collect::<Result<Vec<_>, _>>()
             .map_err(|cause| bad_file("certificate", &self.certificate, cause))?;
-        if chain.is_empty() {
+        let Some(own) = chain.first().cloned() else {
             return Err(bad_file("certificate", &self.certificate, "it holds no PEM certificate"));
-        }
+        };
         let key = PrivateKeyDer::from_pem_slice(&read("key", &self.key)?)
             .map_err(|cause| bad_file("key", &self.key, cause))?;
         #[expect(
@@ -108,7 +109,7 @@ impl TlsFiles {
             .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|cause| bad_file("key", &self.key, cause))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Arc::new(config).into())
+        Ok((Arc::new(config).into(), own))
     }
 }
 

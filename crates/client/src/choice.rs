@@ -69,7 +69,8 @@ impl TryFrom<String> for Choice {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
+        // An answer can list no slot, though a request cannot.
+        if text.is_empty() { Ok(Self::of_runs(Vec::new())) } else { text.parse() }
     }
 }
 

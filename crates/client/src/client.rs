@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION};
-use http::{HeaderValue, Method, Request};
+use http::{HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout_at};
@@ -43,7 +43,7 @@ pub struct Client {
     values_ahead: bool,
     /// The stock's token, in the copy that makes one scan's request.
     held: Option<HeaderValue>,
-    authorization: Option<HeaderValue>,
+    authorization: Option<Arc<Authorize>>,
     timeout: Duration,
     proofs: bool,
     /// The query's key for the chosen slots, or nothing.
@@ -52,6 +52,16 @@ pub struct Client {
     fence: Option<u64>,
     /// The writer, the step, and whether it keeps the node's value.
     stamp: Option<(u64, u64, bool)>,
+}
+
+/// Makes the `Authorization` header for a method and a path.
+type Authorize = dyn Fn(&Method, &str) -> Result<HeaderValue, Error> + Send + Sync;
+
+fn bearer(token: &str) -> Result<HeaderValue, Error> {
+    let mut header = HeaderValue::try_from(format!("Bearer {token}"))
+        .map_err(|_| Error::Settings("a token must be one line of text".into()))?;
+    header.set_sensitive(true);
+    Ok(header)
 }
 
 impl Client {
@@ -91,10 +101,20 @@ impl Client {
     }
 
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
-        let mut header = HeaderValue::try_from(format!("Bearer {}", crate::wire::token_in(token)))
-            .map_err(|_| Error::Settings("a token must be one line of text".into()))?;
-        header.set_sensitive(true);
-        Ok(Self { authorization: Some(header), ..self })
+        let header = bearer(crate::wire::token_in(token))?;
+        Ok(Self { authorization: Some(Arc::new(move |_, _| Ok(header.clone()))), ..self })
+    }
+
+    /// Shows a new token with each request. `make` is given the node's host, the method and the route's path.
+    pub fn with_passes(
+        self,
+        make: impl Fn(&str, &str, &str) -> String + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
+        let url: Uri = self.transport.origin().parse().map_err(Error::garbled)?;
+        let authorize = move |method: &Method, path: &str| {
+            bearer(&make(url.host().unwrap_or_default(), method.as_str(), path))
+        };
+        Ok(Self { authorization: Some(Arc::new(authorize)), ..self })
     }
 
     /// Begins again with the floors that `keeping` has. The default is
@@ -348,9 +368,11 @@ impl Client {
         deadline: Instant,
     ) -> Result<(Incoming, Option<Floor>), Error> {
         let uri = format!("{}{target}", self.transport.origin());
+        let path = target.split('?').next().unwrap_or_default();
+        let authorization = self.authorization.as_ref().map(|make| make(&method, path));
         let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
-        if let Some(authorization) = &self.authorization {
-            request = request.header(AUTHORIZATION, authorization);
+        if let Some(header) = authorization.transpose()? {
+            request = request.header(AUTHORIZATION, header);
         }
         if let Some(token) = &self.held {
             request = request.header(HELD_HEADER, token);

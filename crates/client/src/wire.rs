@@ -19,8 +19,6 @@ pub const TIMEOUT_MS_MAX: u64 = 600_000;
 /// An answer has one [`Floor`] in this header, and a request a list of them.
 pub const FLOOR_HEADER: &str = "stillframe-floor";
 pub const FLOORS_MAX: usize = 8;
-/// A token that begins with this goes on with the operator's signature on a challenge, in hex.
-pub const PASS_PREFIX: &str = "operator.";
 /// The error code of a node that is below a request's floor.
 pub const BEHIND: &str = "behind";
 
@@ -76,6 +74,37 @@ impl Format {
             Self::Cbor => CBOR,
             Self::Json => JSON,
         }
+    }
+}
+
+/// The operator's leave for one request, which takes the place of a token.
+#[derive(Clone, Copy, Debug)]
+pub struct Pass<'a> {
+    /// A node takes each only once.
+    pub serial: u64,
+    /// The host that the operator dialled.
+    pub host: &'a str,
+}
+
+/// A token that begins with this holds a [`Pass`].
+pub const PASS_PREFIX: &str = "operator.";
+
+impl<'a> Pass<'a> {
+    /// What the operator's key signs. The signer must refuse a challenge that holds a space.
+    pub fn text(&self, challenge: &str, method: &str, path: &str) -> String {
+        format!("{} {} {method} {path} {challenge}", self.serial, self.host)
+    }
+
+    /// `signature` is in hex.
+    pub fn token(&self, signature: &str) -> String {
+        format!("{PASS_PREFIX}{signature}.{}.{}", self.serial, self.host)
+    }
+
+    /// Also gives its signature, in hex.
+    pub fn in_token(token: &'a str) -> Option<(Self, &'a str)> {
+        let (signature, rest) = token.strip_prefix(PASS_PREFIX)?.split_once('.')?;
+        let (serial, host) = rest.split_once('.')?;
+        Some((Self { serial: serial.parse().ok()?, host }, signature))
     }
 }
 
