@@ -3,6 +3,9 @@
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+/// The kernel's first state of congestion in which it resends. The next, and last, follows a timeout.
+const TCP_CA_RECOVERY: u8 = 3;
+
 /// All zero where the system does not say.
 #[derive(Clone, Copy, Default)]
 pub struct Vitals {
@@ -15,6 +18,8 @@ pub struct Vitals {
     /// The kernel's guess at the peer's segment size, from the largest that have arrived.
     pub received_segment_bytes: u32,
     pub received_bytes: u64,
+    /// Whether it is resending what was lost.
+    pub is_resending: bool,
 }
 
 impl Vitals {
@@ -36,6 +41,7 @@ impl Vitals {
             ),
             timeouts: info.tcpi_retransmits,
             received_segment_bytes: info.tcpi_rcv_mss,
+            is_resending: info.tcpi_ca_state >= TCP_CA_RECOVERY,
             received_bytes: info.tcpi_bytes_received,
         }
     }

@@ -114,7 +114,9 @@ impl Local {
         if calling.calls >= CALLS_BEFORE_SILENT {
             // A session that only needs renewing still carries data.
             peer.path.is_silent.set(peer.path.has_asked.get() || peer.sessions.is_empty());
-            peer.path.is_blocked.set(peer.sessions.is_empty() || now >= calling.since + QUEUE_MAX);
+            // A full line still lets some of the peer's own datagrams through.
+            let is_unheard = peer.sessions.iter().all(|it| it.heard_at <= calling.since);
+            peer.path.is_blocked.set(is_unheard || now >= calling.since + QUEUE_MAX);
             self.metrics.dropped.inc_by(std::mem::take(&mut peer.held).len() as u64);
             if !peer.path.is_wanted.take() && peer.keep_open_at.is_none() {
                 return;

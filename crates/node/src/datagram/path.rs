@@ -83,7 +83,7 @@ pub struct Path {
     pub has_asked: Flag,
     pub has_heard: Flag,
     pub is_silent: Flag,
-    /// Its silence has lasted longer than a full queue explains.
+    /// Its silence is deeper, or has lasted longer, than a full queue explains.
     pub is_blocked: Flag,
     pub is_poor: Flag,
     pub is_crowded: Flag,

@@ -289,7 +289,10 @@ impl Transport {
     pub fn note_met(&mut self, peer: NodeId, is_new_process: bool) {
         if is_new_process {
             self.part_from(peer);
-            LinkId::both(peer).into_iter().for_each(|id| self.links[id].missed.clear());
+            for id in LinkId::both(peer) {
+                self.links[id].missed.clear();
+                self.links[id].size_stalls = 0;
+            }
         }
         for id in LinkId::both(peer) {
             self.links[id].forget_failures();

@@ -1,7 +1,7 @@
 //! Tells a full line from one that is only hard on datagrams.
 //!
-//! Both lose datagrams, but on a full line TCP queues too, and copies by TCP would keep it full. The
-//! path is then **crowded**.
+//! Both lose datagrams, but on a full line TCP queues or loses too, and copies by TCP would keep it full.
+//! The path is then **crowded**.
 
 use std::time::{Duration, Instant};
 
@@ -24,8 +24,9 @@ const DRIFT: Duration = Duration::from_micros(200);
 #[derive(Default)]
 pub struct Crowding {
     least: Option<Duration>,
-    /// When it was last found crowded, and last carried large segments.
+    /// When it was last found to queue, last lost a segment, and last carried large ones.
     crowded_at: Option<Instant>,
+    lost_at: Option<Instant>,
     wide_at: Option<Instant>,
 }
 
@@ -43,8 +44,21 @@ impl Crowding {
         }
     }
 
+    /// A line that drops its excess at once shows no queue, but TCP fares no better there. Until a large segment has
+    /// passed, the loss may be a narrow tunnel's.
+    fn note_loss(&mut self, now: Instant) {
+        if self.wide_at.is_some() {
+            self.lost_at = Some(now);
+        }
+    }
+
     fn is_crowded(&self, now: Instant) -> bool {
-        self.crowded_at.is_some_and(|at| now < at + CROWDED_FOR)
+        self.crowded_at.max(self.lost_at).is_some_and(|at| now < at + CROWDED_FOR)
+    }
+
+    /// Whether the path has never been seen to queue, or to carry large segments.
+    pub fn is_untried(&self) -> bool {
+        self.crowded_at.or(self.wide_at).is_none()
     }
 
     /// Whether a stall is the queue's doing, so that smaller packets would only add to it.
@@ -60,12 +74,14 @@ impl Transport {
     pub(super) fn measure_crowding(&mut self, gap: Duration) {
         self.crowding.resize_with(self.links.peers().len(), Crowding::default);
         for (_, connection) in &self.connections {
-            if let Stage::Open(id) = connection.stage
-                && let vitals = Vitals::of(&connection.stream.socket)
-                && vitals.age <= gap * 2
-                && !vitals.usual_trip.is_zero()
-            {
-                self.crowding[usize::from(id.peer)].note(self.now, vitals);
+            let Stage::Open(id) = connection.stage else { continue };
+            let vitals = Vitals::of(&connection.stream.socket);
+            let crowding = &mut self.crowding[usize::from(id.peer)];
+            if vitals.age <= gap * 2 && !vitals.usual_trip.is_zero() {
+                crowding.note(self.now, vitals);
+            }
+            if vitals.is_resending {
+                crowding.note_loss(self.now);
             }
         }
         for (peer, crowding) in (0..).zip(&self.crowding) {
@@ -96,6 +112,17 @@ mod tests {
         assert!(is_crowded(4000, 400, 350), "a new connection has only seen it full");
         assert!(is_crowded(4500, 30, 20) && !is_crowded(6000, 30, 20));
         assert!((0..2000).any(|turn| !is_crowded(7000 + 500 * turn, 400, 400)), "a longer route");
+    }
+
+    #[test]
+    fn a_path_that_carries_large_segments_is_crowded_while_it_loses_some() {
+        let (mut crowding, now) = (Crowding::default(), Instant::now());
+        crowding.note_loss(now);
+        assert!(!crowding.is_crowded(now), "it may be a narrow tunnel");
+        crowding.note(now, Vitals { received_segment_bytes: 1208, ..Vitals::default() });
+        crowding.note_loss(now);
+        assert!(crowding.is_crowded(now) && !crowding.is_crowded(now + CROWDED_FOR));
+        assert!(!crowding.explains_stall(now), "it may have become one");
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub struct Link {
     pub writer: Option<usize>,
     /// The segments that it dials with, once larger ones have stalled.
     pub segment_bytes: Option<u32>,
+    /// How often they have.
+    pub size_stalls: u8,
     /// They did so while the peer answered datagrams.
     pub has_stalled_alone: bool,
     /// The peer has asked to be dialled, and that has yet to succeed or fail.

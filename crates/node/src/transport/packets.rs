@@ -15,10 +15,11 @@ use stillframe_api::Vitals;
 use stillframe_core::NodeId;
 use stillframe_core::message::Lane;
 
+use super::connect::CROSSING;
 use super::crowding::WIDE_SEGMENT_BYTES;
 use super::link::LinkId;
 use super::stream::UNACKNOWLEDGED_MAX;
-use super::{Dial, Fault, LANES, Stage, Transport};
+use super::{Connection, Dial, Fault, LANES, Stage, Transport};
 
 /// Makes packets of at most 1,280 bytes, which every IPv6 path must carry and IPv4 paths do.
 pub const SAFE_SEGMENT_BYTES: u32 = 1220;
@@ -33,6 +34,9 @@ pub(super) const YOUNG: Duration = Duration::from_secs(10);
 const UNREAD_BYTES_MIN: u64 = 32 << 10;
 /// Stalls with so many peers, or with half of them, show that this node's own line is narrow.
 const STALLED_PEERS_ENOUGH: usize = 8;
+/// So many connections that a peer has dialled may be given up early for their packets' size. A peer that has not
+/// learnt from those needs the full wait.
+const EARLY_STALLS_MAX: u8 = 2;
 
 impl Transport {
     pub(super) fn dial_socket(&self, id: LinkId, remote: SocketAddr) -> io::Result<TcpStream> {
@@ -61,6 +65,16 @@ impl Transport {
         }
     }
 
+    /// Whether a stall of this connection points to the size of its packets: the peer answers datagrams, and the path
+    /// has shown neither a queue nor a large segment.
+    pub(super) fn may_be_too_wide(&self, id: LinkId, connection: &Connection) -> bool {
+        let socket = &connection.stream.socket;
+        (connection.dialled_for.is_some() || self.links[id].size_stalls < EARLY_STALLS_MAX)
+            && self.detours.silence.answers(id.peer)
+            && self.crowding.get(usize::from(id.peer)).is_none_or(|it| it.is_untried())
+            && SockRef::from(socket).tcp_mss().is_ok_and(|bytes| bytes > LEAST_SEGMENT_BYTES)
+    }
+
     /// Each size saves too much work to give up before it fails.
     pub(super) fn note_stall(&mut self, key: usize, fault: &Fault) {
         let connection = &self.connections[key];
@@ -71,17 +85,27 @@ impl Transport {
         let is_loss = error.kind() == ErrorKind::TimedOut
             && Vitals::of(&connection.stream.socket).timeouts > 0;
         if is_loss && (is_alone || self.now - connection.began < YOUNG) {
+            // A hidden peer must shrink its own packets, and learns that from being asked to dial.
+            if id.lane == Lane::Bulk && is_alone && connection.dialled_for.is_none() {
+                self.dials.push(Dial::To { peer: id.peer, lane: id.lane, is_barred: false });
+            }
+            self.links[id].size_stalls = self.links[id].size_stalls.saturating_add(1);
             self.shrink(key, id.peer, is_alone);
         }
     }
 
-    /// The peer has given up a connection for bulk that this node dialled. If that was young, the peer's
-    /// packets stalled, and it may be unable to dial with smaller ones itself. But if many large ones
-    /// have arrived, it was this node that did not read them in time.
+    /// The peer has given up a connection for bulk that this node dialled. If that was young, or has never carried
+    /// a large packet, the peer's packets stalled, and it may be unable to dial with smaller ones itself. But if many
+    /// large ones have arrived, it was this node that did not read them in time.
     pub(super) fn note_given_up(&mut self, key: usize) {
         let connection = &self.connections[key];
+        let age = self.now - connection.began;
+        // Otherwise the peer's call may only have crossed this connection.
+        let is_settled = age >= UNACKNOWLEDGED_MAX
+            || connection.heard.is_some_and(|at| self.now - at >= CROSSING);
         if let Stage::Open(id @ LinkId { lane: Lane::Bulk, .. }) = connection.stage
-            && (UNACKNOWLEDGED_MAX..YOUNG).contains(&(self.now - connection.began))
+            && is_settled
+            && (age < YOUNG || self.may_be_too_wide(id, connection))
             && let vitals = Vitals::of(&connection.stream.socket)
             && (vitals.received_segment_bytes < WIDE_SEGMENT_BYTES
                 || vitals.received_bytes < UNREAD_BYTES_MIN)
@@ -97,6 +121,7 @@ impl Transport {
         let used = SockRef::from(&self.connections[key].stream.socket).tcp_mss();
         let is_jumbo = used.is_ok_and(|bytes| bytes > SAFE_SEGMENT_BYTES);
         let bytes = if is_jumbo { SAFE_SEGMENT_BYTES } else { LEAST_SEGMENT_BYTES };
+        tracing::debug!(peer, bytes, "sends smaller segments");
         for id in LinkId::both(peer) {
             let link = &mut self.links[id];
             link.segment_bytes = Some(link.segment_bytes.map_or(bytes, |old| old.min(bytes)));

@@ -66,11 +66,19 @@ impl Transport {
         FIRST_TRY_TIME_MAX + self.links[id].connecting_took * FIRST_TRY_ROUND_TRIPS
     }
 
-    /// A young one is left its full time, by which both ends tell that its packets are too large.
-    fn is_forgotten(&self, connection: &Connection) -> bool {
-        matches!(connection.stage, Stage::Open(id) if self.detours.silence.address(id.peer).is_none())
-            && self.now - connection.began >= YOUNG
-            && Vitals::of(&connection.stream.socket).timeouts >= TIMEOUTS_MAX
+    /// Why to give up a connection that keeps resending, before the kernel does.
+    fn stalled(&self, connection: &Connection) -> Option<io::Error> {
+        let Stage::Open(id) = connection.stage else { return None };
+        if Vitals::of(&connection.stream.socket).timeouts < TIMEOUTS_MAX {
+            return None;
+        }
+        if self.may_be_too_wide(id, connection) {
+            return Some(io::Error::new(io::ErrorKind::TimedOut, "its large packets are lost"));
+        }
+        // Without datagrams, a young one is left its full time, by which both ends tell that its packets are too large.
+        let is_forgotten =
+            self.detours.silence.address(id.peer).is_none() && self.now - connection.began >= YOUNG;
+        is_forgotten.then(|| io::Error::other("it has stopped answering"))
     }
 
     pub(super) fn keep_up(&mut self) {
@@ -82,8 +90,8 @@ impl Transport {
         self.listener_is_ready = true;
         let overdue: Vec<_> = (self.connections.iter())
             .filter_map(|(key, connection)| {
-                if self.is_forgotten(connection) {
-                    return Some((key, io::Error::other("it has stopped answering").into()));
+                if let Some(error) = self.stalled(connection) {
+                    return Some((key, error.into()));
                 }
                 let id = connection.dialled_for;
                 let id = id.filter(|id| self.has_other_address(*id, connection.remote.ip()));

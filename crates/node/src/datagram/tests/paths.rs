@@ -152,9 +152,24 @@ fn a_full_line_still_gets_copies_of_what_it_never_carries() {
     for (bytes, carried) in [(1000, 548), (10, 0)] {
         let mut net = Net::settled(2);
         net.ends[0].endpoint.silence().set_crowded(1, true, false);
-        net.loses = Box::new(move |datagram| datagram.bytes.len() > carried);
-        let mut turn = |_| (net.send(0, 1, &vec![0; bytes]), stream(&mut net, 500)).0;
+        net.loses = Box::new(move |datagram| datagram.from == 0 && datagram.bytes.len() > carried);
+        let mut turn = |_| {
+            net.send(1, 0, b"back");
+            (net.send(0, 1, &vec![0; bytes]), stream(&mut net, 500)).0
+        };
         assert!(!(0..6).any(&mut turn) && (0..50).any(&mut turn));
+    }
+}
+
+/// The peer's datagrams tell a line that is only full from one that passes none.
+#[test]
+fn a_full_line_soon_gets_copies_only_if_nothing_at_all_comes_by_it() {
+    for is_total in [false, true] {
+        let mut net = Net::settled(2);
+        net.ends[0].endpoint.silence().set_crowded(1, true, true);
+        net.loses = Box::new(move |datagram| is_total || datagram.from == 0);
+        let turn = |_| (net.send(1, 0, b"back"), stream(&mut net, 100)).1 > 0;
+        assert_eq!((0..20).any(turn), is_total);
     }
 }
 
