@@ -150,6 +150,12 @@ impl Guest {
         self.kernel.roster()
     }
 
+    /// The round of its highest view, and the seq of its value there, once it has had a scan.
+    pub fn scanned_seq(&self) -> Option<(Round, Seq)> {
+        let view = self.kernel.floor().and(self.kernel.highest())?;
+        Some((view.round(), view.view.version(self.me).seq))
+    }
+
     /// The `chosen` slots must be the roster's, here and below.
     pub fn handle_scan(&mut self, request: RequestId, chosen: Chosen) {
         self.kernel.handle_scan(request, chosen);

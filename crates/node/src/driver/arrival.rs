@@ -19,12 +19,19 @@ pub struct Arrival {
     pub shown_seq: Seq,
     /// The waiting updates that set a value.
     values: BTreeSet<RequestId>,
+    /// Up to this age, the process takes a higher seq for one from before its start.
+    youth: Time,
 }
 
 impl Arrival {
-    /// For a disk whose last vote was in that round.
+    /// For a disk whose last vote was in that round. A standby waits before it writes, so none can have
+    /// passed a young process.
     pub fn after(voted: Round) -> Self {
-        Self { stored_seq: seq_of(voted), shown_seq: 0, values: BTreeSet::new() }
+        Self::new(seq_of(voted), PROBATION)
+    }
+
+    pub fn new(stored_seq: Seq, youth: Time) -> Self {
+        Self { stored_seq, shown_seq: 0, values: BTreeSet::new(), youth }
     }
 
     pub fn note(&mut self, command: &Command) {
@@ -38,9 +45,9 @@ impl Arrival {
     }
 
     /// The updates to drop, if a standby may have written in the life of a process of that `age`. The
-    /// server may hold more. A standby waits before it writes, so none can have passed a young process.
+    /// server may hold more.
     pub fn overtaken(self, age: Time) -> Option<BTreeSet<RequestId>> {
-        (age > PROBATION && self.shown_seq > self.stored_seq).then_some(self.values)
+        (age > self.youth && self.shown_seq > self.stored_seq).then_some(self.values)
     }
 }
 

@@ -13,12 +13,13 @@ use stillframe_config::GuestConfig;
 use stillframe_config::keys::random;
 use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
-use stillframe_core::message::guest::{Ask, ToGateway};
+use stillframe_core::message::guest::{Ask, Errand, ToGateway};
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
+use super::last_seq::LastSeq;
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
 use crate::daemon::{PARTING, listen};
@@ -27,7 +28,7 @@ use crate::files::Shares;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
-use crate::{clients, roster_file};
+use crate::{clients, driver, roster_file};
 
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
@@ -73,6 +74,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let role = if roster.limits(me).is_some() { "light site" } else { "observer" };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
+    let (last_seq, arrival) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
     let mut driver = Driver {
         core: Guest::new(roster, me, keys, random()),
         clock: Clock::start(),
@@ -88,6 +90,8 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         reporter,
         config,
         unsaved: None,
+        last_seq,
+        arrival,
     };
     let (stop, stopped) = oneshot::channel();
     let serve = move || {
@@ -140,6 +144,9 @@ struct Driver {
     config: GuestConfig,
     /// A roster that the folder has not taken. It is tried again with each report.
     unsaved: Option<(Arc<Roster>, Certificate)>,
+    last_seq: Option<LastSeq>,
+    /// A light site has this until its first scan.
+    arrival: Option<driver::Arrival>,
 }
 
 impl Driver {
@@ -148,6 +155,7 @@ impl Driver {
         self.learn_addresses();
         loop {
             let status_at = self.report();
+            self.arrive();
             self.core.advance(self.clock.now());
             self.inbox.set_pause(self.core.pause(self.clock.now()));
             while let Some(output) = self.core.poll_output() {
@@ -171,7 +179,20 @@ impl Driver {
         }
     }
 
+    /// R19: drops what has waited for the first scan, if that shows a spare's value.
+    fn arrive(&mut self) {
+        let Some((round, seq)) = self.core.scanned_seq() else { return };
+        let Some(mut arrival) = self.arrival.take() else { return };
+        arrival.shown_seq = seq;
+        if let Some(overtaken) = arrival.overtaken(self.clock.now()) {
+            self.inbox.displaced(round);
+            overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
+        }
+        self.last_seq.iter().for_each(|note| note.set(seq));
+    }
+
     fn take(&mut self, command: Command) {
+        self.arrival.iter_mut().for_each(|it| it.note(&command));
         if let Command::Update { request, .. }
         | Command::Scan { request }
         | Command::Choose { request, purpose: Purpose::Scan, .. } = command
@@ -228,6 +249,11 @@ impl Driver {
                 self.links.insert(link, self.dialler.clone().dial(link, voter));
             }
             GuestOutput::Send { link, message } => {
+                if let (ToGateway::Ask(ask), Some(note)) = (&message, &self.last_seq)
+                    && let Errand::Publish(tagged) = &ask.errand
+                {
+                    note.set(tagged.entry.seq);
+                }
                 self.make_mischief(&message);
                 if !self.links.get(&link).is_some_and(|it| it.send(message)) {
                     self.core.handle_closed(link);

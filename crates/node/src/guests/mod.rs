@@ -8,6 +8,7 @@ mod doors;
 mod frames;
 mod gateway;
 mod guest;
+mod last_seq;
 mod link;
 mod routes;
 
