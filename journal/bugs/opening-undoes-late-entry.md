@@ -8,12 +8,14 @@
 
 **Test.** `an_opening_keeps_an_earlier_processes_entry_that_landed_after_its_scan`.
 
-**Left.** An entry that is held up through the rounds of catching up can still land just before the opening's. It was never acknowledged. `opening_replaces_late_entry` shows that on real processes, and is expected to fail.
+## An entry that was held up for longer
 
-An opening must raise the slot's seq, which names its writer, so it must write a value. The late entry can land after any last look, and no later view shows that it did. These were weighed, and not built:
+On real processes, the network held a light site's entry through the next process's catching up, and it landed just before the opening's.
 
-| Option | Why not |
-|---|---|
-| Opening in the annex, with no value | Scans would show the next program the same seq, so two would get one writer |
-| An entry in the annex before the scan | Gateways would drop the late entry, but a cut that has it already stays live |
-| Entries that lapse after a few rounds | A site whose entries take longer could never write |
+**Fix.** Before that scan, a light site saves a barrier, which is an entry in its annex that carries its claims on. Gateways and cutters drop every lower entry from then on.
+
+**Tests.** `opening_replaces_late_entry`, `a_barrier_changes_no_claims`. The first had waited for scans to show the late entry, which they now never do, so it waits until the gateway has it. It still fails without the fix.
+
+**Cost.** One more entry and poll for a process's first such opening. They count as the first of its takeover, and so use none of its rate.
+
+**Left.** A cut that had the entry before the barrier landed stays live for two more rounds, and a lying cutter can make one later. An opening in the annex alone would not end that: the entry could land after the program's next scan, and its first step would replace it just the same.

@@ -16,8 +16,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
-use stillframe_core::lattice::{Round, Seq, has_seq};
-use tokio::sync::{Mutex, MutexGuard, Notify};
+use stillframe_core::lattice::{Body, Round, Seq, has_seq};
+use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
@@ -64,6 +64,8 @@ pub(crate) struct Gate {
     queued: Mutex<Queued>,
     inherited: Inherited,
     gap_ended: Notify,
+    /// Set once a [barrier](Body::barrier) has been saved.
+    barrier: OnceCell<()>,
 }
 
 #[derive(Default)]
@@ -130,9 +132,9 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (fences, stamps, queued, inherited, gap_ended) = Default::default();
+        let (fences, stamps, queued, inherited, gap_ended, barrier) = Default::default();
         let tickets = Tickets::new(handle.clone());
-        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended }
+        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended, barrier }
     }
 
     async fn stamps(&self) -> MutexGuard<'_, Stamps> {
@@ -224,7 +226,7 @@ impl Gate {
         if !is_plain || replaces || self.within(rank, &newest).is_err() {
             let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
             if replaces {
-                self.handle.own_round().await?;
+                self.outlast_earlier_entries().await?;
             }
             // The node may know less than its client, or more than still holds.
             let fresh = self.certified_scan().await?;
@@ -244,6 +246,17 @@ impl Gate {
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
+    }
+
+    /// Waits until an earlier process's last entry has landed, or is shut out. A light site's may still be
+    /// on its way to a gateway that knows nothing of this process.
+    async fn outlast_earlier_entries(&self) -> Result<(), Stopped> {
+        self.handle.own_round().await?;
+        if self.handle.is_guest() {
+            let save = async || self.handle.write(Body::barrier()).await?.answer().await.map(drop);
+            self.barrier.get_or_try_init(save).await?;
+        }
+        Ok(())
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,

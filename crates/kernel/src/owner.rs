@@ -7,7 +7,9 @@ use bytes::Bytes;
 
 use crate::crypto::{Digest, SecretKeys, Statement};
 use crate::dating::is_timely;
-use crate::lattice::{Draft, Entry, Round, Seq, SignedEntry, Version, annex_of, has_seq, seq_of};
+use crate::lattice::{
+    Body, Draft, Entry, Round, Seq, SignedEntry, Version, annex_of, has_seq, seq_of,
+};
 use crate::waiting::Waiting;
 use crate::{Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time};
 
@@ -40,6 +42,8 @@ pub(crate) struct Owner {
     waiting: Waiting,
     /// Those of them that set a value.
     waiting_values: BTreeSet<RequestId>,
+    /// Those that set claims. A [barrier](Body::barrier) sets neither.
+    waiting_claims: BTreeSet<RequestId>,
     newest: Draft,
     /// The number of the last update that was a value.
     last_value: u64,
@@ -93,9 +97,10 @@ impl Owner {
         self.hold == Hold::Firm
     }
 
-    /// G7: whether the last entry acknowledges nothing, so that a second must follow.
+    /// G7: whether the last entry acknowledges no value and no claims, so that a second is to follow.
     pub fn needs_second_entry(&self) -> bool {
-        self.uncovered.last().is_some_and(|it| it.update == 0)
+        let is_barrier = self.waiting_values.is_empty() && self.waiting_claims.is_empty();
+        self.uncovered.last().is_some_and(|it| it.update == 0 || is_barrier)
     }
 
     /// The number of the last update that it has taken.
@@ -135,9 +140,11 @@ impl Owner {
             return false;
         }
         self.waiting.push(request);
-        if self.newest.take(value) {
+        if self.newest.take(value.clone()) {
             self.last_value = self.waiting.last();
             self.waiting_values.insert(request);
+        } else if Body::of(&value) != Body::default() {
+            self.waiting_claims.insert(request);
         }
         true
     }
@@ -150,6 +157,7 @@ impl Owner {
     /// C1: a value is signed only while a call waits for it. Afterwards, another process with this key
     /// may save a newer one, which the old value must not replace.
     fn note_ended(&mut self, request: RequestId) {
+        self.waiting_claims.remove(&request);
         self.waiting_values.remove(&request);
         if self.waiting_values.is_empty() {
             self.newest.forget_value();
@@ -189,7 +197,7 @@ impl Owner {
         (self.signed_seq, self.signed_update) = (entry.seq, update);
         let hold = if self.hold == Hold::None { Hold::Shown } else { Hold::Firm };
         // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
-        let sets_claims = || self.waiting.requests().any(|it| !self.waiting_values.contains(&it));
+        let sets_claims = || !self.waiting_claims.is_empty();
         let is_unsafe = hold < Hold::Firm && roster.limits(slot).is_some() && sets_claims();
         let update = if is_unsafe { 0 } else { update };
         self.uncovered.push(Signed { entry, update, value: self.last_value, at: now, hold });

@@ -118,6 +118,12 @@ impl<'a> Body<'a> {
     pub fn setting_claims(roster: u32, claims: &[u8]) -> Bytes {
         Body { claims: &[&roster.to_le_bytes(), claims].concat(), ..Body::default() }.encode()
     }
+
+    /// The update that changes nothing. Its entry goes to the annex, and no correct voter cuts a lower
+    /// one of the slot from then on.
+    pub fn barrier() -> Bytes {
+        Body::default().encode()
+    }
 }
 
 /// A hash that [may have a tail](Body::may_have_tail).
@@ -153,8 +159,9 @@ impl Draft {
             self.value = Some(update);
             return true;
         };
-        let parts = claims.split_first_chunk();
-        self.claims = parts.map(|(roster, it)| (u32::from_le_bytes(*roster), update.slice_ref(it)));
+        if let Some((roster, claims)) = claims.split_first_chunk() {
+            self.claims = Some((u32::from_le_bytes(*roster), update.slice_ref(claims)));
+        }
         false
     }
 
@@ -226,6 +233,14 @@ mod tests {
         assert!(goes_to_annex(&claimed) && !goes_to_annex(&both.encode()));
         assert!(!goes_to_annex(&Body { value: Some(b""), ..both }.encode()));
         assert!(!Body::has_only_claims(Body::digest(Digest::of(&claimed), b"")));
+    }
+
+    #[test]
+    fn a_barrier_changes_no_claims() {
+        let [old, new] = [b"old", b"new"].map(|it| Body::setting_claims(0, it));
+        let shown = signed(b"", &[old]);
+        assert_eq!(signed(&shown, &[Body::barrier()]), shown);
+        assert_eq!(Body::of(&signed(&shown, &[new, Body::barrier()])).claims, b"new");
     }
 
     #[test]
