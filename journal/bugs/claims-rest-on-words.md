@@ -12,7 +12,7 @@ A site that has just started has only the roster and a fresh view. So it counts 
 
 | Option | Why not |
 |---|---|
-| Refuse a `--free-from` in which other sites have sold | The word is only about the sites concerned, so that refuses true ones |
+| Refuse a `--free-from` in which other sites have sold | The word is only about the sites concerned, so that refuses true ones. One far below their sales [is now refused](slip-frees-sold-periods.md) |
 | Refuse one that the site's own list contradicts | Listed claims count anyway, and a thief has emptied the list |
 | Count a dropped period at the highest rating for good | No change could then free the periods that a faulty site had dropped |
 | Remember the claims of earlier views | A thief's give-back still looks like the owner's, and guests and new disks remember nothing |

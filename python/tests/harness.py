@@ -104,9 +104,13 @@ class Cluster(Processes):
 
     def change(self, via: int, *words: str) -> None:
         """Signs a change of the roster, and submits it to that node."""
-        submit = ["submit", f"--node={self.urls[via]}", f"--timeout-ms={int(PATIENCE * 1000)}"]
-        for command in words, submit:
-            subprocess.run([self.program, "roster", *command], cwd=self.folder, check=True)
+        subprocess.run([self.program, "roster", *words], cwd=self.folder, check=True)
+        self.through(via, "submit")
+
+    def through(self, via: int, *words: str) -> None:
+        """Runs a `roster` command that needs a node."""
+        node = [f"--node={self.urls[via]}", f"--timeout-ms={int(PATIENCE * 1000)}"]
+        subprocess.run([self.program, "roster", *words, *node], cwd=self.folder, check=True)
 
     def rekey(self, node: int, *flags: str) -> None:
         """Follows "Replace a key" in docs/roster.md, by way of another node."""

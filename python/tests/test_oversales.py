@@ -4,6 +4,7 @@ journal/reservations.md says which test stands for which bug.
 """
 
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -139,6 +140,22 @@ def test_a_retirement_frees_nothing_that_was_sold(market: Cluster, sites: Sites)
     assert sites[0].free("line", NOW + 2).free == LINE_KW
 
 
+@pytest.mark.parametrize("change", ["retire 3", "pool line --limit=2000", "pool line --site=3=1"])
+def test_a_slip_in_the_first_free_period_is_refused(
+    market: Cluster, sites: Sites, change: str, capfd: pytest.CaptureFixture[str]
+) -> None:
+    sell_and_be_robbed(sites[3])
+    assert sites[1].reserve("line", NOW, 1)
+    assert sites[2].reserve("line", 900 * NOW, 1)
+    with pytest.raises(subprocess.CalledProcessError):
+        market.change(0, *change.split(), "--free-from=0")
+    assert f"has a claim on period {NOW}." in capfd.readouterr().err
+    market.through(0, "withdraw")
+    assert sites[0].free("line", NOW).limit == LINE_KW
+    assert sites[3].reserve("line", NOW, 2)
+    market.change(0, *change.split(), f"--free-from={NOW + 1}")
+
+
 def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: Sites) -> None:
     sites[1].update("telemetry")
     assert sites[1].reserve("line", NOW + 1, 500)
@@ -148,8 +165,11 @@ def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: 
     assert sites[0].reserve("line", NOW, SITE_KW)
     market.restart(saved, f"--free-from={NOW + 3}")
     assert sites[0].reserve("line", NOW + 2, 1).reason == "in_doubt"
-    # A restart frees no period that has claims. Settling does, which shows that those survived.
-    market.change(0, "settle", f"--free-from={NOW + 1}")
+    # Only an operator who insists frees a period that has claims, which shows that those survived.
+    with pytest.raises(subprocess.CalledProcessError):
+        market.change(0, "settle", f"--free-from={NOW + 1}")
+    assert sites[0].reserve("line", NOW + 2, 1).reason == "in_doubt"
+    market.through(0, "submit", "--trust-free-from")
     assert [site.reserve("line", NOW, 1).reason for site in sites] == ["in_doubt"] * 4
     assert_room(sites[2], NOW + 1, 500)
     assert_room(sites[3], NOW + 2, 450)

@@ -30,7 +30,7 @@ impl Saved {
             .with_context(|| format!("{} is NOT verified", path.display()))
     }
 
-    pub(crate) fn check(view: View, roster: &Roster) -> Result<Self> {
+    pub fn check(view: View, roster: &Roster) -> Result<Self> {
         ensure!(view.chosen.is_none(), "it has only chosen slots, and a restart needs them all");
         let proof = view.proof.as_ref();
         // A restart's view has the operator's signature instead, and an empty one needs none.

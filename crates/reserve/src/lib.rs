@@ -35,6 +35,6 @@ pub use desk::{Desk, Edition};
 pub use queue::STALE_ROUNDS;
 pub use receipt::{Flaw, Grant, Receipt};
 pub use seen::Seen;
-pub use sold::last_sold;
+pub use sold::{Objection, last_sold, objection};
 pub use stillframe_kernel::roster::pools::{Amount, Period};
 pub use tally::{Basis, Count, Tally};

@@ -185,7 +185,7 @@ impl Room<'_> {
 
 /// Whether a market may be open that far ahead. If periods count from 1970, in any unit, that is about
 /// ten days.
-fn is_near(now: Period, period: Period) -> bool {
+pub(crate) fn is_near(now: Period, period: Period) -> bool {
     period.saturating_sub(now) <= REACH + now / 2000
 }
 

@@ -1,9 +1,59 @@
-//! How far a slot's claims show that periods have been on sale.
+//! How far claims show that periods have been on sale, which can disprove the operator's word (C5).
 
+use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
+use stillframe_kernel::members::Members;
+use stillframe_kernel::roster::pools::{Cause, Pool};
 
-use crate::Period;
-use crate::claims::{Book, Claims};
+use crate::claims::{Book, Claims, Page};
+use crate::room::is_near;
+use crate::{Period, Seen};
+
+/// A sale that speaks against the first period that the operator calls `free`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Objection {
+    pub free: Period,
+    pub slot: NodeId,
+    pub sold: Period,
+}
+
+/// Why the pool should not become `next`, by the claims in a view from just before that change.
+///
+/// A disaster concerns every site, so any sale disproves a word on it. Other words are of what a site may
+/// have hidden, or of a limit. Only one that lies long before the fleet's sales is taken for a slip.
+pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
+    let pool = seen.roster.pools().all().get(usize::from(next.number))?;
+    // Each cause, with the periods that are freed of it.
+    let words = Vec::from_iter(next.doubts.iter().enumerate().filter_map(|(at, doubt)| {
+        let was = pool.doubts.get(at).and_then(|it| it.free_from).unwrap_or(Period::MAX);
+        Some((&doubt.cause, doubt.free_from?..was)).filter(|(_, freed)| !freed.is_empty())
+    }));
+    let suspects = Members::from_iter(words.iter().filter_map(|(cause, _)| match cause {
+        Cause::Key(slot) => Some(*slot),
+        _ => None,
+    }));
+    let book = |slot| Some((slot, seen.claims(slot)?.0.get(&pool.number)?));
+    let books = Vec::from_iter(pool.sites(seen.roster.slots()).filter_map(book));
+    // The middle one, so that neither a thief nor a wrong clock decides.
+    let others = books.iter().filter(|(slot, _)| !suspects.contains(*slot));
+    let mut lasts = Vec::from_iter(others.flat_map(|(slot, book)| Some((last_in(book)?, *slot))));
+    lasts.sort_unstable();
+    let usual = lasts.get(lasts.len().saturating_sub(1) / 2).copied();
+    words.into_iter().find_map(|(cause, freed)| {
+        let concerned = books.iter().filter(|_| *cause == Cause::Disaster);
+        let sales = concerned.flat_map(|(slot, book)| {
+            book.pages.iter().filter(|it| has_sale(it)).map(|it| (it.period, *slot))
+        });
+        let disproof = sales.filter(|(period, _)| freed.contains(period)).max();
+        let (sold, slot) = disproof.or(usual.filter(|(last, _)| !is_near(freed.start, *last)))?;
+        Some(Objection { free: freed.start, slot, sold })
+    })
+}
+
+/// A site lists a bid even in a period that is in doubt, until it has refused it.
+fn has_sale(page: &Page) -> bool {
+    page.summed > 0 || page.claims.iter().any(|it| it.since().is_none())
+}
 
 /// The last period of `pool` that the slot with this `body` shows to have been on sale.
 pub fn last_sold(body: &[u8], pool: u16) -> Option<Period> {
@@ -18,7 +68,7 @@ fn last_in(book: &Book) -> Option<Period> {
 
 #[test]
 fn a_period_was_on_sale_although_its_claim_is_given_back_or_dropped() {
-    use crate::claims::{Claim, Page, Stage};
+    use crate::claims::{Claim, Stage};
 
     let claim = Claim { tag: [0; 8], amount: 0, stage: Stage::GivenBack, is_repeatable: true };
     let page = Page { period: 7, summed: 0, claims: vec![claim] };

@@ -163,7 +163,7 @@ async fn attempt(
 ) -> Result<Option<String>> {
     let client = operator.client(connection, next).await?;
     match absentees(&client.status().await?, next, last) {
-        None => submit::one(operator, next, &client, None).await.map(|_| None),
+        None => submit::one(operator, next, &client, Default::default()).await.map(|_| None),
         why => Ok(why),
     }
 }

@@ -240,7 +240,8 @@ async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -
     if !is_signed {
         sign(command)?;
     }
-    if signing.dry_run { Ok(()) } else { submit::all(operator, connection, Some(number)).await }
+    let waived = submit::Waived { asked: Some(number), word: false };
+    if signing.dry_run { Ok(()) } else { submit::all(operator, connection, waived).await }
 }
 
 fn sign(command: &Command) -> Result<()> {

@@ -11,6 +11,7 @@ mod pass;
 mod pending;
 mod plan;
 mod restart;
+mod sales;
 mod shared;
 mod signed;
 mod sites;

@@ -9,7 +9,7 @@ use stillframe_core::crypto::encode;
 use stillframe_core::roster::{Edit, number_at};
 
 use super::signed::Signed;
-use super::{File, Operator, idle_guests, version};
+use super::{File, Operator, idle_guests, sales, version};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -18,14 +18,24 @@ pub struct Args {
     operator: Operator,
     #[command(flatten)]
     connection: Connection,
+    /// Submit a --free-from even if the fleet's sales speak against it
+    #[arg(long)]
+    trust_free_from: bool,
 }
 
-pub async fn run(Args { operator, connection }: &Args) -> Result<()> {
-    all(operator, connection, None).await
+/// The checks that a submission goes without.
+#[derive(Clone, Copy, Default)]
+pub struct Waived {
+    /// The voters have just been asked about the wire version of the roster with this number.
+    pub asked: Option<u32>,
+    pub word: bool,
 }
 
-/// The voters have just been asked about the wire version of roster number `asked`.
-pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u32>) -> Result<()> {
+pub async fn run(Args { operator, connection, trust_free_from }: &Args) -> Result<()> {
+    all(operator, connection, Waived { asked: None, word: *trust_free_from }).await
+}
+
+pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -> Result<()> {
     let (file, roster) = (&operator.file, read_roster(&operator.file.roster)?);
     let last = roster.changes().len().checked_sub(1).with_context(|| {
         format!("{} holds only the first roster, which is never submitted", file.roster.display())
@@ -38,7 +48,7 @@ pub async fn all(operator: &Operator, connection: &Connection, asked: Option<u32
         let next = roster.earlier(number).expect("it leads to the file's last");
         // The change before may have replaced the operator's key.
         let client = operator.client(connection, &roster).await?;
-        let status = one(operator, &next, &client, asked).await?;
+        let status = one(operator, &next, &client, waived).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
         } else {
@@ -55,7 +65,7 @@ pub async fn one(
     operator: &Operator,
     next: &Roster,
     client: &Client,
-    asked: Option<u32>,
+    waived: Waived,
 ) -> Result<Status> {
     let (number, signed) =
         (next.number(), next.changes().last().context("the first roster is never submitted")?);
@@ -64,9 +74,7 @@ pub async fn one(
     let signer = Operator { file: File { roster: path.into() }, operator_key: None };
     let _turn = noted(signer.take_turn());
     let is_first_try = noted(note_submitted(path, next, None));
-    if asked != Some(number)
-        && let Err(error) = check_switch(next, client).await
-    {
+    if let Err(error) = check(next, client, waived).await {
         if is_first_try {
             noted(note_refused(path, next));
         }
@@ -90,6 +98,13 @@ pub async fn one(
         noted(note_submitted(path, next, Some(&certificate)));
     }
     Ok(status)
+}
+
+async fn check(next: &Roster, client: &Client, waived: Waived) -> Result<()> {
+    if waived.asked != Some(next.number()) {
+        check_switch(next, client).await?;
+    }
+    if waived.word { Ok(()) } else { sales::check_word(next, client).await }
 }
 
 /// H13: a switch of the wire version may have been signed long ago, and voters may have gone back since.

@@ -1,0 +1,15 @@
+# A slip in `--free-from` freed periods that were sold
+
+**Found by** a model tester, by reading. A second one saw that a check is possible.
+
+**How it showed.** With `--free-from 0` for 2,000,001, a retirement freed what a thief had hidden, and a higher limit held at once. `settle` also took a period that `restart` had refused.
+
+**Cause.** Only `restart` compared the operator's word with any claims.
+
+**Fix.** `submit` and `apply` first scan, with a proof. They refuse a word on a disaster that frees a listed sale. They refuse any word that is far below the median of the sites' last sales, leaving out the keys that it concerns. `submit --trust-free-from` overrules both, since those claims may be false.
+
+**Tests.** `test_a_slip_in_the_first_free_period_is_refused`, `test_a_disaster_frees_nothing_that_it_may_have_lost`.
+
+**Cost.** One scan for each such change. A true `--free-from 0`, as for a site that has never sold, needs a present period or the flag.
+
+**Left.** A word on a key, a rating or a limit that is only a little too early. Other sites have usually sold tomorrow when one is retired, so a refusal there would meet most true words, and operators would learn to overrule it. If the scan fails, the command warns and goes on, so that nothing keeps a stolen key in force.

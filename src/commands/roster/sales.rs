@@ -1,0 +1,40 @@
+//! Compares the periods that a change frees of doubt with what the fleet has sold.
+
+use anyhow::{Result, bail};
+use stillframe_cli::{Saved, note};
+use stillframe_client::Client;
+use stillframe_core::Roster;
+use stillframe_core::roster::Edit;
+use stillframe_core::roster::pools::PoolEdit;
+use stillframe_reserve::{Objection, Seen, objection};
+
+/// C5: refuses the last change of `next` if a scan speaks against its `--free-from`.
+pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
+    let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
+    let has_word = edits.any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. })));
+    let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
+    let scan = async { Saved::check(client.clone().with_proofs(true).scan().await?, next) };
+    let saved = match scan.await {
+        Ok(saved) => saved,
+        // A stolen key must be replaced even then, and the node says why if it cannot take the change.
+        Err(error) => {
+            note!("warning: --free-from was not compared with the fleet's sales: {error:#}");
+            return Ok(());
+        }
+    };
+    // The view is of another roster if the change is in force already.
+    let Some(seen) = Seen::of(current.into(), &saved.snapshot, None) else { return Ok(()) };
+    for pool in next.pools().all() {
+        if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
+            bail!(
+                "roster {} was not submitted: --free-from {}={free} looks too early, for slot {} has \
+                 a claim on period {sold}. Run `stillframe roster withdraw`, and sign the change with \
+                 a later period. If yours is right, run `stillframe roster submit --trust-free-from`",
+                next.number(),
+                pool.terms.name,
+                next.title(slot)
+            );
+        }
+    }
+    Ok(())
+}
