@@ -38,7 +38,6 @@ Model testers read most of the changed tests, and what they found weaker was res
 
 - In a host list, `Err:502` may become a host and a port, and a heading of `# host,port` may turn ports into regions.
 - Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
-- The systemd unit has `PrivateTmp=yes`, so a node's notes in `/var/tmp` do not outlast it. `trust-copy` as root may miss the service's notes there.
 - A second run of `apply` waits only for the last step's sites.
 - An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
 - A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.

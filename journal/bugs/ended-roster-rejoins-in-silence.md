@@ -34,15 +34,32 @@ The node has better proof already, so no message or record changed:
 A lost update is either above what the slot shows later, or is not. So one of the first two always tells its owner, if that has run since.
 A node that only answered scans may have no proof. Nor has one that was restarted before it met the fleet, if later values cover all that it lost.
 
-**What is left.** A restored member that is fed the hand-over and then every round in turn, with no proof among them, stays ready without R17's wait. That takes a liar, or a roster that has had only one round.
-
 **Cost.** After a change, updates wait for one or two more rounds. A member that was behind during it is not ready for 6 s, though it serves.
 
 **Wrong guess.** The first version read the process's own entries after it had moved them away, and accused a member that had only been cut off. Every search and seed now fails if a correct member makes the report.
 
 **Tests.** `overruns` among the kernel's cases and among the traces.
 
-## Why the rest stays open
+## A member that was fed every round skipped the wait
 
-- **The wait.** A member that is fed every round hears just what a correct one hears whose first poll is slow, and an earlier life may have voted even in the first round. So only a wait at every member closes it. No node would then be ready for 6 s after each change, to guard against a second fault after a restored quorum (`known_issue_a_member_that_is_fed_every_round_does_not_settle_again`).
-- **The alert.** A disk that served after its restore is the same as a backup that was made just after the same service, while the roster still held. Only the hand-over's view could tell them apart, and nobody keeps that for good. A scan leaves no trace even there. An alert on every such disk would accuse each plain restore (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`).
+**Found by** a model tester, from reading. A restored member that got the hand-over and then every round in turn, with no proof among them, stayed ready. An earlier life may have voted in the round that follows.
+
+**Cause.** Readiness crossed every change, on the ground that a process which saw the last roster answer is older than the next. That fails only if all who are in both the closing and the answering quorum are faulty. They are more than the old f, but may be within the new one.
+
+**Fix.** Readiness crosses a change only if those who keep their keys, among any such overlap, are more than the new f. After any other change each member waits 6 s from round r+4, as after a start.
+
+**Test.** `a_member_that_is_fed_every_round_settles_again_four_rounds_after_its_first_poll`.
+
+**Cost.** After most changes that raise f, retire a voter or replace its key, no voter is ready for 6 s. All serve meanwhile.
+
+## The alert
+
+**Fix.** A node now compares its last view with the hand-over too, which later values cannot hide. With the hand-over's values it checks that they cover its own. Without them it checks the heights, which also shows a node that only answered scans, if its rounds went further than the fleet's did.
+Members send the hand-over that they entered on to a peer that is one roster behind, in a note that 0.4.0 already reads.
+
+**Tests.** `a_hand_over_shows_a_lost_view_that_later_values_would_cover`, the test after it, and `a_member_that_missed_a_change_is_shown_the_hand_over_to_compare_with`.
+
+**Cost.** One more signature for each such note, and a pairing for its reader.
+
+**Left.** A node that gets only the hand-over's height, and is below that, or that has missed two changes. Its disk is then the same as a backup that was made while the roster held, and an alert would accuse each plain restore (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`).
+Keeping every hand-over's view for good would not end it: later values under the old roster can cover a lost one too, and a scan leaves no trace.

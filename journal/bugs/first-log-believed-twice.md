@@ -58,9 +58,6 @@ Nothing removes that file, so the users need not be the same. `up` permits nothi
 
 **Not used.** Believing a log of 0.2.0 whose date is of this boot: 0.2.0 may have run on a copy since. Naming `/dev/shm` by its device: the numbers are used again.
 
-**What cannot be told.** A whole machine that is rolled back with its memory. It is an old disk like any image: up to f do no harm, and [more are beyond any node's knowledge](earlier-roster-serves.md).
-Its process has the state of one that was only paused, which must go on (`known_issue_a_machine_that_is_rolled_back_with_its_memory_stays_ready`).
-
 ## The log that `roster begin` of 0.2.0 made
 
 **A wrong guess.** This entry said that no node can tell that log, since its one record is byte for byte a node's own checkpoint. The test agreed, but it had made the log with today's store.
@@ -75,3 +72,13 @@ The write that converts the log adds that record, or a second start would believ
 
 A log that 0.3.0 has converted has format 4, and looks like that release's own checkpoint before its first vote. Both now count as empty (`a_log_that_begins_a_restart_is_unused_although_an_earlier_release_has_converted_it`, which relabels the real log of 0.2.0: no build of 0.3.0 was run).
 If over f sites were upgraded from 0.3.0 between their start under a restart and their first vote, the fleet needs a second restart.
+
+## A machine that is rolled back with its memory
+
+It is an old disk like any image: up to f do no harm, and [more are beyond any node's knowledge](earlier-roster-serves.md). But it never starts, so it stayed ready.
+
+**Fix (R22).** A member looked for its own forgotten votes in certificates only until it had caught up. It now always does, and then catches up and waits again. It goes on voting, since a standby's vote looks the same, and one of a pair that stopped could never catch up.
+
+**Test.** `a_machine_that_is_rolled_back_with_its_memory_catches_up_once_it_sees_its_own_vote`.
+
+**Left.** If it is shown no certificate with its vote, its process has the state and the messages of one that was only paused, which must go on (`known_issue_a_machine_that_is_rolled_back_with_its_memory_stays_ready`).

@@ -7,11 +7,11 @@
 **Cause.** Only voters saved their proofs.
 
 **Fix.** A guest saves each proof in the file `evidence` of its folder before it shows the mark, with the voters' code. It checks that file at each start and under each new roster.
-If the folder takes no file, the proof goes to `data/`, or to a private folder in `/var/tmp`. Voters and guests read all three, so a change of role loses no mark either.
-If none takes it, the guest warns, shows the mark all the same, and tries again at the next mark or roster. Stopping, as a voter does, would let any liar stop it.
+If the folder takes no file, the proof goes to `data/`, or to private folders in `/var/tmp` and `/dev/shm`. Voters and guests read all four, so a change of role loses no mark either.
+If no disk takes it, the guest warns, shows the mark all the same, and tries again at the next mark or roster. Stopping, as a voter does, would let any liar stop it.
 
-**Tests.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`, and the three that follow it.
+**Tests.** `a_guest_keeps_a_mark_that_no_gateway_shows_it_again`, and the four that follow it.
 
 **Cost.** One synced write for each answer that brings a new proof.
 
-**Left.** A guest that can write nowhere starts as a new one, and no certificate covers marks, so a gateway can withhold them (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). Asking a quorum for marks at each start was not built, and would miss a proof that only a liar had shown.
+**Left.** A guest that can write to no disk starts as a new one after a boot, and no certificate covers marks, so a gateway can withhold them (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). Asking a quorum for marks at each start was not built, and would miss a proof that only a liar had shown.

@@ -11,7 +11,10 @@ Set any earlier, as when the proof fails to save, it would make a copy of an int
 
 A key that is read-only or another user's takes no date. An empty file in a private folder of `/var/tmp` then gets it. If a cleaner removes that, the next checkpoint makes it again.
 
-**What is left.** A node with nothing lasting but `data/`. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
+That note was lost in three ways. The systemd unit's `PrivateTmp=yes` erased it at each stop, so the unit now shares `/var/tmp`. A new container lost it, so a folder in `/dev/shm` gets it too (`nor_does_a_new_container_that_shares_only_memory_with_the_last`).
+And `trust-copy` as root passed over the service's folder, so one that belongs to the owner of `data/` now counts. The unit was checked with `systemd-analyze`, and was not run.
+
+**What is left.** A node with nothing but `data/` that outlasts a boot. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
 Only refusing every change at such a node would help, and the manual promises that it follows them. `read_only_folder_serves_earlier_roster` shows this, and is expected to fail.
 
 **Tests.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`, `a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only`.

@@ -162,8 +162,14 @@ async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
 
 #[tokio::test]
 async fn a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only() {
-    locked_folder_serves_no_earlier_roster("mkdir -p var && mount --bind var /var/tmp", |_| {})
-        .await;
+    let mounts = "mkdir -p var && mount --bind var /var/tmp && mount -t tmpfs none /dev/shm";
+    locked_folder_serves_no_earlier_roster(mounts, |_| {}).await;
+}
+
+#[tokio::test]
+async fn nor_does_a_new_container_that_shares_only_memory_with_the_last() {
+    let mounts = "mkdir -p shm && mount --bind shm /dev/shm && mount -t tmpfs none /var/tmp";
+    locked_folder_serves_no_earlier_roster(mounts, |_| {}).await;
 }
 
 /// `mount` makes one more place writable. `check` runs once the old data has been refused.

@@ -217,11 +217,20 @@ async fn a_guest_keeps_a_mark_that_it_saved_as_a_voter() {
     guest_keeps_a_mark("true", "cd node-4; mkdir -p data; mv evidence data").await;
 }
 
+const NO_WRITABLE_DISK: &str =
+    "mount -t tmpfs -o ro none /var/tmp && mount -o bind,ro node-4 node-4";
+
+#[tokio::test]
+async fn a_guest_keeps_a_mark_until_the_next_boot_although_it_can_write_to_no_disk() {
+    let memory = "mkdir -p shm && mount --bind shm /dev/shm";
+    guest_keeps_a_mark(&format!("{memory} && {NO_WRITABLE_DISK}"), "true").await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "the guest has lost the mark")]
 async fn known_issue_a_guest_that_can_write_nowhere_loses_a_mark() {
-    let mounts = "mount -t tmpfs -o ro none /var/tmp && mount -o bind,ro node-4 node-4";
-    guest_keeps_a_mark(mounts, "true").await;
+    let boot = "mount -t tmpfs none /dev/shm";
+    guest_keeps_a_mark(&format!("{boot} && {NO_WRITABLE_DISK}"), "true").await;
 }
 
 /// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.

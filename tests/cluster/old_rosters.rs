@@ -399,7 +399,8 @@ async fn a_fleet_of_one_takes_no_second_site_whose_data_is_empty() {
     cluster.copy("roster.toml", "node-1/roster.toml");
     let (data, aside) = (cluster.folder(second).join("data"), cluster.dir.path().join("aside"));
     fs::rename(&data, &aside).unwrap();
-    assert_says(cluster.operate("node --dir=node-1").unwrap_err(), "cannot start on empty data");
+    cluster.start(second);
+    cluster.nodes[second].take().unwrap().fails_with("cannot start on empty data").await;
     assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "a pair needs both");
     cluster.update(0, "alone").await;
 

@@ -16,6 +16,7 @@ use crate::naming::Claims;
 use crate::overrun::Overrun;
 use crate::owner::Owner;
 use crate::recovery::Recovery;
+use crate::settling::rules_out_overrun;
 use crate::voucher::Shards;
 use crate::witness::WitnessState;
 use crate::{Entrance, NodeId, Nonce, Roster, Salvage, Share, Snapshot, Time, Witness, Write};
@@ -194,6 +195,10 @@ impl Kernel {
                 (certificate, None)
             }
         };
+        let known_overrun = self.served_past_end();
+        if hand_over.is_some() {
+            self.check_overrun_of(proof);
+        }
         self.retire();
         self.give_up_store();
         // A sound disk would have been under `roster` already, had the member ever voted there.
@@ -213,13 +218,16 @@ impl Kernel {
         // A process that has seen a roster answer began before any later one did, unless that whole
         // quorum was restored. So it votes at once, but takes its floor only from a poll (H12).
         let is_in_service = self.floor().is_some() || self.awaits_first_poll();
-        if is_in_service && hand_over.is_some() && next.served_past_end() == self.served_past_end()
-        {
+        if is_in_service && hand_over.is_some() && next.served_past_end() == known_overrun {
             next.recovery.vote_at_once();
-            next.settled_at = self.settled_at;
+            let is_oldest_life = rules_out_overrun(&next.roster, &self.roster);
+            next.settled_at = self.settled_at.filter(|_| is_oldest_life);
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_entrance(self.saved_standing());
+        if let Entrance::HandOver(hand_over) = entrance {
+            next.check_for_dropped_view(hand_over.contents().view());
+        }
         next.publish();
         next
     }

@@ -60,6 +60,7 @@ impl Kernel {
     pub fn hear_of_hand_over(&mut self, later: &Roster, certificate: &Certificate) {
         if certificate.is_hand_over_to(later) {
             self.claims.handed_over_to = Some(later.digest());
+            self.check_overrun_of(certificate);
         }
     }
 

@@ -4,7 +4,7 @@
 //! operator must learn that scans were stale and updates were lost. Every sign here is a proof, so a
 //! member that was only slow or cut off during a change is never named.
 
-use crate::lattice::{Entry, Seq, View, seq_of};
+use crate::lattice::{Certificate, Entry, Seq, View, seq_of};
 use crate::roster::number_at;
 use crate::{Entrance, Kernel, Roster};
 
@@ -55,9 +55,22 @@ impl Kernel {
         Overrun { service: Some(service), found }
     }
 
-    /// Compares a certified view of this roster with what the member did under earlier ones.
-    pub(crate) fn check_overrun_against(&mut self, view: &View) {
-        // H2: a hand-over covers every view that its roster certified in time.
+    /// Whether the snapshot is above `hand_over`, and that ends the member's roster. A correct voter
+    /// would have signed both, and the hand-over last, so this shows even rounds that changed nothing.
+    fn has_gone_past(&self, hand_over: &Certificate) -> bool {
+        number_at(hand_over.ballot.round) == self.roster.number()
+            && self.snapshot().height() > hand_over.height()
+    }
+
+    /// Compares the snapshot with a valid hand-over, whose values the member need not have.
+    pub(crate) fn check_overrun_of(&mut self, hand_over: &Certificate) {
+        if self.has_gone_past(hand_over) {
+            self.note_overrun(self.roster.number());
+        }
+    }
+
+    /// H2: a hand-over, and so each later view, covers every view that its roster certified in time.
+    pub(crate) fn check_for_dropped_view(&mut self, view: &View) {
         let dropped = self.kept.certified().filter(|old| !view.covers(&old.view));
         if let Some(number) = dropped.map(|old| number_at(old.round()))
             && number < self.roster.number()
@@ -65,6 +78,11 @@ impl Kernel {
         {
             self.note_overrun(number);
         }
+    }
+
+    /// Compares a certified view of this roster with what the member did under earlier ones.
+    pub(crate) fn check_overrun_against(&mut self, view: &View) {
+        self.check_for_dropped_view(view);
         let is_anothers = |Service { from_seq, signed, .. }: &Service| {
             let seq = view.seq(self.me);
             seq >= *from_seq && !signed.iter().any(|entry| entry.seq == seq && view.holds(entry))

@@ -1,7 +1,7 @@
 //! Keeps proofs of equivocation through restarts, which the core does not.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::mpsc;
 use std::task::Waker;
 
@@ -13,7 +13,7 @@ use stillframe_core::members::Members;
 use stillframe_core::message::Proof;
 use stillframe_core::{Message, NodeId, Roster};
 
-use crate::refuge::Refuge;
+use crate::refuge::Refuges;
 
 /// One proof a line, in hex, so that damage costs only the lines that it hits.
 const FILE: &str = "evidence";
@@ -39,9 +39,9 @@ pub fn add<'a>(folder: &Path, proofs: impl IntoIterator<Item = &'a Equivocation>
 
 /// All that a node has saved, as a voter or as a guest. None has been checked.
 pub fn recall(folder: &Folder, keys: &SecretKeys) -> Vec<Equivocation> {
-    let refuge = Refuge::of(keys).find().map(PathBuf::from);
+    let refuges = Refuges::of(keys);
     let mut all = read(&folder.data());
-    for proof in [folder.0.clone()].into_iter().chain(refuge).flat_map(|place| read(&place)) {
+    for proof in [folder.0.as_path()].into_iter().chain(refuges.find(folder)).flat_map(read) {
         if !all.contains(&proof) {
             all.push(proof);
         }
@@ -49,10 +49,14 @@ pub fn recall(folder: &Folder, keys: &SecretKeys) -> Vec<Equivocation> {
     all
 }
 
-/// Saves a guest's proofs in the first place that takes them.
+/// Saves a guest's proofs in its folder, or else in `data/`, or else in its refuges.
 pub fn add_anywhere(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation]) -> Result<()> {
     add(&folder.0, proofs).or_else(|error| {
-        add(&folder.data(), proofs).or_else(|_| add(Refuge::of(keys).make().ok_or(error)?, proofs))
+        add(&folder.data(), proofs).or_else(|_| {
+            let Refuges { lasting, in_memory } = Refuges::of(keys);
+            in_memory.make().map(|it| add(it, proofs));
+            add(lasting.make().ok_or(error)?, proofs)
+        })
     })
 }
 

@@ -1,33 +1,54 @@
-//! A **refuge** is a private folder in `/var/tmp`, for what a node must remember and its own folder
-//! does not take. Unlike `/tmp`, that outlasts a boot.
+//! A **refuge** is a private folder, for what a node must remember and its own folder does not take.
+//!
+//! A key has two. The one in `/var/tmp` outlasts a boot. The one in `/dev/shm` outlasts a container,
+//! which shares that with its host, and is there even if all disks but that of `data/` are read-only.
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use stillframe_config::Folder;
 use stillframe_core::crypto::{SecretKeys, hash_of};
 
-const PARENT: &str = "/var/tmp";
-
-/// The refuge of one key. No other user can guess its name before it exists.
+/// No other user can guess its name before it exists.
 pub struct Refuge(PathBuf);
 
-impl Refuge {
+pub struct Refuges {
+    pub lasting: Refuge,
+    pub in_memory: Refuge,
+}
+
+impl Refuges {
     pub fn of(keys: &SecretKeys) -> Self {
-        let name = hash_of("refuge", &keys.signing_secret());
-        Self(Path::new(PARENT).join(format!("stillframe-{}", hex::encode(&name.0[..16]))))
+        let under = |parent, purpose| {
+            let name = hash_of(purpose, &keys.signing_secret());
+            Refuge(Path::new(parent).join(format!("stillframe-{}", hex::encode(&name.0[..16]))))
+        };
+        Self { lasting: under("/var/tmp", "refuge"), in_memory: under("/dev/shm", "memory refuge") }
     }
 
-    /// The folder, if this user has made it. Anyone may write to its parent, so no other's counts.
-    pub fn find(&self) -> Option<&Path> {
-        let found = self.0.symlink_metadata().ok()?;
-        (found.is_dir() && found.uid() == rustix::process::geteuid().as_raw()).then_some(&self.0)
+    /// The folders to read. Anyone may write to their parents, so one counts only if this user has made
+    /// it, or the owner of `data/`, as when root runs a command for a service.
+    pub fn find(&self, folder: &Folder) -> impl Iterator<Item = &Path> {
+        let users = [Some(this_user()), folder.data().metadata().ok().map(|it| it.uid())];
+        let is_own = move |it: &&Refuge| it.owner().is_some_and(|it| users.contains(&Some(it)));
+        [&self.lasting, &self.in_memory].into_iter().filter(is_own).map(|it| it.0.as_path())
+    }
+}
+
+fn this_user() -> u32 {
+    rustix::process::geteuid().as_raw()
+}
+
+impl Refuge {
+    fn owner(&self) -> Option<u32> {
+        self.0.symlink_metadata().ok().filter(|it| it.is_dir()).map(|it| it.uid())
     }
 
-    /// Makes the folder durably, unless it is there.
+    /// Makes the folder durably, unless this user has done so.
     pub fn make(&self) -> Option<&Path> {
         DirBuilder::new().mode(0o700).create(&self.0).ok();
-        std::fs::File::open(PARENT).and_then(|parent| parent.sync_all()).ok()?;
-        self.find()
+        std::fs::File::open(self.0.parent()?).and_then(|parent| parent.sync_all()).ok()?;
+        (self.owner()? == this_user()).then_some(&self.0)
     }
 }

@@ -26,7 +26,7 @@ use stillframe_kernel::Kernel;
 use stillframe_store::format::{ANCHORLESS_VERSION, GAPLESS_VERSION, Identity, Recovered};
 use stillframe_store::{Found, Locked, Log};
 
-use crate::refuge::Refuge;
+use crate::refuge::Refuges;
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
@@ -44,7 +44,7 @@ const WITNESS: &[u8] = b"permit";
 pub struct Usage {
     folder: Folder,
     keys: SecretKeys,
-    refuge: Refuge,
+    refuges: Refuges,
 }
 
 /// The record of a log that says that its key has signed nothing under the restart with that
@@ -96,11 +96,11 @@ impl Unused {
 
 impl Usage {
     pub fn of(folder: &Folder, keys: &SecretKeys) -> Self {
-        Self { folder: folder.clone(), keys: keys.clone(), refuge: Refuge::of(keys) }
+        Self { folder: folder.clone(), keys: keys.clone(), refuges: Refuges::of(keys) }
     }
 
     fn dated_roster(&self) -> std::io::Result<Option<u32>> {
-        key_date::read(&self.folder, &self.refuge)
+        key_date::read(&self.folder, &self.refuges)
     }
 
     /// Opens the log. One in a released format has no anchor, so it is known for a copy only if the
@@ -228,7 +228,7 @@ impl Usage {
         }
         let text = format!("{noted}{line}\n");
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
-        key_date::write(&self.folder, &self.refuge, self.dated_roster()?.unwrap_or(0))
+        key_date::write(&self.folder, &self.refuges, self.dated_roster()?.unwrap_or(0))
             .map_err(|_| error)
     }
 
@@ -246,7 +246,7 @@ impl Usage {
                 }
                 // Any other store may be under a roster that never comes into force.
                 if let Some(number) = undated.take_if(|_| Kernel::is_sound_in(&write.record)) {
-                    key_date::write(&self.folder, &self.refuge, number)
+                    key_date::write(&self.folder, &self.refuges, number)
                         .context("cannot note the roster in the date of secret.key")?;
                 }
             }

@@ -23,7 +23,7 @@ pub fn certificate(message: &Message) -> Option<&Certificate> {
         Message::Certificate(certificate)
         | Message::Supply { goods: Goods::View(certificate, _), .. } => Some(certificate),
         Message::Handover(note) => match &**note {
-            Note::InForce { proof, .. } => Some(proof),
+            Note::InForce { proof, .. } | Note::Unnamed { proof, .. } => Some(proof),
             _ => None,
         },
         _ => None,

@@ -15,6 +15,7 @@ use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_be
 use crate::milestone::Milestones;
 use crate::receipt::{self, Receipt};
 use crate::tail::Tail;
+use crate::tally::Tally;
 use crate::watermark::Watermarks;
 
 const LOG: &str = "log";
@@ -32,6 +33,7 @@ pub struct Locked {
     handle: File,
     receipt: Receipt,
     watermarks: Watermarks,
+    tally: Tally,
 }
 
 /// What a folder has for a log.
@@ -62,6 +64,7 @@ impl Locked {
             Ok(()) => Ok(Self {
                 path: path.into(),
                 watermarks: Watermarks::read(&handle),
+                tally: Tally::default(),
                 handle,
                 receipt: Receipt::open(path).with_context(shut)?,
             }),
@@ -123,6 +126,7 @@ impl Locked {
             || self.watermarks.name_another_file(&self.handle, &self.log(), found)
             || Milestones::read(&self.path).are_copied(found)
             || self.is_backdated(found)
+            || Tally::is_past(found)
     }
 
     /// Whether the log and its receipt have been given earlier dates, and the anchor was passed over.
@@ -175,6 +179,7 @@ impl Locked {
     pub(crate) fn confirm(&mut self, tail: &Tail) -> io::Result<u64> {
         let written = self.receipt.write(&tail.header, tail.end)?;
         self.watermarks.raise(&self.handle, tail.file(), &tail.header, tail.end);
+        self.tally.raise(&tail.header, tail.end);
         Ok(written)
     }
 

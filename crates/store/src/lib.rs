@@ -11,6 +11,7 @@ mod log;
 mod milestone;
 mod receipt;
 mod tail;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod watermark;

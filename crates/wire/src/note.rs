@@ -53,6 +53,7 @@ pub enum Note {
     Changes(Vec<SignedChange>) = 10,
     /// A [`Note::InForce`] whose certificate names no roster, with what the sender has to show which
     /// roster made it: a hand-over to that one, and its own signature on having entered it (H9).
+    /// A peer under the roster before gets it with any certificate, for the hand-over's sake (H12).
     Unnamed {
         changes: Vec<SignedChange>,
         proof: Certificate,

@@ -1,6 +1,6 @@
 """A node can tell that its `data/` was restored, and a restored fleet waits for `trust-copy`.
 
-Steps: a running fleet of one is backed up, saves a value, and crashes.
+Steps: a running fleet of one is backed up, saves a value, and loses power.
 The backup is written into the same files, with its extended attributes, and `chown -R` follows.
 Got: the node serves the old value, unless a checkpoint came between. See journal/bugs/restore-keeps-anchor.md.
 Control: the attributes are not restored.
@@ -19,6 +19,7 @@ def case() -> Verdict:
     must("rsync", "-aX", f"{site.dir}/", "backup")
     site.save(b"new")
     site.kill()
+    must("mount", "-t", "tmpfs", "none", "/dev/shm")  # As a boot leaves it.
     must("rsync", "-a" if CONTROL else "-aX", "--inplace", "backup/", site.dir)
     must("chown", "-R", "root", site.dir)
     site.start()

@@ -30,6 +30,7 @@ def case() -> Verdict:
     founder.save(b"new")
     kill([founder, *added])
     must("umount", data)
+    must("mount", "-t", "tmpfs", "none", "/dev/shm")  # As a boot leaves it.
     founder.start()
     if view := within(SET_UP_SECONDS, founder.scan):
         return value(view, 0) != b"new", f"a scan showed {value(view, 0)!r}"

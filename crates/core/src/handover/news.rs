@@ -179,13 +179,14 @@ impl Site {
             let changes = rest[..fitting.count().max(1)].to_vec();
             self.charge(peer, Favour::Tell, &changes);
             let is_unnamed = proof.ballot.successor.is_none() && !proof.ballot.names(&roster);
+            let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
+            let hand_over = self.kernel().entered_on().filter(leads_there).cloned().map(Box::new);
+            // H12: the peer can then tell whether it has gone past its roster's end.
+            let ends_theirs = theirs + 1 == roster.number() && proof.ballot.successor.is_none();
             if changes.len() < rest.len() {
                 self.news.told_up_to.insert(peer, first + changes.len() as u32);
                 self.send(vec![peer], Note::Changes(changes));
-            } else if is_unnamed {
-                let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
-                let hand_over =
-                    self.kernel().entered_on().filter(leads_there).cloned().map(Box::new);
+            } else if is_unnamed || ends_theirs && hand_over.is_some() {
                 let word = self.kernel().word_of_entry();
                 self.send(vec![peer], Note::Unnamed { changes, proof, hand_over, word });
             } else {

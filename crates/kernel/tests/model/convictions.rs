@@ -1,10 +1,10 @@
 //! R5: what a member does with a proof that an owner has signed two values for one seq.
 
 use stillframe_kernel::lattice::{Equivocation, seq_of};
-use stillframe_kernel::{NoVouch, NodeId};
+use stillframe_kernel::{Entrance, NoVouch, NodeId};
 
 use crate::member::Member;
-use crate::refusals::{entrance, liars_seal};
+use crate::refusals::{ballot_for, liars_seal};
 use crate::world::{self, FORGED, LIAR, OWNER, entry};
 
 fn vouch(member: &mut Member, slot: NodeId) -> Result<(), NoVouch> {
@@ -24,7 +24,9 @@ fn a_convicted_owner_gets_no_vouch_under_any_roster_but_its_seals_still_count() 
     assert!(member.kernel.join(liars_seal(8, 16)));
 
     member.kernel.grow_wary();
-    member.enter(&entrance());
+    let view = member.kernel.joined_view();
+    let end = ballot_for(8, &view, Some(world::roster(1).digest()));
+    member.enter(&Entrance::HandOver(world::hand_over(end, &view).unwrap()));
     member.flush();
     assert_eq!(vouch(&mut member, LIAR), Err(NoVouch::Never));
     assert_eq!(vouch(&mut member, OWNER), Ok(()));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stillframe_kernel::lattice::View;
+use stillframe_kernel::lattice::{Ballot, View};
 use stillframe_kernel::{Effect, Freshness, LastVote, Nonce, Release, Standing, Time};
 
 use crate::member::Member;
@@ -233,7 +233,10 @@ fn a_member_that_holds_a_bid_settles_only_after_the_next_rosters_first_certifica
     member.enter(&entrance());
     assert!(!settles(&mut member));
     let ballot = member.kernel.vote().unwrap();
-    member.adopt(ballot, &member.kernel.joined_view());
+    let view = member.kernel.joined_view();
+    member.adopt(ballot, &view);
+    assert!(member.poll(ballot.height()) && !settles(&mut member));
+    member.adopt(Ballot { round: ballot.round + 4, ..ballot }, &view);
     assert!(settles(&mut member));
 }
 
@@ -251,6 +254,24 @@ fn known_issue_a_pause_that_no_clock_counts_dates_a_forgotten_vote() {
     assert_eq!(node.outlets(), [], "P1: an update that was passed over was acknowledged");
 }
 
+/// R22.
+#[test]
+fn a_machine_that_is_rolled_back_with_its_memory_catches_up_once_it_sees_its_own_vote() {
+    let mut image = Member::voting(OWNER, 4);
+    image.kernel.advance_settling(Time::ZERO);
+    for round in [7, 8] {
+        let signed = world::certificate(ballot_for(round, &View::empty(4), None), LIAR);
+        image.kernel.check_certificate(HOUR, &signed).unwrap();
+    }
+    for round in 8..=12 {
+        assert!(image.kernel.may_vote() && !image.kernel.has_settled(HOUR * 2), "{round}");
+        image.reach(round);
+        image.kernel.advance_settling(HOUR);
+    }
+    assert_eq!([HOUR, HOUR * 2].map(|at| image.kernel.has_settled(at)), [false, true]);
+}
+
+/// It is shown no certificate that has the vote.
 #[test]
 #[should_panic(expected = "R17: it has forgotten a vote, and does not count among the f")]
 fn known_issue_a_machine_that_is_rolled_back_with_its_memory_stays_ready() {

@@ -2,11 +2,9 @@
 
 use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{Ballot, Height, View};
-use stillframe_kernel::{
-    Answer, Effect, Entrance, Kernel, NodeId, Nonce, Standing, Subject, Write,
-};
+use stillframe_kernel::{Answer, Effect, Entrance, Kernel, NodeId, Nonce, Subject, Write};
 
-use crate::world::{self, LIAR, OWNER};
+use crate::world::{self, LIAR};
 
 /// A promise that was broken.
 pub type Violation = &'static str;
@@ -132,10 +130,8 @@ impl Member {
 
     pub fn adopt(&mut self, ballot: Ballot, view: &View) {
         // A certificate that names the member could only make it distrust an old disk.
-        let is_sure = self.kernel.standing() == Standing::Voting && self.kernel.floor().is_some();
-        let absent = if is_sure { OWNER } else { self.slot };
         let certified =
-            self.kernel.check_certificate(world::NOW, &world::certificate(ballot, absent));
+            self.kernel.check_certificate(world::NOW, &world::certificate(ballot, self.slot));
         certified.inspect(|it| _ = self.kernel.adopt(world::NOW, it, &world::contents(view)));
     }
 

@@ -1,7 +1,7 @@
 //! H12: a member has served roster 0 in a quorum of restored disks, which no search has, and enters roster 1.
 
-use stillframe_kernel::lattice::{Ballot, Entry, Height, Round, View, seq_of};
-use stillframe_kernel::{Effect, Entrance, Freshness, Standing};
+use stillframe_kernel::lattice::{Ballot, Certificate, Entry, Height, Round, View, seq_of};
+use stillframe_kernel::{Effect, Entrance, Freshness, HandOver, Standing, Subject};
 
 use crate::member::Member;
 use crate::refusals::{ballot_for, entrance, view_of};
@@ -27,7 +27,7 @@ fn both_entrances() -> [Entrance; 2] {
 
 impl Member {
     /// Has the other three answer a poll. Says whether the snapshot is fresh for it.
-    fn poll(&mut self, voted: Height) -> bool {
+    pub fn poll(&mut self, voted: Height) -> bool {
         let mut scans = Freshness::new(self.kernel.witness().clone());
         let nonce = scans.begin_poll(world::NOW, &mut world::rng());
         for slot in 1..4 {
@@ -101,9 +101,16 @@ fn and_it_counts_among_the_f_again() {
     let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
     let later = std::time::Duration::from_secs(60);
     member.kernel.advance_settling(world::NOW);
-    member.enter(&entrance());
+    // This successor has the same voters, so the change itself takes no wait.
+    let [same, ..] = world::rivals();
+    let end = world::certificate(ballot_for(5, &view, Some(same.digest())), OWNER);
+    let end = Entrance::HandOver(HandOver::check(&same, end, world::contents(&view)).unwrap());
+    member.kernel = member.kernel.succeed(same.clone(), &end, member.nonce());
     assert!(member.kernel.has_settled(later));
-    member.adopt(ballot(2, &view), &view);
+    let ballot = ballot_for(round(2), &view, None).under(&same);
+    let votes = world::sum(&same, Subject::Ballot(ballot).topic(&same), &[1, 2, 3]);
+    let second = member.kernel.check_certificate(world::NOW, &Certificate { ballot, votes });
+    assert!(member.kernel.adopt(world::NOW, &second.unwrap(), &world::contents(&view)));
     assert!(!member.kernel.has_settled(later));
 }
 
@@ -116,7 +123,6 @@ fn the_owner_of_a_lost_update_finds_out_whatever_the_slot_holds_instead() {
         let lost = view_of(&[member.sign(1).unwrap()]);
         member.adopt(ballot_for(5, &lost, None), &lost);
         member.enter(&entrance);
-        member.flush();
         let view = view_with(&Vec::from_iter(seq.map(|seq| entry(OWNER, seq, 9))));
         member.adopt(ballot(1, &view), &view);
         assert_eq!(member.kernel.served_past_end(), Some(0), "{seq:?}");
@@ -127,7 +133,7 @@ fn the_owner_of_a_lost_update_finds_out_whatever_the_slot_holds_instead() {
 fn a_lost_view_shows_after_a_restart_too() {
     let (mut member, lost) = (Member::voting(OWNER, 4), view_of(&[entry(1, 14, 1)]));
     member.adopt(ballot_for(5, &lost, None), &lost);
-    member.enter(&entrance());
+    member.enter(&both_entrances()[1]);
     member.flush();
     let (mut member, view) = (member.restart_on(member.disk.clone()), view_with(&[]));
     member.adopt(ballot(9, &view), &view);
@@ -151,29 +157,57 @@ fn a_vote_that_the_process_did_not_cast_shows_it() {
 
 /// An earlier life may have voted in the round that follows.
 #[test]
-#[should_panic(expected = "R17: it has not waited")]
-fn known_issue_a_member_that_is_fed_every_round_does_not_settle_again() {
+fn a_member_that_is_fed_every_round_settles_again_four_rounds_after_its_first_poll() {
     let (mut member, view) = (Member::voting(OWNER, 4), view_with(&[]));
     let now = std::time::Duration::from_secs(60);
     member.kernel.advance_settling(world::NOW);
     member.enter(&entrance());
-    (1..=9).for_each(|count| member.adopt(ballot(count, &view), &view));
-    assert!(member.poll(ballot(9, &view).height()));
-    member.kernel.advance_settling(now);
-    assert!(!member.kernel.has_settled(now), "R17: it has not waited");
+    for count in 1..=13 {
+        assert!(!member.kernel.has_settled(now * 2), "R17: it has not waited for round {count}");
+        member.adopt(ballot(count, &view), &view);
+        assert!(count != 9 || member.poll(ballot(9, &view).height()));
+        member.kernel.advance_settling(now);
+    }
+    assert_eq!([now, now * 2].map(|at| member.kernel.has_settled(at)), [false, true]);
+}
+
+/// It has saved `view` as that of `round`, and has been restarted since.
+fn restarted_after(round: Round, view: &View) -> Member {
+    let mut member = Member::voting(OWNER, 4);
+    member.adopt(ballot_for(round, view, None), view);
+    member.kernel.save_state();
+    member.flush();
+    member.restart_on(member.disk.clone())
 }
 
 #[test]
+fn a_hand_over_shows_a_lost_view_that_later_values_would_cover() {
+    let mut member = restarted_after(5, &view_of(&[entry(1, 12, 1)]));
+    member.enter(&entrance());
+    assert_eq!(member.kernel.served_past_end(), Some(0));
+}
+
+#[test]
+fn so_it_does_rounds_that_changed_nothing_even_without_its_values() {
+    let Entrance::HandOver(end) = entrance() else { unreachable!() };
+    for (round, found) in [(5, None), (6, Some(0))] {
+        let [mut told, mut entered] = [(); 2].map(|()| restarted_after(round, &View::empty(4)));
+        told.kernel.hear_of_hand_over(world::roster(1), end.certificate());
+        told.enter(&both_entrances()[1]);
+        entered.enter(&entrance());
+        assert_eq!([told, entered].map(|it| it.kernel.served_past_end()), [found; 2]);
+    }
+}
+
+/// The view is lower than the hand-over, whose values are gone.
+#[test]
 #[should_panic(expected = "H12: it raised no alert")]
 fn known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service() {
-    let mut member = Member::voting(OWNER, 4);
-    let lost = view_of(&[member.sign(1).unwrap()]);
-    member.adopt(ballot_for(5, &lost, None), &lost);
-    member.kernel.save_state();
-    member.flush();
-    let mut member = member.restart_on(member.disk.clone());
-    member.enter(&entrance());
-    let view = view_with(&[entry(OWNER, seq_of(round(1)), 9)]);
+    let Entrance::HandOver(end) = entrance() else { unreachable!() };
+    let mut member = restarted_after(5, &view_of(&[entry(1, 12, 1)]));
+    member.kernel.hear_of_hand_over(world::roster(1), end.certificate());
+    member.enter(&both_entrances()[1]);
+    let view = view_with(&[entry(1, seq_of(round(1)), 9)]);
     member.adopt(ballot(9, &view), &view);
     assert_eq!(member.kernel.served_past_end(), Some(0), "H12: it raised no alert");
 }

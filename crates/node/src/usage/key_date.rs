@@ -1,7 +1,7 @@
 //! Notes the roster under which a key is in use, in the date of `secret.key`.
 //!
 //! It takes only the file's owner, so it outlasts `data/` in a folder that the node cannot write to.
-//! If the key is read-only or another user's, an empty file in the [`Refuge`] gets the date.
+//! If the key is read-only or another user's, an empty file in each of the [`Refuges`] gets the date.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use stillframe_config::Folder;
 
-use crate::refuge::Refuge;
+use crate::refuge::Refuges;
 
 const STAND_IN: &str = "roster-date";
 /// FAT keeps no finer dates.
@@ -24,8 +24,8 @@ fn date_of(number: u32) -> SystemTime {
 }
 
 /// The roster's number, if one has been noted.
-pub fn read(folder: &Folder, refuge: &Refuge) -> io::Result<Option<u32>> {
-    let in_refuge = refuge.find().and_then(|it| number_on(&it.join(STAND_IN)).ok()?);
+pub fn read(folder: &Folder, refuges: &Refuges) -> io::Result<Option<u32>> {
+    let in_refuge = refuges.find(folder).flat_map(|it| number_on(&it.join(STAND_IN)).ok()?).max();
     Ok(number_on(&folder.secret_key())?.max(in_refuge))
 }
 
@@ -35,8 +35,8 @@ fn number_on(file: &Path) -> io::Result<Option<u32>> {
     Ok(u32::try_from(offset / SECONDS_PER_ROSTER).ok().filter(|number| date_of(*number) == date))
 }
 
-/// Does nothing where neither the key nor the refuge takes a date, since only `data/` must be writable.
-pub fn write(folder: &Folder, refuge: &Refuge, number: u32) -> io::Result<()> {
+/// Does nothing where neither the key nor a refuge takes a date, since only `data/` must be writable.
+pub fn write(folder: &Folder, refuges: &Refuges, number: u32) -> io::Result<()> {
     use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
     let date = |file: File| file.set_modified(date_of(number)).and_then(|()| file.sync_all());
     File::open(folder.secret_key()).and_then(date).or_else(|error| match error.kind() {
@@ -46,8 +46,10 @@ pub fn write(folder: &Folder, refuge: &Refuge, number: u32) -> io::Result<()> {
                 File::open(refuge)?.sync_all()
             };
             // Any user can fill its disk, which must not stop the node. Each checkpoint tries again.
-            if let Some(Err(error)) = refuge.make().map(date_stand_in) {
-                tracing::warn!("cannot note the roster in /var/tmp: {error}");
+            for refuge in [refuges.lasting.make(), refuges.in_memory.make()].into_iter().flatten() {
+                if let Err(error) = date_stand_in(refuge) {
+                    tracing::warn!("cannot note the roster in {}: {error}", refuge.display());
+                }
             }
             Ok(())
         }

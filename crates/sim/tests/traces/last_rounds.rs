@@ -13,13 +13,14 @@ use crate::script::{cluster, ids, is};
 fn scans_and_starts_go_on_and_a_change_brings_the_updates_back() {
     let (mut script, [b, x, y, z]) = cluster();
     // One certificate stands for years of rounds.
-    let ballot = Ballot { round: (1 << 35) - 8, ..script.snapshot().certificate.ballot };
+    let ballot = Ballot { round: (1 << 35) - 12, ..script.snapshot().certificate.ballot };
     let topic = Statement::Vote(&ballot).topic(&script.roster);
     let shares = Vec::from_iter((0..).zip(&script.keys).map(|(id, keys)| keys.share(id, topic)));
     let certificate = Certificate { ballot, votes: script.roster.add_up(shares.iter()) };
     script.send(b, &ids(&[x, y, z]), Message::Certificate(Box::new(certificate)));
     script.wait(ms(200));
-    assert_eq!(script.round(), ballot.round);
+    // R22: no member remembers its vote in it, so they make four more.
+    assert_eq!(script.round(), ballot.round + 4);
     while has_seq(script.round() + 1) {
         let update = script.update(x);
         assert_eq!(number_at(script.answer(update).saved.unwrap().0), 0);

@@ -1,5 +1,7 @@
 //! A founder that was its roster's whole quorum is restored, serves that roster, and then meets the fleet (H12).
 
+use stillframe_core::Message;
+use stillframe_core::handover::Note;
 use stillframe_core::roster::number_at;
 use stillframe_sim::changes::Step;
 use stillframe_sim::process::Pid;
@@ -94,6 +96,23 @@ fn a_member_that_was_only_cut_off_from_a_change_does_not_say_so() {
     script.answer(update);
     assert_eq!(script.status(3).unwrap().served_past_end, None);
     script.finish(&[0, 1, 2, 3]);
+}
+
+#[test]
+fn a_member_that_missed_a_change_is_shown_the_hand_over_to_compare_with() {
+    let mut script = Script::settled(Setup::new(4));
+    script.block(Verdict::Drop, |_, to, _| to == 3);
+    let next = script.sign(&script.roster, &[]).unwrap();
+    script.submit(0, &next);
+    script.until("the roster changes", |world| world.roster_in_force() == 1);
+    (0..3).for_each(|pid| _ = save(&mut script, pid));
+    script.unblock();
+    script.block(Verdict::Drop, |_, to, message| {
+        let Message::Handover(note) = message.bare() else { return false };
+        to == 3 && !matches!(**note, Note::Unnamed { hand_over: Some(_), .. })
+    });
+    wait_until_ready(&mut script, 3, 1);
+    assert_eq!(script.status(3).unwrap().served_past_end, None);
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::process::Command;
 use tempfile::TempDir;
 
 use super::{IDENTITY, open, was_copy};
-use crate::{Held, Locked, Log};
+use crate::format::recover;
+use crate::{Held, Locked, Log, tally};
 
 const RESTORES: [&str; 5] = [
     "cp -a backup/. data",
@@ -36,6 +37,7 @@ fn an_earlier_state_of_the_same_log_is_a_copy_however_often_it_is_opened() {
     for restore in RESTORES.into_iter().chain(["truncate -s 4096 data/log; rm data/receipt"]) {
         let (top, _) = backed_up();
         shell(&top, restore);
+        reboot(&top);
         let data = top.path().join("data");
         assert!(was_copy(&data) && was_copy(&data), "{restore}");
     }
@@ -79,6 +81,24 @@ fn is_outdated(top: &TempDir, folder: &str) -> bool {
     folder.is_outdated(&found)
 }
 
+/// Clears what the machine's memory has of the log in `data`.
+fn reboot(top: &TempDir) {
+    let found = recover(&std::fs::read(top.path().join("data/log")).unwrap());
+    found.map(|it| std::fs::remove_file(tally::path_of(&it.header))).ok();
+}
+
+#[test]
+fn until_the_next_boot_a_restore_shows_although_it_leaves_no_sign_on_the_disk() {
+    let (top, _) = backed_up();
+    shell(&top, "cp -a backup/. data; chown -R $(id -u) data");
+    drop_attributes(&top);
+    // The operator's word may still make it count.
+    assert!(!is_outdated(&top, "data"));
+    assert!(was_copy(&top.path().join("data")));
+    reboot(&top);
+    assert!(was_copy(&top.path().join("data")));
+}
+
 /// As on exFAT, or after `rsync -X`.
 fn drop_attributes(top: &TempDir) {
     let (data, mut names) = (File::open(top.path().join("data")).unwrap(), [0; 4096]);
@@ -97,6 +117,7 @@ fn after_a_stop_a_restore_shows_without_extended_attributes() {
         log.close();
         shell(&top, restore);
         drop_attributes(&top);
+        reboot(&top);
         let data = top.path().join("data");
         assert!(was_copy(&data) && was_copy(&data), "{restore}");
     }
@@ -164,6 +185,7 @@ fn after_a_crash_a_restore_of_what_differs_shows_without_extended_attributes() {
         "cd backup; touch -d '1 minute ago' log receipt ../data; cp -a log receipt ../data",
     );
     drop_attributes(&top);
+    reboot(&top);
     let data = top.path().join("data");
     assert!(was_copy(&data) && was_copy(&data));
 }
