@@ -81,7 +81,12 @@ class Agent:
                 if refusal.code not in ("unknown_claim", "dropped", "lying"):
                     raise
 
-        await self.insist(reserve)
+        try:
+            await self.insist(reserve)
+        except stillframe.Refused as refusal:
+            if refusal.code != "too_many_claims":
+                raise
+            return False
         # A give-back that got no answer may still land, so the claim is never repeated after one.
         if answers[-1].reason == "unsure":
             await self.insist(give_back)

@@ -27,20 +27,24 @@ class Bridged(msgspec.Struct, forbid_unknown_fields=True):
     topics: dict[str, Message]
 
 
-def arrivals(value: bytes | None) -> set[tuple[str, int]] | None:
-    """The topics and times of a bridge's messages, or None if the value is no bridge's."""
+def arrivals(value: bytes | None, seconds: float = math.inf) -> set[tuple[str, int]] | None:
+    """The topics and times of a bridge's last `seconds`, or None if the value is no bridge's."""
     try:
-        topics = msgspec.json.decode(value or b"", type=Bridged).topics
+        bridged = msgspec.json.decode(value or b"", type=Bridged)
     except (msgspec.DecodeError, UnicodeError, RecursionError):
         return None
-    return {(topic, it.at_ms) for topic, it in topics.items() if it.at_ms is not None}
+    return {
+        (topic, it.at_ms)
+        for topic, it in bridged.topics.items()
+        if it.at_ms is not None and bridged.at_ms - it.at_ms < 1000 * seconds
+    }
 
 
 def has_news(old: bytes | None, new: bytes | None) -> bool:
     """Of a bridge only new messages count, since it writes on when its devices are dead."""
     if old == new:
         return False
-    heard = arrivals(new)
+    heard = arrivals(new, SILENT_SECONDS)
     return heard is None or not heard <= (arrivals(old) or set())
 
 

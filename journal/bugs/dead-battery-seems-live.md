@@ -11,3 +11,5 @@
 **Test.** `test_a_bridges_site_is_live_only_after_a_new_message`.
 
 **Cost.** The example tries to decode each value that has changed. That was not timed.
+
+**That was incomplete,** as another model tester found. A message that had waited 22 s for its node made the site live. It must now be within 2 s of the value's own time.

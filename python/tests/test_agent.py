@@ -95,7 +95,8 @@ def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
         ({"charge": {"at_ms": 1, "json": 80}}, "silent"),
         ({"charge": {"at_ms": None, "json": 70}}, "silent"),
         ({}, "silent"),
-        ({"charge": {"at_ms": 5000, "json": 80}}, "live"),
+        ({"charge": {"at_ms": 5000, "json": 80}}, "silent"),
+        ({"charge": {"at_ms": 9900, "json": 80}}, "live"),
     ],
 )
 def test_a_bridges_site_is_live_only_after_a_new_message(topics: object, state: str) -> None:
@@ -265,6 +266,13 @@ async def test_an_unsure_claim_that_cannot_be_given_back_is_no_sale(status: int,
     unsure = reply(200, msgspec.json.encode(claim | {"granted": False, "reason": "unsure"}))
     gone = reply(status, msgspec.json.encode({"error": code, "message": "too late"}))
     with scripted(unsure, gone) as (url, _):
+        async with AsyncClient(url, timeout=PATIENCE) as node:
+            assert not await Agent(node, bytes).reserve(PERIOD, 600)
+
+
+async def test_a_claim_that_the_site_has_no_room_to_list_is_no_sale() -> None:
+    full = reply(409, msgspec.json.encode({"error": "too_many_claims", "message": "no room"}))
+    with scripted(full) as (url, _):
         async with AsyncClient(url, timeout=PATIENCE) as node:
             assert not await Agent(node, bytes).reserve(PERIOD, 600)
 

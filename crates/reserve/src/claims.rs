@@ -202,7 +202,7 @@ impl Claims {
         self.0.get(&pool)?.pages.iter().find(|page| page.period == period)
     }
 
-    fn page_mut(&mut self, name: Name) -> Option<&mut Page> {
+    pub fn page_mut(&mut self, name: Name) -> Option<&mut Page> {
         self.0.get_mut(&name.pool)?.pages.iter_mut().find(|page| page.period == name.period)
     }
 

@@ -365,6 +365,9 @@ impl Desk {
         }));
         if claim.is_some_and(|claim| claim.since().is_some()) {
             self.claims.withdraw(name);
+            if self.claims.page(name.pool, name.period).is_none() {
+                self.shelf.note_unclaimed(name);
+            }
             self.is_changed = true;
         }
     }

@@ -6,7 +6,7 @@
 //! | Module | Job | Rules |
 //! |---|---|---|
 //! | `claims`, `dropped` | What one site lists, within a bounded size | C4 |
-//! | `room`, `shelf` | What is merged or dropped to keep that size | C6 |
+//! | `room`, `shelf`, `extent` | What is merged or dropped to keep that size | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
@@ -21,6 +21,7 @@ mod call;
 mod claims;
 mod desk;
 mod dropped;
+mod extent;
 mod queue;
 mod receipt;
 mod room;

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use stillframe_kernel::roster::pools::Terms;
 
 use crate::claims::{Book, CLAIMS_A_PERIOD_MAX, Claim, Claims, Page, sum};
+use crate::extent::Extent;
 use crate::{Name, Period};
 
 /// No market is open further ahead than this many periods.
@@ -92,24 +93,16 @@ impl Room<'_> {
         true
     }
 
-    /// Gives up one claim, period or gap between spans, from an idle book, or else one with a period
-    /// that has ended before the largest begins, or else that. An earlier key's go first.
+    /// Gives up one claim, period or gap between spans, from the book whose lowest period ends first, or
+    /// else the largest. An earlier key's go first.
     fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
-        // Pools whose periods are within a tenth of each other most likely number them alike.
-        let first = wanted.and_then(|it| Some(lowest(claims.0.get(&it.pool)?, Some(it.period))));
-        let before = |first: Option<Period>| first.map_or(0..0, |it| it - it / 10..it);
-        let is_idle = |book: &Book| book.pages.iter().all(|it| before(first).contains(&it.period));
         let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
-        let older =
-            before(claims.0.values().max_by_key(|it| weight(it)).map(|it| lowest(it, None)));
-        // A period may be long, so it is past only once the next has begun.
-        let age = |book: &Book| {
-            sorted(&book.pages).get(1).copied().filter(|it| older.contains(it)).map(Reverse)
-        };
+        let largest = claims.0.values().max_by_key(|it| weight(it)).and_then(Extent::of);
+        let age = |book: &Book| Extent::of(book)?.ends_before(largest?).map(Reverse);
         let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
             (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
         }));
-        books.sort_by_cached_key(|(_, book, _)| Reverse((is_idle(book), age(book), weight(book))));
+        books.sort_by_cached_key(|(_, book, _)| Reverse((age(book), weight(book))));
         let sum_in = |pool, pages: &mut [Page]| pages.iter_mut().any(|it| self.sum_one(pool, it));
         books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
             || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
@@ -190,6 +183,10 @@ pub(crate) fn is_near(now: Period, period: Period) -> bool {
 }
 
 fn undecided_bytes(claims: &Claims) -> usize {
+    size(claims).saturating_sub(size(&decided(claims)))
+}
+
+pub(crate) fn decided(claims: &Claims) -> Claims {
     let mut decided = claims.clone();
     for (&pool, book) in &claims.0 {
         for Page { period, claims, .. } in &book.pages {
@@ -197,7 +194,7 @@ fn undecided_bytes(claims: &Claims) -> usize {
             open.for_each(|it| decided.withdraw(Name { pool, period: *period, tag: it.tag }));
         }
     }
-    size(claims).saturating_sub(size(&decided))
+    decided
 }
 
 /// The lowest period that the book lists, or that is `open`.
@@ -281,10 +278,23 @@ mod tests {
 
     #[test]
     fn a_day_that_has_begun_outlasts_its_past_quarters_of_an_hour() {
-        let (mut claims, today) = (Claims::default(), 1_799_971_200);
-        (0..2).for_each(|day| grant(&mut claims, 1, today + 86_400 * day));
-        (1..120).for_each(|quarter| grant(&mut claims, 0, today + 900 * quarter));
-        assert!(claims.has_dropped(0, today + 900) && !claims.has_dropped(1, today));
+        for days in [1, 2] {
+            let (mut claims, today) = (Claims::default(), 1_799_971_200);
+            (0..days).for_each(|day| grant(&mut claims, 1, today + 86_400 * day));
+            (1..120).for_each(|quarter| grant(&mut claims, 0, today + 900 * quarter));
+            assert!(claims.has_dropped(0, today + 900) && !claims.has_dropped(1, today));
+        }
+    }
+
+    #[test]
+    fn past_hours_leave_before_open_quarters_if_pools_count_in_their_own_units_or_from_0() {
+        for (now, unit) in [(2_000_000, 4), (200, 1)] {
+            let mut claims = Claims::default();
+            (now - 200..now + 48).step_by(4).for_each(|it| grant(&mut claims, 1, it / unit));
+            (now..now + 80).for_each(|it| grant(&mut claims, 0, it));
+            assert!(claims.has_dropped(1, (now - 200) / unit));
+            assert!(!claims.has_dropped(1, now / unit) && !claims.has_dropped(0, now));
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use stillframe_core::roster::number_at;
 use stillframe_reserve::{CallId, Desk, Edition, Haste, Name, Outcome, Request, Seen};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use super::patience::{self, Patience};
 use super::receipts::Receipts;
 use crate::handle::{Purpose, Stopped};
 use crate::{Handle, chosen};
@@ -151,15 +152,14 @@ async fn run(
         for (call, name, letter) in letters.drain(..) {
             match letter {
                 Letter::Call(request, reply, place) => {
-                    replies.insert(call, (reply, name, Haste::Patient, place));
+                    replies.insert(call, (reply, name, Patience::default(), place));
                     desk.handle_call(call, name, request);
                 }
                 Letter::Show(view) => highest = higher(highest, view),
                 Letter::Hurry(haste) => {
-                    replies.entry(call).and_modify(|it| it.2 = haste);
-                    // The calls for a claim share its answer, so the most patient one decides.
-                    let least = replies.values().filter(|it| it.1 == name).map(|it| it.2).min();
-                    desk.hurry(name, least.unwrap_or_default());
+                    replies.entry(call).and_modify(|it| it.2.haste = haste);
+                    let calls = replies.values_mut().filter(|it| it.1 == name).map(|it| &mut it.2);
+                    desk.hurry(name, patience::shared(calls.collect()));
                 }
                 Letter::Cancel => {
                     replies.remove(&call);

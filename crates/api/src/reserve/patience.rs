@@ -35,6 +35,23 @@ pub(super) fn steps(limit: Duration, contest: Duration) -> [(Duration, Haste); 4
     .map(|step| if step.0 < last { step } else { (last, Haste::Last) })
 }
 
+/// How long one of the calls for a claim will still wait.
+#[derive(Default)]
+pub(super) struct Patience {
+    pub haste: Haste,
+    /// It was waiting when another ran out of time.
+    has_outlasted: bool,
+}
+
+/// The calls for a claim share its answer, so the most patient one decides. But once one has run out of
+/// time, later ones have no say, or repeats that overlap would never end.
+pub(super) fn shared(mut calls: Vec<&mut Patience>) -> Haste {
+    if calls.iter().any(|it| it.haste == Haste::Last) && !calls.iter().any(|it| it.has_outlasted) {
+        calls.iter_mut().for_each(|it| it.has_outlasted = true);
+    }
+    calls.iter().map(|it| (!it.has_outlasted, it.haste)).min().unwrap_or_default().1
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_api::Command;
+use stillframe_client::Client;
 use stillframe_client::pools::Claim;
 use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
@@ -18,8 +19,8 @@ fn saved(write: &[u8]) -> Bytes {
     Body { claims: &Body::of(write).claims[4..], ..Body::default() }.encode()
 }
 
-#[tokio::test]
-async fn a_hasty_repeat_does_not_end_a_patient_call() {
+/// Runs `calls` beside a rival's undecided claim, which stays until they set the flag.
+async fn beside_a_rival(calls: impl AsyncFnOnce(Client, Claim, &Cell<bool>)) {
     let mut node = Served::start(4).await;
     let roster = second_roster(4, Terms::new("line", 10, 6).into());
     node.inbox.set_roster(roster.clone());
@@ -36,10 +37,6 @@ async fn a_hasty_repeat_does_not_end_a_patient_call() {
 
     let claim = Claim { id: Some("bid".into()), ..Claim::new("line", 1, 6) };
     let (client, rival_leaves) = (node.client.clone(), Cell::new(false));
-    let hasty = async {
-        client.clone().with_timeout(Duration::from_secs(1)).reserve(&claim).await.ok();
-        rival_leaves.set(true);
-    };
     let driver = async {
         loop {
             match node.inbox.recv().await.unwrap() {
@@ -55,9 +52,38 @@ async fn a_hasty_repeat_does_not_end_a_patient_call() {
         }
     };
     tokio::select! {
-        (answer, ()) = async { tokio::join!(client.reserve(&claim), hasty) } => {
-            assert_eq!(answer.unwrap().reason, None);
-        }
+        () = calls(client, claim, &rival_leaves) => {}
         never = driver => never,
     }
+}
+
+#[tokio::test]
+async fn a_hasty_repeat_does_not_end_a_patient_call() {
+    beside_a_rival(async |client, claim, rival_leaves| {
+        let hasty = async {
+            client.clone().with_timeout(Duration::from_secs(1)).reserve(&claim).await.ok();
+            rival_leaves.set(true);
+        };
+        assert_eq!(tokio::join!(client.reserve(&claim), hasty).0.unwrap().reason, None);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn repeats_that_always_overlap_come_to_an_end() {
+    beside_a_rival(async |client, claim, _| {
+        let client = client.with_timeout(Duration::from_secs(2));
+        let insist = async |delay| {
+            tokio::time::sleep(Duration::from_secs(delay)).await;
+            for _ in 0..20 {
+                if let Ok(answer) = client.reserve(&claim).await {
+                    return answer.reason;
+                }
+            }
+            None
+        };
+        let reason = tokio::select! { it = insist(0) => it, it = insist(1) => it };
+        assert_eq!(reason.as_deref(), Some("contested"));
+    })
+    .await;
 }
