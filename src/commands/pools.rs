@@ -81,11 +81,13 @@ impl NewTerms {
         for (slot, _) in &self.sites {
             ensure!(usize::from(*slot) < roster.slots(), "there is no slot {slot}");
         }
+        let mut ratings = old.ratings.as_ref().clone();
+        ratings.extend(self.sites.iter().copied());
         let terms = Terms {
             name: self.name.clone(),
             limit: self.limit.unwrap_or(old.limit),
             rating: self.rating.unwrap_or(old.rating),
-            ratings: old.ratings.into_iter().chain(self.sites.iter().copied()).collect(),
+            ratings: ratings.into(),
             periods: self.periods.unwrap_or(old.periods),
         };
         let is_limit_alone =

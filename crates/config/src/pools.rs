@@ -1,5 +1,7 @@
 //! Pools as `roster.toml` holds them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use stillframe_core::NodeId;
 use stillframe_core::roster::pools::{Amount, Terms};
@@ -18,12 +20,13 @@ pub(crate) struct TermsTable {
 
 impl From<Terms> for TermsTable {
     fn from(Terms { name, limit, rating, ratings, periods }: Terms) -> Self {
-        Self { name, limit, rating, ratings: ratings.into_iter().collect(), periods }
+        let ratings = ratings.iter().map(|(slot, it)| (*slot, *it)).collect();
+        Self { name, limit, rating, ratings, periods }
     }
 }
 
 impl From<TermsTable> for Terms {
     fn from(TermsTable { name, limit, rating, ratings, periods }: TermsTable) -> Self {
-        Self { name, limit, rating, ratings: ratings.into_iter().collect(), periods }
+        Self { name, limit, rating, ratings: Arc::new(ratings.into_iter().collect()), periods }
     }
 }

@@ -1,5 +1,7 @@
 //! `roster.toml`: a cluster's first roster, and every change that its operator has signed since.
 
+mod pieces;
+
 use std::collections::HashMap;
 use std::path::Path;
 
@@ -145,7 +147,7 @@ pub(crate) fn check_proofs(roster: &Roster, path: &Path) -> Result<()> {
 
 /// Makes every check but [`check_proofs`].
 pub(crate) fn read_unproven(path: &Path) -> Result<(Roster, Fate)> {
-    parse(text::read_toml(path)?).with_context(|| format!("{} is unusable", path.display()))
+    parse(pieces::read(path)?).with_context(|| format!("{} is unusable", path.display()))
 }
 
 /// No two members may share an address. That of a retired one is free again.

@@ -19,7 +19,11 @@ pub fn read(path: &Path) -> Result<String> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read(path)?).with_context(|| format!("{} has a mistake", path.display()))
+    parse_toml(&read(path)?, path)
+}
+
+pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
+    toml::from_str(text).with_context(|| format!("{} has a mistake", path.display()))
 }
 
 /// Makes a file that must not exist yet, whole or not at all.

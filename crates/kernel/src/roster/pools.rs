@@ -4,6 +4,7 @@
 //! every site that reads one view counts by the same figures.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,7 +28,8 @@ pub struct Terms {
     pub limit: Amount,
     /// The most that one site is, unless `ratings` has it. A site with a rating of 0 is not in the pool.
     pub rating: Amount,
-    pub ratings: BTreeMap<NodeId, Amount>,
+    /// Each change of a pool repeats all of these, so the rosters and doubts that keep it share them.
+    pub ratings: Arc<BTreeMap<NodeId, Amount>>,
     /// How many periods a site lists.
     pub periods: u16,
 }
@@ -38,7 +40,7 @@ impl Terms {
     pub const PERIODS_MAX: u16 = 400;
 
     pub fn new(name: &str, limit: Amount, rating: Amount) -> Self {
-        let (ratings, periods) = (BTreeMap::new(), Self::PERIODS_DEFAULT);
+        let (ratings, periods) = (Arc::default(), Self::PERIODS_DEFAULT);
         Self { name: name.into(), limit, rating, ratings, periods }
     }
 
@@ -48,8 +50,8 @@ impl Terms {
 
     fn raise_ratings_to(&mut self, other: &Self) {
         let rated = self.ratings.keys().chain(other.ratings.keys());
-        self.ratings =
-            rated.map(|it| (*it, self.rating_of(*it).max(other.rating_of(*it)))).collect();
+        let higher = rated.map(|it| (*it, self.rating_of(*it).max(other.rating_of(*it))));
+        self.ratings = Arc::new(higher.collect());
         self.rating = self.rating.max(other.rating);
     }
 

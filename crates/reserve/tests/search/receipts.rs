@@ -146,7 +146,7 @@ fn a_proven_liar_counts_for_no_less_than_in_a_receipt() {
 #[test]
 fn a_receipt_takes_the_operators_word_that_a_retired_site_was_granted_nothing() {
     let word = PoolEdit::FreeFrom { pool: "line".into(), period: 0, since: 1 };
-    let out = Terms { ratings: [(3, 0)].into(), ..terms() };
+    let out = Terms { ratings: std::sync::Arc::new([(3, 0)].into()), ..terms() };
     let member = Member { keys: keys(3).public(), address: String::new(), region: String::new() };
     let changes = [vec![Edit::Add(member)], vec![out.into(), Edit::Pool(word), Edit::Retire(3)]];
     let follow = |it: Roster, edits| it.follow(&[it.propose(edits).sign(&keys(9))]).unwrap();

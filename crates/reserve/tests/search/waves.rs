@@ -320,7 +320,8 @@ fn the_first_of_slow_rivals_keeps_its_turn_and_wins_with_their_next_writes() {
 
 #[test]
 fn a_sites_highest_rating_is_known_without_a_walk_through_the_doubts() {
-    let mut fleet = Fleet::new(3, Terms { ratings: [(1, 2)].into(), ..terms() });
+    let mut fleet =
+        Fleet::new(3, Terms { ratings: std::sync::Arc::new([(1, 2)].into()), ..terms() });
     fleet.take(Change(Rating(9), None));
     fleet.take(Change(Rating(1), None));
     let mut pool = fleet.world.view.roster.pools().all()[0].clone();

@@ -20,7 +20,7 @@ pub(super) fn terms(world: &World) -> Terms {
     // Liars keep back their whole ratings, which must leave something to sell.
     let liars = (0..world.roster.slots() as NodeId).filter(|id| !world.watch.is_honest(*id));
     Terms {
-        ratings: liars.map(|id| (id, 100)).collect(),
+        ratings: std::sync::Arc::new(liars.map(|id| (id, 100)).collect()),
         periods: 4,
         ..Terms::new("p", LIMIT, RATING)
     }
