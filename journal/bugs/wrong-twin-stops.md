@@ -14,4 +14,7 @@ Cards keep their size, so peers of 0.4.0 hand them back. The second fix needs up
 
 **Cost.** A lying peer can make a restarted node wait 3 s before it takes updates. A standby that has not written outlives a woken original's return by up to 10 s, and stays if it writes in that time.
 Beside 0.4.0, both can still exit if the original needs longer than that for its first view. A first try went by a quorum's answers, and still failed 3 times in 15, since the view came seconds later.
-A second took any time with no fresh view for an absence. A model tester showed that a copy then took the slot of a healthy original, after the fleet had lacked a quorum. So a voter that was cut off is not covered.
+A second took any time with no fresh view for an absence. A model tester showed that a copy then took the slot of a healthy original, after the fleet had lacked a quorum.
+
+That left out a voter that was cut off. A model tester restarted its standby, which thus forgot that it had signed, and both exited in 12 tries of 12.
+Now a process that hears no peer at all counts as absent too (`restarted_standby_stops_with_original`). So after all its peers were down, a copy that writes at once can still take its place.

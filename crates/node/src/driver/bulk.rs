@@ -90,6 +90,9 @@ impl<'a, P: Machine> Bulk<'a, P> {
             Order::ReportVersions(unheard) => {
                 let other_versions = transport.other_versions(&unheard);
                 delivery.with(|driver| {
+                    if unheard.len() + 1 == driver.config.roster.peers().len() {
+                        driver.greeter.note_cut_off();
+                    }
                     driver.reporter.set_other_versions(other_versions.len());
                     driver.requests.inbox.set_other_versions(other_versions);
                 });

@@ -75,6 +75,11 @@ impl Greeter {
         self.0.lock().twins.note_fresh(ago);
     }
 
+    /// It hears none of its peers.
+    pub fn note_cut_off(&self) {
+        self.0.lock().twins.note_cut_off();
+    }
+
     /// Whether a peer has met this key in another place.
     pub fn has_rival(&self) -> bool {
         self.0.lock().twins.has_rival()

@@ -193,6 +193,10 @@ impl Twins {
         self.absence.note_fresh(now, now.saturating_sub(ago));
     }
 
+    pub fn note_cut_off(&mut self) {
+        self.absence.note_cut_off(self.clock.now());
+    }
+
     pub fn has_rival(&self) -> bool {
         self.has_rival
     }

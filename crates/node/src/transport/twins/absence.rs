@@ -1,7 +1,7 @@
-//! Tells whether a process has been paused for so long that a standby may have written.
+//! Tells whether a process has been paused or cut off for so long that a standby may have written.
 //!
 //! That entry will stop the process (R2). So it waits before it names another life on its card, at which
-//! a standby of release 0.4.0 would stop too.
+//! a standby would stop too if it has been restarted since, or is of release 0.4.0.
 
 use stillframe_core::Time;
 
@@ -10,7 +10,7 @@ use super::{PROBATION, PROBATION_MAX};
 #[derive(Default)]
 pub(super) struct Absence {
     ran_at: Option<Time>,
-    /// When a pause ended, until the process has had a fresh view.
+    /// When a pause or a cut ended, until the process has had a fresh view.
     woke_at: Option<Time>,
     wary_until: Time,
 }
@@ -23,6 +23,12 @@ impl Absence {
         }
         self.woke_at.take_if(|at| *at < fresh_at);
         self.ran_at = Some(now);
+    }
+
+    /// It hears no peer. A stale view alone is no absence, since then no standby can write either.
+    pub fn note_cut_off(&mut self, now: Time) {
+        // Before its first fresh view, no entry can stop it.
+        self.woke_at = self.ran_at.and(Some(now));
     }
 
     /// It waits for the newest view only so long, since there may be none until one of the two has stopped.
