@@ -94,7 +94,7 @@ async fn present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> M
 /// The other checks need time too.
 fn end_of_calls(deadline: Instant) -> Instant {
     let now = Instant::now();
-    now + CALL_MAX.min(deadline.saturating_duration_since(now) / 2)
+    now + deadline.saturating_duration_since(now) / 2
 }
 
 /// H4: a change that takes away a public site must keep another. One that only dials out passes for
@@ -120,7 +120,8 @@ pub(super) async fn check_public(
         if Instant::now() + 2 * CALL_EVERY >= deadline {
             let message = format!(
                 "Roster {} could not form a quorum: no member that stays answers a call at its \
-                 address. If they can only dial out, add a public site first.",
+                 address. If they can only dial out, add a public site first. If they are very far, \
+                 give a longer timeout.",
                 next.number()
             );
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
@@ -148,20 +149,29 @@ async fn is_called_back(app: &App, status: &Status) -> bool {
     let (handle, roster, began) = (&app.handle, app.handle.roster(), since_boot());
     let mut peers = Vec::from_iter(roster.voters().iter().filter(|id| *id != status.slot));
     peers.sort_by_cached_key(|id| (!status.has_vote_of(*id), getrandom::u32().ok()));
-    for diallers in peers.chunks(DIALLERS).cycle() {
-        handle.want_dialled_by(diallers.into());
-        // The driver asks them as it gives its status.
-        handle.status().await.ok();
-        // Asking again would cut a slow handshake short.
-        let ask_at = Instant::now() + CALL_MAX / 2;
-        while Instant::now() < ask_at {
+    let is_dialled_within = async |wait: Duration| {
+        let end = Instant::now() + wait;
+        while !handle.was_dialled_since(began) && Instant::now() < end {
             sleep(LOOK_EVERY).await;
-            if handle.was_dialled_since(began) {
+        }
+        handle.was_dialled_since(began)
+    };
+    let mut patience = CALL_MAX;
+    loop {
+        for diallers in peers.chunks(DIALLERS) {
+            handle.want_dialled_by(diallers.into());
+            // The driver asks them as it gives its status.
+            handle.status().await.ok();
+            if is_dialled_within(CALL_EVERY).await {
                 return true;
             }
         }
+        // Asking a peer again cuts its handshake short, so each time they all get longer.
+        if is_dialled_within(patience).await {
+            return true;
+        }
+        patience *= 2;
     }
-    false
 }
 
 /// H4: a site that has been moved, but still runs at its old place, goes on voting by dialling out. So
@@ -194,7 +204,8 @@ pub(super) async fn check_moves(
     if awaited.is_empty() || moving.is_empty() {
         return Ok(());
     }
-    let deadline = end_of_calls(deadline);
+    // A call to an empty address never ends, and every move makes one.
+    let deadline = end_of_calls(deadline).min(Instant::now() + CALL_MAX);
     let new = [places(next, &awaited), places(next, &moving)].concat();
     let old = [earlier, places(&current, &moving)].concat();
     loop {
