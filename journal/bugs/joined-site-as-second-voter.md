@@ -6,8 +6,11 @@
 
 **Cause.** The node looked for its partner among peers that call or answer. A waiting site does neither: it knocks as a guest.
 
-**Fix.** A knock counts as a call. The node remembers the last 256 callers, so that other waiting sites do not hide that one.
+**A fix that lost** counted a knock as a call. A second model tester then took the fleet down in five ways, since a knock does not show that the site can vote:
+it had rebooted since `join`, its `data/` was empty, its client port was taken, it ran 0.4.0, or its file was of a larger fleet.
 
-**Test.** `a_site_that_waits_becomes_the_second_voter`.
+**Fix.** The node shows the submitted roster to that one key when it knocks. The site starts ahead, as if it had been given the file by hand, and passes a voter's checks. Only then is it met, and the change taken.
 
-**Cost.** A call counts for 5 s, and a waiting site may knock only every 20 s. `apply` waits for that, and a plain `submit` may need repeating.
+**Tests.** `a_site_that_waits_becomes_the_second_voter`, `a_site_that_waits_and_could_not_vote_does_not_become_the_second_voter`, `a_site_with_the_file_of_a_larger_fleet_becomes_the_second_voter`.
+
+**Cost.** A waiting site may knock only every 20 s. `apply` waits for that, and a plain `submit` may need repeating. If that change is withdrawn, the site needs the resulting file.

@@ -11,3 +11,9 @@
 **Test.** `a_site_joins_a_roster_that_has_no_certificate_without_it`.
 
 **Cost.** None. Voters of 0.4.0 do not show such a roster.
+
+## With too few witnesses
+
+A second model tester showed it again. The site counted the voters of its own file, and could not dial hidden ones, nor count those with new keys.
+
+A gateway now shows the hand-over on which it entered the roster. A quorum has signed that, so one voter is enough. `joiner_with_one_public_witness` tests it.

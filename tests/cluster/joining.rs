@@ -384,3 +384,29 @@ async fn a_site_that_waits_becomes_the_second_voter() {
     cluster.ready(1).await;
     assert_eq!(cluster.scan(1).await, ["kept", "", ""]);
 }
+
+#[tokio::test]
+async fn a_site_that_waits_and_could_not_vote_does_not_become_the_second_voter() {
+    let mut cluster = named_cluster_of(1).await;
+    let new = cluster.visit();
+    let data = cluster.dir.path().join("node-1/data");
+    fs::remove_dir_all(&data).and_then(|()| fs::create_dir(data)).unwrap();
+    cluster.start(new);
+    cluster.list(0..2, 7);
+    assert_says(cluster.apply(" --wait=3").unwrap_err(), "a pair needs both");
+    cluster.process(new).logs("cannot start on empty data").await;
+    cluster.update(0, "it still serves").await;
+}
+
+#[tokio::test]
+async fn a_site_with_the_file_of_a_larger_fleet_becomes_the_second_voter() {
+    let mut cluster = named_cluster().await;
+    cluster.list(0..1, 7);
+    cluster.apply(" --retire --wait=60").unwrap();
+    (1..4).for_each(|node| cluster.kill(node));
+    let new = cluster.visit();
+    cluster.start(new);
+    cluster.list([0, new], 7);
+    assert_says(cluster.apply(" --wait=60").unwrap(), "with 2 voters");
+    cluster.update(new, "it serves").await;
+}

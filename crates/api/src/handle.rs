@@ -2,8 +2,8 @@
 
 mod ages;
 mod bell;
-mod callers;
 mod guests;
+mod invitation;
 mod runs;
 mod scans;
 mod surveys;
@@ -23,9 +23,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
-pub use self::callers::Callers;
 pub(crate) use self::guests::Interest;
 pub use self::guests::Purpose;
+pub use self::invitation::Invitation;
 pub(crate) use self::runs::Run;
 pub(crate) use self::surveys::Word;
 use crate::chosen;
@@ -40,6 +40,9 @@ const QUEUED_BYTES_MAX: usize = 4 << 20;
 
 /// How many batches are kept for the sake of scans, until a view has their values.
 const EXPECTED_MAX: usize = 3;
+
+/// A site that is turned away dials again well within this time.
+const CALLS_WITHIN: Time = Time::from_secs(5);
 
 /// What clients ask of the driver, in order of arrival.
 #[derive(Debug)]
@@ -142,7 +145,8 @@ pub fn channel(
     let (keys, listed) = (roster.contact(slot), roster.number());
     let is_guest = roster.guest(slot).is_some();
     let (roster, in_force) = (watch::Sender::new(roster), watch::Sender::new(None));
-    let (callers, expected) = (Callers::default(), watch::Sender::default());
+    let (caller, expected) = (watch::Sender::new(None), watch::Sender::default());
+    let invitation = Invitation::default();
     let (surveys, run) = (surveys::Surveys::default(), watch::Sender::new(0));
     let handle = Handle(Arc::new(Shared {
         slot,
@@ -162,7 +166,8 @@ pub fn channel(
         expected: expected.subscribe(),
         roster: roster.subscribe(),
         in_force: in_force.subscribe(),
-        callers: callers.clone(),
+        caller: caller.subscribe(),
+        invitation: invitation.clone(),
         run: run.subscribe(),
         metrics: Box::new(metrics),
         halted: halted.clone(),
@@ -179,7 +184,8 @@ pub fn channel(
             expected,
             roster,
             in_force,
-            callers,
+            caller,
+            invitation,
             run,
             halted,
             findings,
@@ -200,7 +206,8 @@ pub struct Inbox {
     halted: Arc<OnceLock<String>>,
     roster: watch::Sender<Arc<Roster>>,
     in_force: watch::Sender<Option<Certificate>>,
-    callers: Callers,
+    invitation: Invitation,
+    caller: watch::Sender<Option<(SigningKey, Time)>>,
     run: watch::Sender<Run>,
     findings: Findings,
     surveys: surveys::Surveys,
@@ -346,11 +353,13 @@ impl Inbox {
 
     /// Names the roster under which later snapshots are certified.
     pub fn set_roster(&self, roster: Arc<Roster>) {
+        self.invitation.end();
         self.roster.send_replace(roster);
     }
 
-    pub fn callers(&self) -> &Callers {
-        &self.callers
+    /// The holder of this key, which the roster does not list, has connected with a file that agrees.
+    pub fn note_caller(&self, key: SigningKey) {
+        self.caller.send_replace(Some((key, since_boot())));
     }
 
     /// It proves the newest roster that the node has seen in force.
@@ -384,7 +393,8 @@ struct Shared {
     halted: Arc<OnceLock<String>>,
     roster: watch::Receiver<Arc<Roster>>,
     in_force: watch::Receiver<Option<Certificate>>,
-    callers: Callers,
+    invitation: Invitation,
+    caller: watch::Receiver<Option<(SigningKey, Time)>>,
     run: watch::Receiver<Run>,
     surveys: surveys::Surveys,
     metrics: Box<dyn Fn() -> String + Send + Sync>,
@@ -508,8 +518,15 @@ impl Handle {
         }
     }
 
+    pub fn invitation(&self) -> &Invitation {
+        &self.0.invitation
+    }
+
     pub(crate) fn was_called_by(&self, key: &SigningKey) -> bool {
-        self.0.callers.contains(key)
+        self.0
+            .caller
+            .borrow()
+            .is_some_and(|(by, at)| by == *key && since_boot() < at + CALLS_WITHIN)
     }
 
     pub(crate) fn in_force(&self) -> Option<Certificate> {

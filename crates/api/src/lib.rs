@@ -51,7 +51,7 @@ mod waits;
 pub use account::source_of;
 pub use clock::Clock;
 pub use fleet::is_held_back;
-pub use handle::{Callers, Command, Handle, Inbox, Purpose, channel};
+pub use handle::{Command, Handle, Inbox, Invitation, Purpose, channel};
 pub use server::{Capacity, Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};
 pub use vitals::Vitals;

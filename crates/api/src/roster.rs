@@ -72,7 +72,7 @@ pub(crate) async fn submit(
             let advice = "this node is not under that restart: first run `stillframe roster begin` at each site";
             return Err(conflict(advice));
         }
-        let next = follow(current, signed.clone()).await?;
+        let next = Arc::new(follow(current, signed.clone()).await?);
         check_version(&next).map_err(conflict)?;
         presence::check_moves(&app, &next, deadline).await?;
         presence::check_public(&app, &next, deadline).await?;

@@ -172,8 +172,12 @@ fn serve<P: Machine + Send>(
     let arrival = Some(Arrival::after(site.voted_round()));
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
-    let wakers = [wakes_reader.clone(), wakes_rounds.clone()];
-    transport.set_door(gateway.spawn(clock, wakers, inbox.callers().clone())?);
+    let door = gateway.spawn(
+        clock,
+        [wakes_reader.clone(), wakes_rounds.clone()],
+        handle.invitation().clone(),
+    );
+    transport.set_door(door?);
     let (to_driver, from_reads) = crossing(me, wakes_rounds.clone());
     let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
     let scans = reader.map(|reader| {

@@ -21,5 +21,8 @@ def case() -> Verdict:
     done = roster("submit", "--timeout-ms", 60000, at=first)
     is_refused = "answers a call" in done.stderr
     if not is_refused:
-        reach(lambda: roster("submit", "--timeout-ms", 60000, at=first).returncode == 0, "it is taken")
+        reach(
+            lambda: roster("submit", "--timeout-ms", 60000, at=first).returncode == 0,
+            "it is taken",
+        )
     return is_refused, f"submit said: {done.stdout}{done.stderr}"

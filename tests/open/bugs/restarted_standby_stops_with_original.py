@@ -28,4 +28,6 @@ def case() -> Verdict:
         start([standby])
     MIDDLE.filter("delete table ip cut")
     reach(lambda: not original.runs(), "the original stops")
-    return bool(within(5, lambda: not standby.runs())), f"the standby runs: {standby.runs()}"
+    return bool(
+        within(5, lambda: not standby.runs())
+    ), f"the standby runs: {standby.runs()}"

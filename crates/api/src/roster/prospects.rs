@@ -2,6 +2,7 @@
 //!
 //! A roster that has closed never opens again, so the next must be able to start at once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -24,7 +25,7 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// so one counts only once it has answered a question of this call. One that hears nothing may still send.
 pub(super) async fn await_quorum(
     app: &App,
-    next: &Roster,
+    next: &Arc<Roster>,
     deadline: Instant,
 ) -> Result<(), Failure> {
     let refuse = |code, message| Failure::new(StatusCode::SERVICE_UNAVAILABLE, code, message);
@@ -85,10 +86,11 @@ pub(super) async fn await_quorum(
 }
 
 /// A pair needs both, and one may be new (H4). Says whether that one has called, or takes a call.
-async fn meets_partner(app: &App, next: &Roster, deadline: Instant) -> bool {
+async fn meets_partner(app: &App, next: &Arc<Roster>, deadline: Instant) -> bool {
     let partner = next.voters().iter().find(|slot| !next.staying().contains(*slot));
     let Some(slot) = partner.filter(|_| next.voters().len() == 2) else { return false };
     let member = &next.listing().members[usize::from(slot)];
+    app.handle.invitation().make(member.keys.signing, next.clone());
     app.handle.was_called_by(&member.keys.signing)
         || timeout_at(deadline, app.handle.reaches(member.clone())).await == Ok(true)
 }
@@ -118,7 +120,8 @@ fn lack(
     let may_muster = |roster: &Roster, it: &Members| it.len() >= roster.muster_size(it, view);
 
     if running < needed && is_pair {
-        Some("a pair needs both its sites, and one is not running or cannot be reached".into())
+        Some("a pair needs both its sites, and one is not running or cannot be reached. One that has \
+             run `join` starts within 20 s from now: submit again then, or see its log".into())
     } else if running < needed {
         Some(format!(
             "it takes {needed} of the members that stay, and {running} of them are running"

@@ -60,6 +60,7 @@ pub(crate) struct Desk {
     pub hidden_voters: usize,
     pub is_flooded: bool,
     /// From a site that has been retired: the roster that does without it, and a certificate of that.
+    /// From any other: its own roster, and the hand-over that stands in until that has a certificate.
     pub later: Option<(Arc<Roster>, Certificate)>,
     pub(super) awaits_view: bool,
     pub(super) waker: Option<Waker>,

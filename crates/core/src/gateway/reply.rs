@@ -71,7 +71,9 @@ impl Stock {
     /// What brings a guest from the roster with that number to the newest (G4).
     pub fn news_since(&self, number: u32) -> Vec<ToGuest> {
         let changes = self.newest().changes().iter().skip(number as usize);
-        let certificate = self.later.as_ref().map_or(&self.snapshot.certificate, |it| &it.1);
+        let is_proven = self.is_certified() && self.newest().number() == self.roster.number();
+        let shown = self.later.as_ref().filter(|_| !is_proven);
+        let certificate = shown.map_or(&self.snapshot.certificate, |it| &it.1);
         let in_force = ToGuest::InForce(certificate.clone().into());
         changes.map(|it| ToGuest::Change(it.clone().into())).chain([in_force]).collect()
     }

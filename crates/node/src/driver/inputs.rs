@@ -119,7 +119,7 @@ impl<P: Machine> Driver<P> {
             && roster.voters().len() <= 2
             && !roster.has_ever_listed(&key)
         {
-            self.requests.inbox.callers().note(key);
+            self.requests.inbox.note_caller(key);
         }
         self.core.handle_message(self.clock.now(), self.config.me, note.into());
     }

@@ -43,7 +43,7 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
     if !folder.joining().exists() {
         return Ok(true);
     }
-    let (keys, (listed, fate)) =
+    let (keys, (mut listed, mut fate)) =
         (keys::read_secret(&folder.secret_key())?, read_roster_and_fate(&folder.roster())?);
     let key = keys.public().signing;
     if !lists(&listed, &key) {
@@ -65,10 +65,14 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         })?;
         runtime.shutdown_background();
         let Some((roster, certificate)) = admitted else { return Ok(false) };
-        let fate = Fate { certificate: certificate.or(fate.certificate), ..Fate::default() };
+        fate = Fate { certificate: certificate.or(fate.certificate), ..Fate::default() };
         replace_roster(&folder.roster(), &roster, &fate)?;
+        listed = roster;
     }
-    std::fs::remove_file(folder.joining())?;
+    // A site that has started ahead waits again if it is given the file that withdraws its change.
+    if lists(&listed.earlier(fate.in_force()).unwrap_or(listed), &key) {
+        std::fs::remove_file(folder.joining())?;
+    }
     Ok(true)
 }
 
@@ -86,8 +90,8 @@ async fn feed_watchdog() {
 
 /// Returns the roster that lists `key`, with its certificate if it has one yet.
 ///
-/// It may be unable to make one without this site. A correct voter shows only a roster that it has
-/// entered, on a hand-over or a certificate, so the word of more than f will do as well (H9).
+/// It may be unable to make one without this site, so the hand-over to it will do as well (H9). So will
+/// the word of more than f voters of the roster before it, which is how a pair invites its new site (H4).
 async fn knock_until_listed(
     known: &Roster,
     key: &SigningKey,
@@ -123,22 +127,26 @@ async fn knock_until_listed(
             // The fleet may be waiting for this site.
             doors.hurry();
         }
-        let voters = known.voters().iter().flat_map(|id| known.keys(id));
+        let last = roster.previous().unwrap_or(known);
+        let voters = last.voters().iter().flat_map(|id| last.keys(id));
         let witnesses = voters.filter(|it| shown.get(&it.signing) == Some(&roster.digest()));
-        if certificate.is_some() || witnesses.count() > known.faults() {
-            return (roster, certificate);
+        let is_borne_out = witnesses.count() > last.faults();
+        if certificate.proves(&roster) {
+            return (roster, Some(certificate));
+        } else if is_borne_out || certificate.is_hand_over_to(&roster) {
+            return (roster, None);
         }
     }
 }
 
-/// The roster that `voter` says it is under, if it will say, and any certificate that proves it.
+/// The roster that `voter` says it is under, if it will say, and what it offers as proof.
 /// If it answers at all, `under` gets the number that it names, or else 0.
 async fn ask(
     known: &Roster,
     voter: Member,
     (tls, routes): Way<'_>,
     under: &mut Option<u32>,
-) -> Option<(Roster, Option<Certificate>)> {
+) -> Option<(Roster, Certificate)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let dialler = Dialler {
         tls: tls.clone(),
@@ -168,11 +176,9 @@ async fn ask(
             Arrival::Closed => return None,
         };
         match message {
+            ToGuest::Change(change) if change.change.number <= known.number() => {}
             ToGuest::Change(change) => roster = roster.follow(&[*change]).ok()?,
-            ToGuest::InForce(certificate) => {
-                let proof = certificate.proves(&roster).then_some(*certificate);
-                return Some((roster, proof));
-            }
+            ToGuest::InForce(certificate) => return Some((roster, *certificate)),
             ToGuest::Unlisted(number) => {
                 *under = Some(number);
                 return None;

@@ -16,10 +16,11 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use stillframe_api::{Callers, Clock};
+use stillframe_api::{Clock, Invitation};
 use stillframe_config::Config;
+use stillframe_core::lattice::Certificate;
 use stillframe_core::message::guest::{ToGateway, ToGuest};
-use stillframe_core::{Gateway, GatewayOutput, SeatId, Site};
+use stillframe_core::{Gateway, GatewayOutput, Roster, SeatId, Site};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::sleep;
@@ -106,12 +107,12 @@ impl GatewayThread {
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
-    pub fn spawn(self, clock: Clock, wakers: [Waker; 2], callers: Callers) -> Result<Door> {
+    pub fn spawn(self, clock: Clock, wakers: [Waker; 2], invitation: Invitation) -> Result<Door> {
         let (door, sockets) = mpsc::channel(self.door_sockets());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("gateway".into()).spawn(move || {
             lower_priority(self.nice);
-            LocalSet::new().block_on(&runtime, self.run(clock, wakers, callers, sockets));
+            LocalSet::new().block_on(&runtime, self.run(clock, wakers, invitation, sockets));
         })?;
         Ok(door)
     }
@@ -120,7 +121,7 @@ impl GatewayThread {
         self,
         clock: Clock,
         [reader, site]: [Waker; 2],
-        callers: Callers,
+        invitation: Invitation,
         mut sockets: mpsc::Receiver<std::net::TcpStream>,
     ) {
         let sockets_max = self.files.seats + self.files.porch - self.door_sockets();
@@ -129,7 +130,7 @@ impl GatewayThread {
         let hall = Rc::new(Hall::new(Porch::new(tls, files.porch), events, metrics));
         // A task holds its socket for a moment longer than its seat, or its place in the porch.
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
-        let (mut last_seat, mut news) = (0, Vec::new());
+        let (mut last_seat, mut invited, mut news) = (0, None, Vec::new());
         loop {
             tokio::select! {
                 socket = sockets.recv(), if tasks.len() < sockets_max => {
@@ -147,8 +148,12 @@ impl GatewayThread {
             for (seat, event) in news.drain(..) {
                 match event {
                     Event::Seated(key, connection) => {
-                        // A site that waits to join can be seen in no other way.
-                        callers.note(key);
+                        if let Some(next) = invitation.roster_for(&key) {
+                            invite(&connection, &next);
+                            invited.replace(seat).and_then(|last| seats.remove(&last));
+                            seats.insert(seat, connection);
+                            continue;
+                        }
                         seats.insert(seat, connection);
                         gateway.handle_seat(now, seat, key);
                         set_payer(&seats, seat, &gateway);
@@ -197,6 +202,14 @@ impl GatewayThread {
             hall.metrics.guests.set(gateway.seats() as i64);
             hall.effort.pay(before);
         }
+    }
+}
+
+/// Shows a roster that is not in force. Nothing is read from that seat, so it gets all the changes.
+fn invite(seat: &Seat, next: &Roster) {
+    let changes = next.changes().iter().map(|it| ToGuest::Change(it.clone().into()));
+    for message in changes.chain([ToGuest::InForce(Certificate::genesis(next).into())]) {
+        seat.outbox.send((message, 0)).ok();
     }
 }
 
