@@ -31,10 +31,10 @@ A first try went by how long values had waited in the core. A model tester showe
 A light site had neither sign, so it saw the same as after a plain start with no line, where the update must be saved.
 
 **Fix.** It notes each seq that it signs in `data/last-seq`, with no sync. If its first scan shows a value above that, it drops what waits, by the same code as a voter.
-A light spare does not wait before it writes, so this holds at any age if the note must be whole, which is when this very file was written in this boot. Any other note counts only after 3 s, or every new spare would fail its first updates.
+A spare [waits 3 s](light-copies-lose-their-key.md) only if its own note is behind, so this holds at any age if the note must be whole, which is when this very file was written in this boot. Any other note counts only after 3 s, or every new spare would fail its first updates.
 
 **Tests.** `early_update_replaces_light_spares`, `only_a_note_that_must_be_whole_fails_the_updates_of_a_young_process`.
 
 **Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504.
 
-**Left.** Those 3 s, and a voter whose peers have all restarted since they met its standby. The two updates overlap in time, so scans stay linearizable.
+**Left.** A spare that need not wait, and saves within those 3 s. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.

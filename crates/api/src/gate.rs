@@ -17,7 +17,7 @@ use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Body, Round, Seq, has_seq};
-use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell};
+use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
@@ -66,6 +66,8 @@ pub(crate) struct Gate {
     gap_ended: Notify,
     /// Set once a [barrier](Body::barrier) has been saved.
     barrier: OnceCell<()>,
+    /// At a light site, the view that acknowledged the last update.
+    pub saved: watch::Sender<Option<Arc<Snapshot>>>,
 }
 
 #[derive(Default)]
@@ -132,9 +134,9 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (fences, stamps, queued, inherited, gap_ended, barrier) = Default::default();
+        let (fences, stamps, queued, inherited, gap_ended, barrier, saved) = Default::default();
         let tickets = Tickets::new(handle.clone());
-        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended, barrier }
+        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended, barrier, saved }
     }
 
     async fn stamps(&self) -> MutexGuard<'_, Stamps> {
@@ -458,6 +460,9 @@ impl Passed<'_> {
         let mut saved = gate.handle.during(run, pending.answer()).await?;
         unsaved.values.take();
         gate.note_fresh(&saved.snapshot);
+        if gate.handle.is_guest() {
+            gate.saved.send_replace(Some(saved.snapshot.clone()));
+        }
         if let Some(fence) = fence {
             fence.saved();
         }

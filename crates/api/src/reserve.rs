@@ -290,10 +290,14 @@ impl<'a> Visit<'a> {
         let contest = patience::contest(&roster, pool_in(&roster, pool)?, asked.elapsed());
         handle.check_limits(0, limit).await?;
         let scanned = fresh.snapshot.clone();
-        let clerk = app
-            .reservations
-            .clerk
-            .get_or_init(|| Clerk::start(handle.clone(), fresh, app.reservations.receipts.clone()));
+        let clerk = app.reservations.clerk.get_or_init(|| {
+            Clerk::start(
+                handle.clone(),
+                fresh,
+                app.reservations.receipts.clone(),
+                app.gate.saved.subscribe(),
+            )
+        });
         let answer = async {
             let mut call = clerk.call(name, request, scanned).await;
             let hurried = async {

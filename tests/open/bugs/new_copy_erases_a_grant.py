@@ -40,6 +40,8 @@ def case() -> Verdict:
     start(sites)
     reach(lambda: is_granted(old, 1), "the old copy sells")
     start([new])
+    # A new copy writes nothing for so long.
+    time.sleep(3)
     background(keep_writing, voter)
     delay(far, DELAY_MS)
     with ThreadPoolExecutor() as threads:

@@ -58,6 +58,8 @@ def case() -> Verdict:
         time.sleep(1)
         was_shown = deliver()
         drop(new)
+        while not opening.done():
+            was_shown |= value(voter.view(), 2) == LATE
     need(was_shown or opening.result()[0] == 200, "the opening is saved")
     is_undone = was_shown and value(voter.view(), 2) == EARLY
     return (

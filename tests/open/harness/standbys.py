@@ -8,7 +8,7 @@ from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach
 
 
-def early_update(is_light: bool) -> Verdict:
+def early_update(is_light: bool, peers_restart: bool = False) -> Verdict:
     """Site 3 gets an update before it has ever caught up, and its standby then saves another."""
     *lines, spare = (Line(it) for it in range(5))
     sites = on_lines(lines[:3], light=lines[3:]) if is_light else on_lines(lines)
@@ -27,6 +27,10 @@ def early_update(is_light: bool) -> Verdict:
             standby.start()
             standby.save(b"later")
             standby.kill()
+        if peers_restart:
+            for peer in sites[:3]:
+                peer.kill()
+            start(sites[:3])
         original.host.drop()
     shown = value(sites[0].view(), 3)
     is_wrong = shown != (b"early" if CONTROL else b"later")

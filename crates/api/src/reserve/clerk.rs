@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
-use stillframe_core::Snapshot;
+use stillframe_core::lattice::{Body, seq_of};
 use stillframe_core::roster::number_at;
+use stillframe_core::{NodeId, Snapshot};
 use stillframe_reserve::{CallId, Desk, Edition, Haste, Name, Outcome, Request, Seen};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::patience::{self, Patience};
 use super::receipts::Receipts;
@@ -40,8 +41,16 @@ impl Sight {
         handle.evidence_for(&snapshot).iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
         Some(Self { snapshot, seen })
     }
+
+    /// C8: whether `later` has the site's claims again, in an entry that it signed after this view.
+    fn is_saved_again_in(&self, later: &Snapshot, slot: NodeId) -> bool {
+        let [(_, first), (seq, second)] = [&*self.snapshot, later].map(|it| it.newest(slot));
+        seq > seq_of(self.snapshot.round()) && Body::of(first).claims == Body::of(second).claims
+    }
 }
 
+/// The views that acknowledge a light site's updates.
+type Updates = watch::Receiver<Option<Arc<Snapshot>>>;
 type Answer = (Outcome, Arc<Sight>);
 
 enum Letter {
@@ -61,11 +70,16 @@ pub(super) struct Clerk {
 
 impl Clerk {
     /// `fresh` is a scan.
-    pub(super) fn start(handle: Handle, fresh: Sight, receipts: Arc<Receipts>) -> Self {
+    pub(super) fn start(
+        handle: Handle,
+        fresh: Sight,
+        receipts: Arc<Receipts>,
+        updates: Updates,
+    ) -> Self {
         let (letters, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(
-            async move { handle.while_member(run(&handle, fresh, &receipts, inbox)).await },
-        );
+        tokio::spawn(async move {
+            handle.while_member(run(&handle, fresh, &receipts, updates, inbox)).await
+        });
         Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
     }
 
@@ -129,6 +143,7 @@ async fn run(
     handle: &Handle,
     fresh: Sight,
     receipts: &Receipts,
+    mut updates: Updates,
     mut inbox: mpsc::UnboundedReceiver<(CallId, Name, Letter)>,
 ) -> Result<(), Stopped> {
     let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
@@ -148,6 +163,7 @@ async fn run(
                 writes.pop_front();
             }
             Ok(()) = newest.changed(), if !replies.is_empty() => {}
+            Ok(()) = updates.changed(), if !answers.is_empty() => {}
         }
         for (call, name, letter) in letters.drain(..) {
             match letter {
@@ -192,7 +208,12 @@ async fn run(
             let after = if waits { desk.write_again() } else { 0 };
             answers.insert(call, (after, (outcome, sight.clone())));
         }
-        for (call, (_, answer)) in answers.extract_if(|_, (after, _)| *after <= saved) {
+        // An update that was waiting is signed before the desk's next write, and serves as well.
+        let update = updates.borrow_and_update().clone();
+        let is_due = |_: &_, (after, (_, sight)): &mut (Edition, Answer)| {
+            *after <= saved || update.iter().any(|it| sight.is_saved_again_in(it, handle.slot()))
+        };
+        for (call, (_, answer)) in answers.extract_if(is_due) {
             replies.remove(&call).map(|(reply, ..)| reply.send(answer));
         }
         // The call was admitted on the wait for one entry.

@@ -6,7 +6,7 @@ use stillframe_api::Command;
 use stillframe_client::FloorKeeping;
 use stillframe_client::pools::Claim;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::lattice::Body;
+use stillframe_core::lattice::{Body, Round, seq_of};
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{GuestEdit, Limits};
 use stillframe_core::{Roster, Snapshot};
@@ -66,8 +66,14 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
     }
 }
 
-/// Whether the site in that slot tells of a grant, if only so many of its entries are saved.
-async fn is_granted_on(slot: u16, mut entries: usize, timeout_ms: u32) -> bool {
+/// Whether the site in that slot tells of a grant, if only so many of its entries are saved. An `update`
+/// follows them, which was signed so many rounds after the last was shown.
+async fn is_granted_on(
+    slot: u16,
+    mut entries: usize,
+    update: Option<Round>,
+    timeout_ms: u32,
+) -> bool {
     let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
     let first =
         Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
@@ -80,6 +86,7 @@ async fn is_granted_on(slot: u16, mut entries: usize, timeout_ms: u32) -> bool {
     let head = format!("POST /v1/reserve?timeout_ms={timeout_ms}");
     let body = br#"{"pool": "line", "period": 1, "amount": 1}"#;
     let call = crate::fixture::ask(node.address, &head, body);
+    let mut publisher = None;
     let driver = async {
         loop {
             match node.inbox.recv().await.unwrap() {
@@ -91,6 +98,16 @@ async fn is_granted_on(slot: u16, mut entries: usize, timeout_ms: u32) -> bool {
                     let body = Body { claims: &Body::of(&value).claims[4..], ..Body::of(b"") };
                     (view, entries) = (after(&view, [(slot.into(), body.encode())]), entries - 1);
                     node.inbox.updated(request, view.round(), false, view.clone());
+                }
+                Command::Update { request, value } if value == "value" => {
+                    let seq = seq_of(view.round() + update.unwrap());
+                    let mut later = after(&view, []);
+                    Arc::make_mut(&mut later).view.0[usize::from(slot)].seq = seq;
+                    node.inbox.updated(request, seq, false, later);
+                }
+                Command::Update { .. } if update.is_some() && publisher.is_none() => {
+                    publisher =
+                        Some(crate::fixture::send(node.address, "PUT /v1/slot", b"value").await);
                 }
                 Command::Status { request } => node.inbox.status(request, healthy()),
                 _ => {}
@@ -105,7 +122,13 @@ async fn is_granted_on(slot: u16, mut entries: usize, timeout_ms: u32) -> bool {
 
 #[tokio::test]
 async fn a_grant_takes_one_saved_entry_at_a_voter_and_two_at_a_light_site() {
-    assert!(is_granted_on(0, 1, 30_000).await);
-    assert!(!is_granted_on(4, 1, 500).await);
-    assert!(is_granted_on(4, 2, 30_000).await);
+    assert!(is_granted_on(0, 1, None, 30_000).await);
+    assert!(!is_granted_on(4, 1, None, 500).await);
+    assert!(is_granted_on(4, 2, None, 30_000).await);
+}
+
+#[tokio::test]
+async fn an_update_serves_as_the_second_entry_if_it_was_signed_after_the_first_was_shown() {
+    assert!(is_granted_on(4, 1, Some(1), 30_000).await);
+    assert!(!is_granted_on(4, 1, Some(0), 500).await);
 }

@@ -44,10 +44,14 @@ impl Arrival {
         }
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.shown_seq > self.stored_seq
+    }
+
     /// The updates to drop, if a standby may have written in the life of a process of that `age`. The
     /// server may hold more.
     pub fn overtaken(self, age: Time) -> Option<BTreeSet<RequestId>> {
-        (age > self.youth && self.shown_seq > self.stored_seq).then_some(self.values)
+        (age > self.youth && self.is_behind()).then_some(self.values)
     }
 }
 

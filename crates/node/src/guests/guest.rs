@@ -22,13 +22,14 @@ use tokio::task::{LocalSet, spawn_local};
 use super::last_seq::LastSeq;
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
+use super::start::Start;
 use crate::daemon::{PARTING, listen};
 use crate::evidence;
 use crate::files::Shares;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
-use crate::{clients, driver, roster_file};
+use crate::{clients, roster_file};
 
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
@@ -91,7 +92,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         config,
         unsaved: None,
         last_seq,
-        arrival,
+        start: arrival.map(Start::new),
     };
     let (stop, stopped) = oneshot::channel();
     let serve = move || {
@@ -145,8 +146,7 @@ struct Driver {
     /// A roster that the folder has not taken. It is tried again with each report.
     unsaved: Option<(Arc<Roster>, Certificate)>,
     last_seq: Option<LastSeq>,
-    /// A light site has this until its first scan.
-    arrival: Option<driver::Arrival>,
+    start: Option<Start>,
 }
 
 impl Driver {
@@ -161,7 +161,8 @@ impl Driver {
             while let Some(output) = self.core.poll_output() {
                 self.carry_out(output)?;
             }
-            let deadline = self.core.deadline().min(status_at);
+            let start_at = self.start.as_ref().map_or(Time::MAX, |it| it.ends_at);
+            let deadline = self.core.deadline().min(status_at).min(start_at);
             tokio::select! {
                 command = self.inbox.recv() => match command {
                     Some(command) => self.take(command),
@@ -181,18 +182,23 @@ impl Driver {
 
     /// R19: drops what has waited for the first scan, if that shows a spare's value.
     fn arrive(&mut self) {
-        let Some((round, seq)) = self.core.scanned_seq() else { return };
-        let Some(mut arrival) = self.arrival.take() else { return };
-        arrival.shown_seq = seq;
-        if let Some(overtaken) = arrival.overtaken(self.clock.now()) {
+        let now = self.clock.now();
+        if let Some((start, (round, seq))) = self.start.as_mut().zip(self.core.scanned_seq())
+            && start.handle_scan(seq, now)
+        {
             self.inbox.displaced(round);
-            overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
         }
-        self.last_seq.iter().for_each(|note| note.set(seq));
+        if let Some(start) = self.start.take_if(|it| it.ends_at <= now) {
+            start.updates.into_iter().for_each(|update| self.take(update));
+        }
     }
 
     fn take(&mut self, command: Command) {
-        self.arrival.iter_mut().for_each(|it| it.note(&command));
+        let command = match &mut self.start {
+            Some(start) => start.sift(command),
+            None => Some(command),
+        };
+        let Some(command) = command else { return };
         if let Command::Update { request, .. }
         | Command::Scan { request }
         | Command::Choose { request, purpose: Purpose::Scan, .. } = command

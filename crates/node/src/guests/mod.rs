@@ -11,6 +11,7 @@ mod guest;
 mod last_seq;
 mod link;
 mod routes;
+mod start;
 
 pub use self::admission::await_admission;
 pub use gateway::{Door, GatewayThread, Meddler};

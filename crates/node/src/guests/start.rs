@@ -1,0 +1,63 @@
+//! Keeps a light site's first updates back until it knows whether another copy has written (R19).
+
+use stillframe_api::Command;
+use stillframe_core::lattice::Seq;
+use stillframe_core::{RequestId, Time};
+
+use crate::driver::Arrival;
+use crate::transport::PROBATION;
+
+pub(super) struct Start {
+    /// It lasts until the first scan.
+    arrival: Option<Arrival>,
+    pub updates: Vec<Command>,
+    /// The process's age when they may go to the core.
+    pub ends_at: Time,
+}
+
+impl Start {
+    pub fn new(arrival: Arrival) -> Self {
+        Self { arrival: Some(arrival), updates: Vec::new(), ends_at: Time::MAX }
+    }
+
+    /// Keeps an update, and returns any other command.
+    pub fn sift(&mut self, command: Command) -> Option<Command> {
+        self.arrival.iter_mut().for_each(|it| it.note(&command));
+        match command {
+            Command::Update { .. } => {
+                self.updates.push(command);
+                return None;
+            }
+            Command::Cancel { request } => self.drop_if(|it| it == request),
+            _ => {}
+        }
+        Some(command)
+    }
+
+    /// Takes the `seq` of the slot's value in a scan. Says whether that has overtaken the waiting values.
+    pub fn handle_scan(&mut self, seq: Seq, age: Time) -> bool {
+        let Some(mut arrival) = self.arrival.take() else { return false };
+        arrival.shown_seq = seq;
+        // That copy may still run. It must have time to show itself, or both could sign one seq.
+        self.ends_at = if arrival.is_behind() { PROBATION } else { Time::ZERO };
+        arrival.overtaken(age).map(|values| self.drop_if(|it| values.contains(&it))).is_some()
+    }
+
+    fn drop_if(&mut self, is_gone: impl Fn(RequestId) -> bool) {
+        self.updates
+            .retain(|it| !matches!(it, Command::Update { request, .. } if is_gone(*request)));
+    }
+}
+
+#[test]
+fn only_a_site_whose_slot_another_copy_has_written_waits_for_that_copy() {
+    for (shown, wait) in [(10, Time::ZERO), (12, PROBATION)] {
+        let mut start = Start::new(Arrival::new(10, PROBATION));
+        for request in [1, 2] {
+            assert!(start.sift(Command::Update { request, value: "v".into() }).is_none());
+        }
+        assert!(start.sift(Command::Cancel { request: 1 }).is_some());
+        assert!(!start.handle_scan(shown, Time::ZERO));
+        assert_eq!((start.ends_at, start.updates.len()), (wait, 1));
+    }
+}

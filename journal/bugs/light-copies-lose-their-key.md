@@ -1,0 +1,15 @@
+# A light site's copy started beside it, and the key was marked for good
+
+**Found by** a model tester.
+
+**How it showed.** Both had a publisher. In 4 of 13 starts they signed one seq, and both stopped.
+
+**Cause.** The copy signed two rounds after its first scan, and took the original's entries until then for late ones.
+
+**Fix.** If its first scan shows a value above [the seq that its folder has noted](late-update-undoes-standbys.md#at-a-light-site), a light site signs nothing until it is 3 s old, like a voter that has moved. The poll before its first entry then shows a copy that still writes, and it stops.
+
+**Test.** `only_a_site_whose_slot_another_copy_has_written_waits_for_that_copy`.
+
+**Cost.** The first update of a spare waits up to 3 s. So does that of a site with a new or read-only folder, and often after a power cut.
+
+**Left.** Copies that both run, and then begin to write at one moment, can still sign one seq. So can an original that writes less often than every 3 s.
