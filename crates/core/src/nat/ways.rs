@@ -96,6 +96,8 @@ struct Way {
     quickest: Option<Duration>,
     /// For small messages: when its last echo came, and how long that took.
     latest: Option<(Time, Duration)>,
+    /// See [`LATENESS_LAPSES`].
+    lateness: Duration,
     /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
     trip: Option<(Time, Duration)>,
     /// Whether its relay's last letters all came, and in good time.
@@ -110,8 +112,10 @@ struct Way {
     /// When to take the next step of a search, or to retry, and how many there have been.
     step_at: Time,
     steps: u32,
-    /// A way by which the peer has just been heard.
+    /// A way by which the peer, or another that was lost with it, has just been heard.
     hint: Option<NodeId>,
+    /// Whether its present search has tried a relay that ended another's.
+    has_followed: bool,
     /// The relay that was last probed because it would be tried first.
     retried: Option<NodeId>,
     losses: Budget,
@@ -160,7 +164,7 @@ impl Way {
             (self.unaccounted, self.losses) = (self.next, Budget::default());
             (self.latest, self.trip, self.races, self.is_served) = (None, None, 0, false);
         }
-        (self.retried, self.set_at) = (None, now);
+        (self.retried, self.set_at, self.has_followed) = (None, now, false);
         let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
         (self.state, self.awaited_since, self.step_at, self.steps) = (state, None, now + wait, 0);
     }
@@ -187,8 +191,7 @@ pub(super) struct Ways {
     /// See [`SPARE_STEPS_SAVED`].
     new_spare_steps: Budget,
     spare_steps: Budget,
-    lateness: Duration,
-    /// That of the reviews.
+    /// How late the reviews are.
     own_lateness: Lateness,
     /// Whether a review is needed, and whether one was after the last.
     is_busy: bool,
@@ -318,7 +321,7 @@ impl Ways {
                 way.races = 0;
             } else if !way.is_lost() {
                 // A race that has found nothing so far suggests that all ways are slow.
-                let wait = self.lateness * u32::from(way.races >= DIRECT_EVERY);
+                let wait = way.lateness * u32::from(way.races >= DIRECT_EVERY);
                 way.step_at = way.step_at.min(now + wait);
             }
         }
@@ -367,7 +370,21 @@ impl Ways {
         if !is_bulk && (relay != left || was_lost) {
             self.note_found(now, peer, relay);
         }
+        if let Some(relay) = relay.filter(|_| was_lost && left.is_none() && self.needs_lost(cx)) {
+            self.follow(now, relay);
+        }
         held
+    }
+
+    /// A relay that reaches one member across a cut most likely reaches the rest. So each search for a direct way's
+    /// replacement tries one such relay at once, and does not wait for its turn among hundreds.
+    fn follow(&mut self, now: Time, relay: NodeId) {
+        for (id, way) in &mut self.ways {
+            let is_cut = !id.1 && way.is_lost() && way.relay.is_none() && way.is_in_use(now);
+            if is_cut && !std::mem::replace(&mut way.has_followed, true) {
+                way.hint.get_or_insert(relay);
+            }
+        }
     }
 
     /// Small messages have found a way to `peer`. Bulk follows them, and searches have a new relay to try.
@@ -404,8 +421,9 @@ impl Ways {
 
     /// Whether `peer`'s direct way is half way to being lost.
     fn is_silent(&self, now: Time, peer: NodeId) -> bool {
-        let since = self.ways.get(&(peer, false)).and_then(|way| way.awaited_since);
-        since.is_some_and(|since| since + PATIENCE / 2 + self.lateness <= now)
+        self.ways.get(&(peer, false)).is_some_and(|way| {
+            way.awaited_since.is_some_and(|since| since + PATIENCE / 2 + way.lateness <= now)
+        })
     }
 
     /// Relays may die together. So while one in use is silent, those that would follow it are checked too.
@@ -415,7 +433,7 @@ impl Ways {
         );
         // The transport takes a second to doubt a relay itself, and its ways show that sooner.
         let is_answered =
-            |way: &&Way| way.latest.is_some_and(|(at, _)| now < at + PATIENCE / 2 + self.lateness);
+            |way: &&Way| way.latest.is_some_and(|(at, _)| now < at + PATIENCE / 2 + way.lateness);
         let answering =
             Members::from_iter(self.ways.values().filter(is_answered).flat_map(|way| way.relay));
         let is_doubted = |(id, way): (&WayId, &Way)| {
@@ -486,7 +504,7 @@ impl Ways {
         (self.is_busy && cx.is_due(self.review_at)).then_some(())?;
         let (now, mut probes) = (cx.now, Vec::new());
         self.own_lateness.note_timer((now - self.review_at) * self.was_busy.into());
-        self.lateness = self.lateness(now);
+        self.measure_lateness(now, cx.roster.faults());
         let cut_off = self.notice_losses(now);
         let is_relay = |id: &NodeId| !self.hidden.is_empty() && !self.hidden.contains(*id);
         self.lost_relays.extend(cut_off.iter().filter(is_relay));
@@ -503,13 +521,21 @@ impl Ways {
         Some(probes)
     }
 
-    fn lateness(&self, now: Time) -> Duration {
-        let latest = self.ways.values().filter_map(|way| way.latest);
-        let recent = latest.filter(|(at, _)| now < *at + LATENESS_LAPSES);
-        let mut trips = Vec::from_iter(recent.map(|(_, took)| took));
+    /// Few ways may be probed, and all of them liars'. So a way takes on others' lateness only if over f show it.
+    fn measure_lateness(&mut self, now: Time, faults: usize) {
+        let recent =
+            |way: &Way| way.latest.filter(|(at, _)| now < *at + LATENESS_LAPSES).map(|it| it.1);
+        let mut trips = Vec::from_iter(self.ways.values().filter_map(recent));
         trips.sort();
         let median = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        (median * 2).max(self.own_lateness.level() * 16).min(LATENESS_MAX)
+        let borne_out = trips.iter().nth_back(faults).copied().unwrap_or_default();
+        // Bulk follows the peer's way for small messages, which comes just before it.
+        let mut last = None;
+        for (&(peer, _), way) in &mut self.ways {
+            last = recent(way).map(|took| (peer, took)).or(last).filter(|it| it.0 == peer);
+            let trip = median.min(borne_out.max(last.unwrap_or_default().1));
+            way.lateness = (trip * 2).max(self.own_lateness.level() * 16).min(LATENESS_MAX);
+        }
     }
 
     /// Returns the peers that can no longer be reached directly.
@@ -520,7 +546,7 @@ impl Ways {
                 way.held.clear();
             }
             let patience = PATIENCE * (1 + u32::from(is_bulk))
-                + way.quickest.unwrap_or_default().max(self.lateness);
+                + way.quickest.unwrap_or_default().max(way.lateness);
             if way.awaited_since.is_some_and(|since| since + patience <= now) {
                 way.set(now, way.relay, State::Lost { since: now });
                 cut_off.extend((!is_bulk && way.relay.is_none()).then_some(peer));
@@ -569,7 +595,7 @@ impl Ways {
             if !self.checks.try_spend(now, CHECK_COSTS, SAVED) {
                 return;
             }
-            way.check_at = now + CHECK_GAP + self.lateness;
+            way.check_at = now + CHECK_GAP + way.lateness;
             probes.extend(way.hint.take().map(|via| way.probe(now, life, id, via)));
             if is_owed(way) {
                 way.is_unchecked = false;
@@ -656,7 +682,7 @@ impl Ways {
             probes.extend(vias.map(|via| way.probe(now, life, id, via)));
             way.steps = way.steps.saturating_add(1);
             way.step_at =
-                now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX) + self.lateness;
+                now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX) + way.lateness;
         }
     }
 }

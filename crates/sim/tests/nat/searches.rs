@@ -1,5 +1,6 @@
 //! What it costs to search for dead members, among 600 routers. Member 0 writes to every other.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use stillframe_core::members::Members;
@@ -23,6 +24,12 @@ struct Routers {
     /// Those that member 0 reaches through a relay.
     indirect: Members,
     sent: usize,
+    /// Whether [`CUT`] writes to every other too, and those that it reaches through a relay.
+    does_reader_search: bool,
+    reader_indirect: Members,
+    /// These leave member 0's datagrams unanswered, and hold each echo back until the time beside it.
+    dawdlers: Members,
+    late: VecDeque<(Time, NodeId, Nat)>,
 }
 
 impl Routers {
@@ -45,18 +52,33 @@ impl Routers {
         !(self.dead.contains(to) || is_cut(from, to) || is_cut(to, from))
     }
 
-    /// Datagrams vouch for the paths that are open. Only member 0 searches.
+    /// Datagrams vouch for the paths that are open.
     fn step(&mut self) {
         self.now += ms(50);
-        for peer in Vec::from_iter((1..MEMBERS).filter(|peer| !self.is_open(0, *peer))) {
+        let is_unvouched = |peer: &NodeId| !self.is_open(0, *peer) || self.dawdlers.contains(*peer);
+        for peer in Vec::from_iter((1..MEMBERS).filter(is_unvouched)) {
             self.routers[0].handle_unvouched(self.now, peer, Lane::Control);
+        }
+        while let Some((_, from, nat)) = self.late.pop_front_if(|it| it.0 <= self.now) {
+            self.routers[0].handle_message(self.now, from, nat);
         }
         self.routers[0].advance(self.now);
         let mut woken = vec![0];
+        if self.does_reader_search {
+            for peer in Vec::from_iter((0..CUT).filter(|peer| !self.is_open(CUT, *peer))) {
+                self.routers[usize::from(CUT)].handle_unvouched(self.now, peer, Lane::Control);
+            }
+            self.routers[usize::from(CUT)].advance(self.now);
+            woken.push(CUT);
+        }
         while let Some(from) = woken.pop() {
             while let Some(errand) = self.routers[usize::from(from)].poll_errand() {
                 let (to, message) = match errand {
                     Errand::Send(to, message) => (to, message),
+                    Errand::Indirect(indirect) if from == CUT => {
+                        self.reader_indirect = indirect;
+                        continue;
+                    }
                     Errand::Indirect(indirect) => {
                         self.indirect = indirect;
                         continue;
@@ -66,6 +88,10 @@ impl Routers {
                 self.sent += to.len();
                 for to in Vec::from_iter(to.into_iter().filter(|to| self.is_open(from, *to))) {
                     let nat = Nat::of(message.clone()).unwrap();
+                    if self.dawdlers.contains(from) && matches!(nat, Nat::Echo(_)) {
+                        self.late.push_back((self.now + ms(2000), from, nat));
+                        continue;
+                    }
                     self.routers[usize::from(to)].handle_message(self.now, from, nat);
                     woken.push(to);
                 }
@@ -135,6 +161,27 @@ fn known_issue_one_that_few_relays_reach_waits_among_the_dead() {
     it.cut_from_reader = (0..MEMBERS).filter(|id| !(100..110).contains(id)).collect();
     it.run(60);
     assert!(it.indirect.contains(CUT), "the search took over a minute");
+}
+
+/// Unlike the writer, it has no quorum meanwhile.
+#[test]
+fn one_that_few_relays_reach_soon_finds_a_quorum_itself() {
+    let mut it = Routers { does_reader_search: true, ..Routers::new(150) };
+    it.cut_from_reader = (0..MEMBERS).filter(|id| !(100..110).contains(id)).collect();
+    while it.reader_indirect.len() < 400 && it.now < ms(60_000) {
+        it.step();
+    }
+    assert!(it.now < ms(5000) && it.indirect.contains(CUT), "{:?}", it.now);
+}
+
+#[test]
+fn liars_late_echoes_delay_no_search_for_another_member() {
+    let [usual, among_liars] = [0, 3].map(|liars| {
+        let mut it = Routers { dawdlers: (300..300 + liars).collect(), ..Routers::new(0) };
+        it.run(20);
+        it.time_to_reach(8)
+    });
+    assert!(among_liars <= usual + ms(100), "{among_liars:?} against {usual:?}");
 }
 
 #[test]
