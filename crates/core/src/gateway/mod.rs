@@ -8,6 +8,7 @@ mod desk;
 mod reply;
 mod sponsor;
 mod task;
+mod uptake;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use self::reply::Stock;
 pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
 pub(crate) use self::sponsor::Sponsor;
 use self::task::Task;
+use self::uptake::Uptake;
 use crate::context::Budget;
 use crate::crypto::Digest;
 use crate::grid::Grid;
@@ -48,6 +50,8 @@ const REFILL: Duration = SAVED.checked_div(10).expect("ten is not zero");
 const UNSENT_BYTES_MAX: usize = 48 << 10;
 /// What open asks and unsent answers may hold together. The last large answer may pass it.
 const HELD_BYTES_MAX: usize = 32 << 20;
+/// Asks and slow links count for at most this much of it, so that they cannot keep a quick link waiting.
+const LINGERING_BYTES_MAX: usize = 24 << 20;
 /// While memory is short, a link that takes nothing for this long is closed.
 const CLOGGED_AFTER: Duration = Duration::from_secs(1);
 /// A guest that has just connected or been answered is given this long for its next ask.
@@ -81,6 +85,7 @@ struct Seat {
     tasks: [Option<Task>; Errand::LANES + 1],
     unsent_bytes: usize,
     sent_at: Time,
+    uptake: Uptake,
     /// When it last had a turn at each of the budgets.
     turn_at: [Time; RATIONS],
 }
@@ -109,6 +114,11 @@ impl Seat {
     /// Its asks, and its answers until they have left the process.
     fn held_bytes(&self) -> usize {
         self.unsent_bytes + self.tasks.iter().flatten().map(Task::held_bytes).sum::<usize>()
+    }
+
+    /// The part of that which will not be freed soon.
+    fn lingering_bytes(&self) -> usize {
+        if self.uptake.slow_since.is_some() { self.held_bytes() } else { self.asked_bytes() }
     }
 }
 
@@ -150,6 +160,8 @@ pub struct Gateway {
     had: BTreeMap<NodeId, Duration>,
     /// What a busy one has had by now.
     fair: Duration,
+    /// By how much the asks and the slow links had passed their part when this turn began.
+    lingering_excess: usize,
     dues: Dues,
     /// The next slot whose key it is to derive, and when.
     preparing: (usize, Time),
@@ -174,6 +186,7 @@ impl Gateway {
             budgets,
             had,
             fair,
+            lingering_excess: 0,
             dues,
             preparing,
             outputs,
@@ -238,6 +251,7 @@ impl Gateway {
             tasks,
             unsent_bytes,
             sent_at: now,
+            uptake: Uptake::default(),
             turn_at: [now; RATIONS],
         };
         self.seats.insert(id, seat);
@@ -276,6 +290,7 @@ impl Gateway {
 
     pub fn handle_sent(&mut self, now: Time, id: SeatId, bytes: usize) {
         if let Some(seat) = self.seats.get_mut(&id) {
+            seat.uptake.note_sent(now.saturating_sub(seat.sent_at), bytes);
             (seat.unsent_bytes, seat.sent_at) = (seat.unsent_bytes - bytes, now);
         }
     }
@@ -284,6 +299,10 @@ impl Gateway {
     /// guests wait in their fair order here, and not all alike for the driver.
     pub fn handle_rest(&mut self, now: Time, rest: Duration) {
         self.budgets.iter_mut().for_each(|(it, _)| it.spend(now.saturating_sub(rest), rest));
+        // No link is to blame for that time.
+        for seat in self.seats.values_mut().filter(|it| it.unsent_bytes > 0) {
+            seat.sent_at = now.min(seat.sent_at + rest);
+        }
     }
 
     /// Does all the work that events, time and the site have made due.
@@ -314,9 +333,13 @@ impl Gateway {
         self.ration(now, Ration::Entries, &mut stock);
         self.publish_dues(now, &stock);
         self.make_room(now);
+        self.limit_slow_links(now);
         while self.ration(now, Ration::Bytes, &mut stock) {}
         while self.ration(now, Ration::BytesForRetired, &mut stock) {}
         self.stock = Some(stock);
+        if self.held_bytes() > LINGERING_BYTES_MAX {
+            self.deadline = self.deadline.min(now + CLOGGED_AFTER);
+        }
     }
 
     /// Thousands of guests' first polls would otherwise cost the read path half a second, just as load begins.
@@ -336,9 +359,13 @@ impl Gateway {
         self.seats.values().map(Seat::held_bytes).sum()
     }
 
+    fn lingering_bytes(&self) -> usize {
+        self.seats.values().map(Seat::lingering_bytes).sum()
+    }
+
     /// How much more the answers that are sent from this budget may hold.
     fn room(&self, ration: Ration) -> usize {
-        let room = HELD_BYTES_MAX.saturating_sub(self.held_bytes());
+        let room = (HELD_BYTES_MAX + self.lingering_excess).saturating_sub(self.held_bytes());
         let Ration::BytesForRetired = ration else { return room };
         let retired = self.seats.values().filter(|seat| seat.is_retired);
         let held = retired.map(|seat| seat.held_bytes() - seat.asked_bytes()).sum();
@@ -347,7 +374,7 @@ impl Gateway {
 
     /// Closes the seats that hold memory and do not use it, while that is short.
     fn make_room(&mut self, now: Time) {
-        if self.held_bytes() <= HELD_BYTES_MAX {
+        if self.held_bytes() <= LINGERING_BYTES_MAX {
             return;
         }
         let are_asks_many =
@@ -358,7 +385,29 @@ impl Gateway {
         };
         let wasteful = self.seats.iter().filter(|(_, seat)| is_wasteful(seat)).map(|(id, _)| *id);
         Vec::from_iter(wasteful).into_iter().for_each(|id| self.close(id));
-        self.deadline = self.deadline.min(now + CLOGGED_AFTER);
+    }
+
+    /// Closes the links that have turned out slow since the room for those was full. The earlier ones can so finish.
+    fn limit_slow_links(&mut self, now: Time) {
+        let (mut slow, mut bytes) = (Vec::new(), 0);
+        for (id, seat) in &mut self.seats {
+            let waiting = now.saturating_sub(seat.sent_at) * u32::from(seat.unsent_bytes > 0);
+            let left = seat.held_bytes() - seat.asked_bytes();
+            seat.uptake.judge(now, waiting, left);
+            slow.extend(seat.uptake.slow_since.map(|since| (since, *id, seat.guest, left)));
+            bytes += seat.asked_bytes();
+        }
+        slow.sort_unstable();
+        for (_, id, guest, left) in slow {
+            if bytes > LINGERING_BYTES_MAX {
+                self.close(id);
+                // It has had its turn, or it could come straight back to the head of the line.
+                let cost = SAVED.mul_f64(left as f64 / SENT_BYTES_PER_SECOND as f64);
+                *self.had.entry(guest).or_default() += cost;
+            }
+            bytes += left;
+        }
+        self.lingering_excess = self.lingering_bytes().saturating_sub(LINGERING_BYTES_MAX);
     }
 
     /// Gives each seat one turn while the budget lasts, first those that have gone longest without.
@@ -472,11 +521,13 @@ impl Gateway {
         if seat.is_retired && !stock.is_certified() {
             return None;
         }
+        // Otherwise it could keep its place among the slow links for ever.
+        let must_finish = seat.uptake.slow_since.is_some() && self.lingering_excess > 0;
         let mut cost = 0;
         for place in &mut seat.tasks {
             let Some(task) = place else { continue };
             let (before, had_shown_roster) = (task.held_bytes(), task.has_shown_roster);
-            cost += task.answer(stock, is_listed, *room > 0);
+            cost += task.answer(stock, is_listed, *room > 0 && !must_finish);
             if task.has_shown_roster && !had_shown_roster {
                 seat.roster = Some(stock.newest().number());
             }

@@ -13,7 +13,7 @@ use crate::message::{Nonce, Request, Tags};
 use crate::{NodeId, Time};
 
 /// An answer up to this size is made even while memory is short.
-const SMALL_BYTES_MAX: usize = 32 << 10;
+pub(super) const SMALL_BYTES_MAX: usize = 32 << 10;
 /// An entry that its owner sends again is spread again after this long.
 const SPREAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::task::Waker;
 
-use stillframe_core::lattice::Published;
+use stillframe_core::lattice::{Published, seq_of};
 use stillframe_core::message::guest::{Tagged, ToGuest};
 use stillframe_core::roster::FIRST_OBSERVER;
 use stillframe_core::{Gateway, GatewayOutput, SeatId};
@@ -160,4 +160,67 @@ fn a_small_answer_does_not_wait_for_every_greedy_seats_large_one() {
             assert!(large_ones < 100);
         }
     }
+}
+
+/// A view has 2 MiB. Each slow link takes 48 KiB in 0.9 s, and asks again whenever it is closed.
+#[test]
+fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish() {
+    let (mut voter, writers) = (Voter::new(), 100..1100);
+    let limits = Limits { value_bytes: 2048, gap_ms: 600_000 };
+    voter.change(admit(writers.clone(), Some(limits)));
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let ask = |number, errand| {
+        let (slots, held, marked) = Default::default();
+        ToGateway::Ask(Ask { number, roster: 1, errand, slots, held, marked }.into())
+    };
+    for some in Vec::from_iter((2..).zip(writers)).chunks(50) {
+        let seq = seq_of(voter.site.status(voter.now).snapshot.round() + 1);
+        for &(slot, seed) in some {
+            let entry =
+                Published::sign(voter.site.roster(), &keys(seed), slot, seq, vec![7; 2048].into());
+            seat(
+                &voter,
+                &mut gateway,
+                seed,
+                ask(1, Errand::Publish(Tagged { entry, tags: vec![0] })),
+            );
+            turn(&voter, &mut gateway);
+            gateway.handle_closed(seed as SeatId);
+        }
+        voter.settle();
+        let snapshot = voter.site.status(voter.now).snapshot;
+        assert!(some.iter().all(|(slot, _)| snapshot.view.seq(*slot) == seq));
+    }
+
+    let watch = || ask(1, Errand::Watch(Default::default()));
+    OBSERVERS.for_each(|seed| seat(&voter, &mut gateway, seed, watch()));
+    let (mut unread, mut finished) = (Vec::new(), Vec::new());
+    for tick in 1..=6000 {
+        voter.now += Duration::from_millis(10);
+        if tick % 500 == 0 {
+            let views = finished.iter().filter(|it| **it == LIGHT).count();
+            assert_eq!(views, tick / 500 - 1, "the quick link has waited for 5 s");
+            seat(&voter, &mut gateway, LIGHT, watch());
+        }
+        let is_read = |it: &mut (SeatId, _)| tick % 90 == 0 || it.0 == LIGHT as SeatId;
+        for (id, bytes) in unread.extract_if(.., is_read) {
+            gateway.handle_sent(voter.now, id, bytes);
+        }
+        gateway.advance(voter.now);
+        while let Some(output) = gateway.poll_output() {
+            match output {
+                GatewayOutput::Send { seat, message, bytes } => {
+                    unread.push((seat, bytes));
+                    let is_last = matches!(message, ToGuest::Slots { is_last: true, .. });
+                    finished.extend(is_last.then_some(seat as usize));
+                }
+                GatewayOutput::Close(id) => {
+                    unread.retain(|it| it.0 != id);
+                    seat(&voter, &mut gateway, id as usize, watch());
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(finished.iter().filter(|it| **it != LIGHT).count() >= 8, "{finished:?}");
 }
