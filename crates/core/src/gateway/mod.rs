@@ -19,7 +19,7 @@ pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll, GuestReport};
 use self::reply::Stock;
 pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
 pub(crate) use self::sponsor::Sponsor;
-use self::task::Task;
+use self::task::{SMALL_BYTES_MAX, Task};
 use self::uptake::Uptake;
 use crate::context::Budget;
 use crate::crypto::Digest;
@@ -50,7 +50,7 @@ const REFILL: Duration = SAVED.checked_div(10).expect("ten is not zero");
 const UNSENT_BYTES_MAX: usize = 48 << 10;
 /// What open asks and unsent answers may hold together. The last large answer may pass it.
 const HELD_BYTES_MAX: usize = 32 << 20;
-/// Asks and slow links count for at most this much of it, so that they cannot keep a quick link waiting.
+/// Asks, small answers and slow links count for at most this much of it, so that they cannot keep a quick link waiting.
 const LINGERING_BYTES_MAX: usize = 24 << 20;
 /// While memory is short, a link that takes nothing for this long is closed.
 const CLOGGED_AFTER: Duration = Duration::from_secs(1);
@@ -116,9 +116,14 @@ impl Seat {
         self.unsent_bytes + self.tasks.iter().flatten().map(Task::held_bytes).sum::<usize>()
     }
 
-    /// The part of that which will not be freed soon.
+    fn answer_bytes(&self) -> usize {
+        self.held_bytes() - self.asked_bytes()
+    }
+
+    /// All that it holds, unless that is a large answer which the link is taking quickly.
     fn lingering_bytes(&self) -> usize {
-        if self.uptake.slow_since.is_some() { self.held_bytes() } else { self.asked_bytes() }
+        let is_quick = self.uptake.slow_since.is_none() && self.answer_bytes() > SMALL_BYTES_MAX;
+        if is_quick { self.asked_bytes() } else { self.held_bytes() }
     }
 }
 
@@ -160,7 +165,7 @@ pub struct Gateway {
     had: BTreeMap<NodeId, Duration>,
     /// What a busy one has had by now.
     fair: Duration,
-    /// By how much the asks and the slow links had passed their part when this turn began.
+    /// By how much [`LINGERING_BYTES_MAX`] was passed when this turn began.
     lingering_excess: usize,
     dues: Dues,
     /// The next slot whose key it is to derive, and when.
@@ -368,19 +373,21 @@ impl Gateway {
         let room = (HELD_BYTES_MAX + self.lingering_excess).saturating_sub(self.held_bytes());
         let Ration::BytesForRetired = ration else { return room };
         let retired = self.seats.values().filter(|seat| seat.is_retired);
-        let held = retired.map(|seat| seat.held_bytes() - seat.asked_bytes()).sum();
+        let held = retired.map(|seat| seat.answer_bytes()).sum();
         room.min(RETIRED_HELD_BYTES_MAX.saturating_sub(held))
     }
 
-    /// Closes the seats that hold memory and do not use it, while that is short.
+    /// Closes the seats that hold memory and do not use it, while that is short. Large answers have a rule of their own.
     fn make_room(&mut self, now: Time) {
-        if self.held_bytes() <= LINGERING_BYTES_MAX {
+        if self.held_bytes() <= HELD_BYTES_MAX {
             return;
         }
         let are_asks_many =
             self.seats.values().map(Seat::asked_bytes).sum::<usize>() > HELD_BYTES_MAX / 2;
         let is_wasteful = |seat: &Seat| {
-            (seat.unsent_bytes > 0 && now >= seat.sent_at + CLOGGED_AFTER)
+            (seat.unsent_bytes > 0
+                && seat.answer_bytes() <= SMALL_BYTES_MAX
+                && now >= seat.sent_at + CLOGGED_AFTER)
                 || (are_asks_many && seat.asked_bytes() > HELD_BYTES_MAX / 2 / self.seats.len())
         };
         let wasteful = self.seats.iter().filter(|(_, seat)| is_wasteful(seat)).map(|(id, _)| *id);
@@ -392,7 +399,7 @@ impl Gateway {
         let (mut slow, mut bytes) = (Vec::new(), 0);
         for (id, seat) in &mut self.seats {
             let waiting = now.saturating_sub(seat.sent_at) * u32::from(seat.unsent_bytes > 0);
-            let left = seat.held_bytes() - seat.asked_bytes();
+            let left = seat.answer_bytes();
             seat.uptake.judge(now, waiting, left);
             slow.extend(seat.uptake.slow_since.map(|since| (since, *id, seat.guest, left)));
             bytes += seat.asked_bytes();
