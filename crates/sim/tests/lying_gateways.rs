@@ -312,3 +312,51 @@ fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
     }
     assert_eq!(ends, [ms(7000), ms(31_000)]);
 }
+
+/// The first gateways lie: each sends a true view in under a second, with no tags, again and again. A correct one takes 4 s.
+#[test]
+fn liars_that_repeat_a_stale_view_leave_a_slower_gateway_time_for_its_own() {
+    let mut world = World::new(Setup::new(8));
+    world.admit_guests(Crowd { light: 1, ..Crowd::default() });
+    let (roster, value) = (world.roster.clone(), vec![0; VALUE_BYTES_MAX]);
+    let (mut whole, digest) = (View::empty(roster.slots()), Digest::of(&value));
+    (0..8).for_each(|slot| _ = whole.join(&Entry { slot, seq: 8, digest }));
+    let ballot = Ballot::new(4, whole.hash(), whole.weight(), None);
+    let topic = Subject::Ballot(ballot).topic(&roster);
+    let votes = Vec::from_iter((0..).zip(&world.keys).map(|(id, keys)| keys.share(id, topic)));
+    let certificate = Certificate { ballot, votes: roster.add_up(votes.iter()) };
+
+    for liars_max in 0..=2 {
+        let mut guest = Guest::new(roster.clone(), 8, SecretKeys::stand_in(8, 0), [0; 32]);
+        guest.handle_scan(1, None);
+        // For each link, whether it lies, and for how many steps it has been open.
+        let (mut liars, mut open) = (BTreeSet::new(), BTreeMap::<LinkId, (bool, NodeId)>::new());
+        let mut steps = (0..100).map(|step| ms(step * 100));
+        while open.values().all(|(lies, age)| *lies || *age < 40) {
+            let now = steps.next().unwrap_or_else(|| panic!("{liars_max} liars starve the scan"));
+            for output in outputs(&mut guest, now) {
+                if let GuestOutput::Dial { link, voter } = output {
+                    liars.extend((liars.len() < liars_max).then_some(voter));
+                    guest.handle_opened(link);
+                    guest.handle_message(now, link, view(&certificate));
+                    if liars.contains(&voter) {
+                        guest.handle_message(now, link, slots(0..8, &value));
+                    }
+                    open.insert(link, (liars.contains(&voter), 0));
+                } else if let GuestOutput::Close(link) = output {
+                    open.remove(&link);
+                }
+            }
+            for (link, (lies, age)) in &mut open {
+                *age += 1;
+                let last = ToGuest::Slots { number: 1, slots: Vec::new(), is_last: true };
+                let messages = match (*age % 5, *lies) {
+                    (0, true) => vec![last, view(&certificate), slots(0..8, &value)],
+                    (0, false) => vec![slots(*age / 5 - 1..*age / 5, &value)],
+                    _ => Vec::new(),
+                };
+                messages.into_iter().for_each(|it| guest.handle_message(now, *link, it));
+            }
+        }
+    }
+}

@@ -26,6 +26,8 @@ struct Attempt {
     has_news: bool,
     /// It was dialled because the job was late, so no liar has chosen it.
     is_new_rival: bool,
+    /// It has begun a second view. A liar could send stale ones without end, each faster than any rival's.
+    is_repeating: bool,
     /// When its last view began, and that view's bytes: in all, and since the last hedge.
     began_at: Option<Time>,
     bytes: usize,
@@ -112,10 +114,12 @@ impl Job {
         self.attempts.get(&link).is_some_and(|it| it.began_at.is_some() && !it.is_sending())
     }
 
-    /// The link whose view has come furthest, or else began first.
+    /// The link whose view has come furthest, or else began first. A first view goes before any further one.
     pub fn leader<'a>(jobs: impl IntoIterator<Item = &'a Self>) -> Option<LinkId> {
         let sending = jobs.into_iter().flat_map(Self::sending);
-        sending.max_by_key(|(_, it)| (it.bytes, Reverse(it.began_at))).map(|(link, _)| *link)
+        sending
+            .max_by_key(|(_, it)| (!it.is_repeating, it.bytes, Reverse(it.began_at)))
+            .map(|(link, _)| *link)
     }
 
     fn sending(&self) -> impl Iterator<Item = (&LinkId, &Attempt)> {
@@ -242,7 +246,9 @@ impl Job {
         let attempt = self.attempts.get_mut(&link).filter(|it| it.coming.is_none())?;
         let (coming, began_at) =
             (Some(Coming::new(certified, self.chosen.clone(), path)), Some(now));
-        *attempt = Attempt { coming, began_at, bytes: 0, recent_bytes: 0, ..*attempt };
+        let is_repeating = attempt.began_at.is_some();
+        *attempt =
+            Attempt { coming, began_at, is_repeating, bytes: 0, recent_bytes: 0, ..*attempt };
         Some(())
     }
 
