@@ -38,7 +38,9 @@ const HUSH_FOR_RUBBISH: Duration = Duration::from_secs(5);
 
 /// [`Status::margin`], given that the `hidden` reach each other only while a public member is left.
 pub fn margin(status: &Status, roster: &Roster, hidden: &Members) -> i64 {
-    let is_lost = |id: &NodeId| status.unheard.contains(id) || status.shunned.contains(id);
+    let has_lied = |id| status.equivocations.iter().any(|proof| proof.0.entry.slot == id);
+    let is_lost =
+        |id: &NodeId| status.unheard.contains(id) || status.shunned.contains(id) || has_lied(*id);
     let relays = roster.voters().iter().filter(|id| !hidden.contains(*id) && !is_lost(id));
     status.margin(roster).min(relays.count().saturating_sub(1) as i64)
 }

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use stillframe_core::Message;
 use stillframe_core::handover::Note;
+use stillframe_core::lattice::{Equivocation, Published};
 use stillframe_core::members::Members;
 use stillframe_core::message::Read;
 use stillframe_core::nat::margin;
@@ -26,6 +27,17 @@ use stillframe_sim::process::Parcel;
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 use self::model::{NAT_FORGETS_AFTER, fleet, serves};
+
+#[test]
+fn a_public_site_that_has_equivocated_counts_as_no_relay() {
+    let (world, net) = fleet(Setup::new(13), &(2..13).collect());
+    let sign = |value: &'static str| {
+        Published::sign(&world.roster, &world.keys[0], 0, 8, value.into()).signed_entry()
+    };
+    let mut status = world.status(5).unwrap();
+    status.equivocations.push(Equivocation(sign("one"), sign("another")));
+    assert_eq!(margin(&status, &world.roster, &net.hidden_at(5)), 0);
+}
 
 #[test]
 fn two_public_sites_carry_eleven_hidden_ones_and_the_margin_says_so() {
