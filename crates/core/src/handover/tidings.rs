@@ -90,7 +90,9 @@ impl Site {
         proof: Certificate,
     ) {
         let (me, number) = (self.node.base.cx.me, self.roster().number());
-        let is_news = changes.last().is_some_and(|it| it.change.number > number);
+        // All visitors share one allowance, which a stranger must not be able to use up.
+        let next = changes.iter().find(|it| it.change.number > number);
+        let is_news = next.is_some_and(|it| it.is_signed_after(self.roster()));
         let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
         if !is_news || is_told || !self.allows(me, Favour::CheckProof) {
             return;

@@ -73,6 +73,12 @@ impl Change {
 }
 
 impl SignedChange {
+    /// Whether the operator has signed it as the next after `roster`. This costs far less than to apply it.
+    pub fn is_signed_after(&self, roster: &super::Roster) -> bool {
+        self.change.previous == roster.digest()
+            && roster.operator().is_some_and(|key| self.is_signed_by(key))
+    }
+
     fn is_signed_by(&self, operator: OperatorKey) -> bool {
         is_signed(operator, self.change.digest(), self.signature)
     }

@@ -331,6 +331,22 @@ fn the_word_of_a_new_member_counts_for_such_a_certificate_and_a_strangers_does_n
     }
 }
 
+#[test]
+fn a_strangers_false_proof_does_not_take_a_visitors_turn() {
+    let (mut script, [b, .., z]) = cluster();
+    let next = renewal(&script);
+    let Note::InForce { changes, proof } = shown_in_force(&script, &next, Some(&next)) else {
+        unreachable!()
+    };
+    let stranger = SecretKeys::from_seed(&[9; 32]);
+    let forged = vec![changes[0].change.clone().sign(&stranger)];
+    script.hand_note(z, Note::Shown(stranger.public().signing, forged, proof.clone()));
+    let visitor = script.keys[b].public().signing;
+    script.hand_note(z, Note::Shown(visitor, changes, proof));
+    script.wait(ms(100));
+    assert!(is_under(&script, z, 1));
+}
+
 /// X's disk has such a certificate after an upgrade, and the fleet may need Z to make a better one.
 #[test]
 fn a_certificate_that_names_no_roster_is_followed_on_one_members_hand_over() {
