@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use stillframe_core::crypto::{Digest, SecretKeys};
-use stillframe_core::lattice::{Ballot, Certificate, Height};
-use stillframe_core::message::guest::{Shown, ToGuest};
+use stillframe_core::lattice::{Ballot, Certificate, Height, Published, seq_of};
+use stillframe_core::message::guest::{Shown, Tagged, ToGuest};
 use stillframe_core::message::{Subject, Want};
 use stillframe_core::{Guest, Message, NodeId, Time, VALUE_BYTES_MAX};
 use stillframe_liars::{Liar, Plot};
@@ -76,6 +76,33 @@ fn pinned_and_recent_snapshots_have_a_cap_in_bytes() {
     }
     let held = mebibytes_at(world, 0);
     assert!((28..=36).contains(&held), "the node holds {held} MiB");
+}
+
+/// No cut can take these entries, so no round frees them.
+#[test]
+fn light_sites_entries_for_distant_rounds_have_a_cap_in_bytes() {
+    let _turn = turn();
+    let mut world = World::new(Setup { measuring: true, ..Setup::new(4) });
+    let total_bytes_per_second = Some(50_000_000);
+    world.admit_guests(Crowd { light: 9400, total_bytes_per_second, ..Crowd::default() });
+    world.guests = None;
+    world.start_all();
+    world.serve(&[0]).unwrap();
+    for slots in Vec::from_iter(4..9404).chunks(20) {
+        let entries = slots.iter().flat_map(|slot| {
+            let (roster, keys) = (world.roster.clone(), SecretKeys::stand_in(*slot, 0));
+            (1_000_000..1_000_012).map(move |round| {
+                let entry =
+                    Published::sign(&roster, &keys, *slot, seq_of(round), vec![0; 256].into());
+                Tagged { entry, tags: Vec::new() }
+            })
+        });
+        let message = Message::Light(entries.collect());
+        world.send(1, &[0], message);
+        world.run_for(ms(100)).unwrap();
+    }
+    let held = mebibytes_at(world, 0);
+    assert!((16..48).contains(&held), "the node holds {held} MiB");
 }
 
 /// What the victim holds once f liars have had batches of the largest values sealed in secret, and have shown it all.

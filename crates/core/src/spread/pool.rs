@@ -25,6 +25,10 @@ const BYTES_PER_SLOT_MAX: usize = 4 * VALUE_BYTES_MAX;
 const SHARED_BYTES: usize = 16 << 20;
 /// The places then share this much more, for items and for parked differences each.
 const RESERVED_BYTES: usize = 4 << 20;
+/// A light site's place then shrinks to this many entries, since there can be thousands of them.
+const LIGHT_ENTRIES_KEPT: usize = 2;
+/// An item takes about this much even if its value is empty.
+const ITEM_BYTES_MIN: usize = 512;
 const UNPACKING_SAVED: Duration = Duration::from_secs(1);
 /// A connection that has been quiet takes four round trips for the largest value.
 const RIPE_AFTER_TRIPS: u32 = 6;
@@ -39,6 +43,12 @@ struct Item {
     due_in: Round,
     /// Who is to blame if it is forged. No one is for a difference, which may have met another base.
     sender: Option<NodeId>,
+}
+
+impl Item {
+    fn bytes(&self) -> usize {
+        self.held.value().len().max(ITEM_BYTES_MIN)
+    }
 }
 
 #[derive(Default)]
@@ -263,7 +273,10 @@ impl Pool {
         // One that pushes out the slot's others takes over their wait, or an owner that writes often
         // would never have one that is ripe.
         let first_at = items.first().map(|it| it.arrived_at);
-        self.total.push(base, (items, 1), item, |item| item.held.value().len());
+        if is_light && self.total.0 > SHARED_BYTES && items.len() >= LIGHT_ENTRIES_KEPT {
+            self.total.0 -= items.remove(0).bytes();
+        }
+        self.total.push(base, (items, 1), item, Item::bytes);
         if let ([only], Some(at)) = (&mut items[..], first_at) {
             only.arrived_at = at;
         }
@@ -366,7 +379,7 @@ impl Pool {
         }
         self.samples.retain(|_, held| view.is_raised_by(held.entry()));
         let items = self.occupied.iter().flat_map(|slot| &self.slots[usize::from(slot)]);
-        let held = items.map(|item| item.held.value().len());
+        let held = items.map(Item::bytes);
         let parked = self.parked.values().flatten().map(|(_, it)| it.bytes.len());
         self.total = Total(held.chain(parked).sum());
         self.changes += 1;
