@@ -23,6 +23,7 @@ pub struct Reporter {
     summary: &'static str,
     equivocations: Vec<u16>,
     is_retired: bool,
+    is_demoted: bool,
     has_told_of_overrun: bool,
 }
 
@@ -37,6 +38,7 @@ impl Reporter {
             summary: "",
             equivocations: Vec::new(),
             is_retired: false,
+            is_demoted: false,
             has_told_of_overrun: false,
         }
     }
@@ -53,6 +55,10 @@ impl Reporter {
         self.is_retired = true;
     }
 
+    pub fn demote(&mut self) {
+        self.is_demoted = true;
+    }
+
     pub fn deadline(&self) -> Time {
         self.deadline
     }
@@ -61,6 +67,10 @@ impl Reporter {
         self.deadline = now + GAP;
         self.metrics.set(status, margin);
         let (summary, is_trouble) = match status.standing {
+            _ if self.is_demoted => (
+                "it is now a light site: restart it with the new roster.toml once the others are ready",
+                true,
+            ),
             _ if self.is_retired => ("its key is retired: stop it once the others are ready", true),
             _ if status.disk_hangs => ("the disk does not answer, so this node cannot vote", true),
             _ if status.stalled => ("operations do not finish here: see `stillframe status`", true),

@@ -284,6 +284,9 @@ impl<P: Machine> Driver<P> {
         self.requests.inbox.set_evidence(self.evidence.saved().to_vec());
         self.requests.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
+        if roster.guest(me).is_some_and(|it| it.keys.signing == self.config.keys.public().signing) {
+            return self.reporter.demote();
+        }
         if roster.keys(me) != self.config.roster.keys(me) {
             tracing::warn!(
                 number,
