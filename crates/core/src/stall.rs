@@ -18,19 +18,35 @@ pub(crate) struct Wait {
     /// For how long, in all, work has waited since any was done.
     span: Duration,
     seen_at: Time,
+    /// How often in a row the work was done too late for its client. Once is only the end of a stall.
+    late: u32,
 }
 
 impl Wait {
     /// Takes the `span` that ends `now`. It counts only if the node `is_able` to do the work.
     pub fn note(&mut self, now: Time, span: Duration, is_able: bool, (is_waiting, done): Work) {
-        if !is_able || done != self.done || now > self.seen_at + STALLED_FOR {
-            *self = Self { done, span: Duration::ZERO, seen_at: now };
+        if !is_able || now > self.seen_at + STALLED_FOR {
+            *self = Self { done, span: Duration::ZERO, seen_at: now, late: 0 };
+        } else if done != self.done {
+            let late = if self.span >= STALLED_AFTER { self.late + 1 } else { 0 };
+            *self = Self { done, span: Duration::ZERO, seen_at: now, late };
         } else if is_waiting {
             (self.span, self.seen_at) = (self.span + span, now);
         }
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.span >= STALLED_AFTER
+        self.span >= STALLED_AFTER || self.late > 1
     }
+}
+
+#[test]
+fn work_that_always_ends_too_late_counts_as_stalled_until_some_is_prompt() {
+    let (mut wait, tick) = (Wait::default(), STALLED_AFTER / 5);
+    for ticks in 1..=40 {
+        wait.note(tick * ticks, tick, true, (true, u64::from(ticks / 8)));
+        assert!(wait.is_stalled() || ticks < 13, "after {ticks} ticks");
+    }
+    wait.note(tick * 41, tick, true, (true, 6));
+    assert!(!wait.is_stalled());
 }
