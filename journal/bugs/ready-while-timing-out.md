@@ -13,3 +13,8 @@ A stalled node still takes a change of the roster, which may be the cure.
 **Tests.** `crates/sim/tests/readiness.rs` has one for each kind, and one for a node that is only busy.
 
 **Cost.** None on the path of an operation. A fleet so overloaded that nothing finishes in 5 s now says that it is not ready.
+
+## Work that always ends too late
+
+With syncs of 3.5 s, all ten updates timed out and took effect later. Each one that did made the node ready for 5 s, so it was ready at 10 of 42 looks, which would keep resetting an alert's timer.
+After two in a row that took over 5 s, a node now stays stalled until one is prompt, or for 10 s after the last wait. The test is `work_that_always_ends_too_late_counts_as_stalled_until_some_is_prompt`.
