@@ -105,8 +105,8 @@ fn light_sites_entries_for_distant_rounds_have_a_cap_in_bytes() {
     assert!((16..48).contains(&held), "the node holds {held} MiB");
 }
 
-/// What the victim holds once f liars have had batches of the largest values sealed in secret, and have shown it all.
-fn stockpiled(members: usize, has_outage: bool) -> usize {
+/// A fleet whose f liars have had batches of the largest values sealed in secret, and have shown one victim them all.
+fn stockpiled(members: usize, has_outage: bool) -> (World, Plot) {
     let mut world = World::new(Setup { measuring: true, grain: ms(10), ..Setup::new(members) });
     world.start_all();
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
@@ -134,6 +134,11 @@ fn stockpiled(members: usize, has_outage: bool) -> usize {
         }
         world.run_for(ms(seconds * 1000)).unwrap();
     }
+    (world, plot)
+}
+
+fn mebibytes_in_stock(members: usize, has_outage: bool) -> usize {
+    let (world, plot) = stockpiled(members, has_outage);
     mebibytes_at(world, plot.dupes()[0].into())
 }
 
@@ -141,15 +146,24 @@ fn stockpiled(members: usize, has_outage: bool) -> usize {
 #[test]
 fn a_stock_of_old_seals_has_a_cap_in_bytes() {
     let _turn = turn();
-    let held = stockpiled(100, false);
+    let held = mebibytes_in_stock(100, false);
     assert!((4..11).contains(&held), "the node holds {held} MiB");
 }
 
-/// A calm node among 600 has 56 of its 128 MiB in use. Its liars' batches are six times as large as these.
+/// Each batch has 2 MiB, and 48 would be sealed if only their number counted.
 #[test]
-#[should_panic(expected = "the liars' seals take")]
-fn known_issue_seals_from_an_outage_fill_memory() {
+fn a_stock_of_seals_from_an_outage_has_a_cap_in_bytes() {
     let _turn = turn();
-    let held = stockpiled(100, true);
-    assert!(held < 128 - 56, "the liars' seals take {held} MiB");
+    let held = mebibytes_in_stock(100, true);
+    assert!((4..11).contains(&held), "the node holds {held} MiB");
+}
+
+#[test]
+fn voters_that_such_a_stock_has_spent_serve_again_after_the_outage() {
+    let _turn = turn();
+    let (mut world, plot) = stockpiled(40, true);
+    world.filter(|_, _| Verdict::Pass);
+    let healed_at = world.now();
+    world.serve(&Vec::from_iter(plot.dupes().into_iter().map(usize::from))).unwrap();
+    assert!(world.now() - healed_at < ms(5000), "{:?}", world.now() - healed_at);
 }

@@ -12,6 +12,7 @@ use stillframe_kernel::{Filled, Held, NoVouch};
 use super::advocate::has_passed_over;
 use super::incumbent::Incumbency;
 use super::pleas::is_bare;
+use super::rivals::Rivals;
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter, naming};
 use crate::base::{Base, stagger};
@@ -83,8 +84,10 @@ fn lacks_signatures(base: &mut Base, stock: &mut Stock, cutter: &Members, filled
 /// Liars can keep a round open during an outage, by vouching and never voting. So after this many of its cuts a voter
 /// is **spent**, and vouches only for bare ones, which are enough to end it. On lossy links many stand in.
 pub(super) fn vouches_max(base: &Base) -> u32 {
-    base.cx.roster.voters().len().clamp(16, 48) as u32
+    (base.cx.roster.voters().len() as u32).clamp(VOUCHES_MIN, 48)
 }
+
+const VOUCHES_MIN: u32 = 16;
 
 struct Offer {
     proposal: Proposal,
@@ -166,11 +169,14 @@ pub(crate) struct Cuts {
     old_vouches: u32,
     /// The batches of such cuts, in this round or before, each with its newest cut's round and its bytes.
     old_batches: BTreeMap<Digest, (Round, usize)>,
+    rivals: Rivals,
     vouched_at: Time,
     /// How many bare cuts of each cutter it has vouched for since it was spent, and when it last did.
     bare_vouches: BTreeMap<NodeId, (u32, Time)>,
     /// Whether some voter has said that it is spent in this round.
-    pub is_asked_for_bare: bool,
+    is_asked_for_bare: bool,
+    /// How many rounds in a row have lasted until their cuts had to be bare for that.
+    bare_rounds: u32,
     /// The live rounds in which it has vouched for a cut of their advocate.
     advocated: BTreeSet<Round>,
     evictions: u32,
@@ -238,6 +244,14 @@ impl Cuts {
 
     pub fn handle_spent(&mut self, round: Round) {
         self.is_asked_for_bare |= round == self.round;
+    }
+
+    /// From when cuts must be bare, if a voter has said that it is spent. That may be a lie, so the wait doubles with
+    /// each round that it empties, until a slow round has the time that all of a voter's vouches would take.
+    pub fn bare_at(&self, base: &Base) -> Option<Time> {
+        let time_for = |vouches| base.pace.step() * vouches * 3 / 2;
+        let wait = doubled(time_for(VOUCHES_MIN), self.bare_rounds, time_for(vouches_max(base)));
+        self.first.filter(|_| self.is_asked_for_bare).map(|it| it.admitted_at + wait)
     }
 
     /// The name of a cut's batch, if the cut has been offered.
@@ -386,7 +400,9 @@ impl Cuts {
                 .collect();
             // A cut that is still open keeps its head start, so that liars cannot hurry it out of its rounds.
             self.vouches = self.vouched.cuts().any(|cut| cut.round + 1 == round).into();
-            (self.evictions, self.visits, self.first, self.timed) = Default::default();
+            let was_bare = self.bare_at(base).is_some_and(|at| at <= now);
+            self.bare_rounds = if was_bare { self.bare_rounds + 1 } else { 0 };
+            (self.evictions, self.visits, self.first, self.timed, self.rivals) = Default::default();
             (self.has_wave, self.old_vouches, self.bare_vouches, self.is_asked_for_bare) =
                 Default::default();
         }
@@ -507,8 +523,9 @@ impl Cuts {
             return;
         }
         let step = base.pace.held_back(base.pace.step());
-        let is_spent =
-            cut.round == self.round && self.vouches - self.old_vouches >= vouches_max(base);
+        let is_spent = cut.round == self.round
+            && (self.vouches - self.old_vouches >= vouches_max(base)
+                || !self.rivals.have_room_for(&filled));
         if is_spent && !is_bare(base, cut.round, &filled) {
             self.offers.remove(&cutter);
             return base.cx.send(cutter, Message::Spent(cut.round));
@@ -549,6 +566,8 @@ impl Cuts {
                     self.old_vouches += 1;
                     let (newest, bytes) = self.old_batches.entry(cut.batch).or_default();
                     (*newest, *bytes) = (cut.round.max(*newest), filled.value_bytes());
+                } else if !is_spent {
+                    self.rivals.add(&filled);
                 }
                 voter.forget_vouches(&self.vouched.push(cutter, cut, filled));
                 self.has_wave |= is_wave;

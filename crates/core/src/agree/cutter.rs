@@ -6,7 +6,7 @@ use std::time::Duration;
 use stillframe_kernel::{Filled, Held};
 
 use super::advocate::Advocate;
-use super::cuts::{Foremost, vouches_max, wait_of};
+use super::cuts::{Foremost, wait_of};
 use super::pleas::{is_bare, is_left_out};
 use super::probe::Probe;
 use super::ripening::news;
@@ -88,11 +88,9 @@ fn is_stuck(base: &Base, cuts: &Cuts) -> bool {
     cuts.first.is_some_and(|it| base.cx.now > it.admitted_at + base.pace.step() * CODED_FOR_STEPS)
 }
 
-/// Whether the round is jammed, or some voters may be spent. Vouches are paced, so none is before this time.
+/// Whether the round is jammed, or some voters may be spent.
 fn must_be_bare(base: &mut Base, cuts: &Cuts) -> bool {
-    let first = cuts.first.filter(|_| cuts.is_asked_for_bare);
-    let wait = base.pace.step() * vouches_max(base) * 3 / 2;
-    first.is_some_and(|it| base.cx.is_due(it.admitted_at + wait)) || cuts.is_jammed(base)
+    cuts.bare_at(base).is_some_and(|at| base.cx.is_due(at)) || cuts.is_jammed(base)
 }
 
 /// G5: voters may yet vouch for a light site that has just been convicted, so its cut first gets the usual time.

@@ -17,6 +17,7 @@ mod probe;
 mod recaps;
 mod reminders;
 mod ripening;
+mod rivals;
 mod seals;
 mod tally;
 mod voter;
