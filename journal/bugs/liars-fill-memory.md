@@ -61,7 +61,19 @@ A model then ran the first kind in the simulator, with the lie `stockpile`: f li
 
 **Cost.** Where one wave has over 8 MiB, only one late cut in four rounds is vouched for. The entries of any other wait for the current round's cut.
 
-**Still open** (`known_issue_seals_from_an_outage_fill_memory`). During an outage liars can keep a round open, and have 48 to 96 of its cuts sealed: over 600 MiB among 600. The transport's buffers are as before, and were not run. Two cures were worked through and not built:
+## A stock from an outage
 
-- **Counting bytes towards being spent.** Cutters offer bare cuts only after 72 steps, since no voter can now be spent sooner. Two large cuts would then stall a round for that long, and with a shorter wait any liar could empty a slow round.
+During an outage liars could keep a round open, and have 48 to 96 of its cuts sealed: 97 MiB among 100, and by arithmetic over 600 among 600.
+
+**Fix.** A slot's first value in a round is free. A voter is spent for any cut that would bring the further values of such slots above 4 MiB. Correct rivals cut the same entries, so a wave of any size costs nothing.
+A cutter that hears of a spent voter now cuts bare after 24 steps in a fleet of any size. That wait doubles with each round in a row that it empties, up to the 72 steps of before, so a liar cannot empty every round of a slow fleet.
+
+**Tests.** `a_stock_of_seals_from_an_outage_has_a_cap_in_bytes` weighs under 11 MiB among 100, where it weighed 97. `voters_that_such_a_stock_has_spent_serve_again_after_the_outage` heals the fleet.
+
+**Cost.** A voter lists the entries that it has vouched for in a round. Liars that cut first with the largest values can make that round end empty.
+
+## Still open
+
+The cap is for each round, and a seal is kept for four. The transport's buffers are as before. One cure was worked through and not built:
+
 - **Dropping the values that a higher or a rival entry has passed.** A renewal needs a seal's whole batch (R9), so that changes the kernel's rules.
