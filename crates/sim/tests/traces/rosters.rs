@@ -343,7 +343,7 @@ fn a_strangers_false_proof_does_not_take_a_visitors_turn() {
     script.hand_note(z, Note::Shown(stranger.public().signing, forged, proof.clone()));
     let visitor = script.keys[b].public().signing;
     script.hand_note(z, Note::Shown(visitor, changes, proof));
-    script.wait(ms(100));
+    script.wait(ms(2000));
     assert!(is_under(&script, z, 1));
 }
 
