@@ -7,7 +7,9 @@ use std::time::Duration;
 use rustix::process::Signal;
 use stillframe_client::{Client, Error, View};
 use stillframe_config::keys::create_public;
-use stillframe_core::crypto::SecretKeys;
+use stillframe_config::{read_roster, replace_roster};
+use stillframe_core::crypto::{SecretKeys, encode};
+use stillframe_core::handover::Fate;
 
 use crate::common::{Cluster, Process, stillframe, succeed, until};
 use crate::rosters::assert_says;
@@ -298,4 +300,29 @@ async fn a_roster_that_the_folder_refused_is_saved_later() {
         std::fs::remove_dir(file(node)).unwrap();
         until("the roster is saved", async || saved_roster(&cluster, node) == 1).await;
     }
+}
+
+#[tokio::test]
+async fn a_guest_finds_the_voters_at_addresses_that_its_file_does_not_prove() {
+    let mut cluster = running().await;
+    cluster.kill(OBSERVER);
+    for node in 0..3 {
+        let port = cluster.ports.peer(4 + node);
+        cluster.operate(&format!("roster move {node} --address=127.0.0.1:{port}")).unwrap();
+        // `submit` would wait for idle guests to follow.
+        let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+        let (client, change) = (cluster.client(3), encode(&roster.changes()[node]));
+        until("it is in force", async || client.submit_roster(change.clone()).await.is_ok()).await;
+        cluster.kill(node);
+        cluster.copy("node-3/roster.toml", "roster.toml");
+        cluster.start_with_roster(node).await;
+    }
+    cluster.update(0, "moved").await;
+    cluster.kill(3);
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    replace_roster(&cluster.folder(OBSERVER).join("roster.toml"), &roster, &Fate::default())
+        .unwrap();
+    cluster.start(OBSERVER);
+    cluster.ready(OBSERVER).await;
+    assert_eq!(cluster.scan(OBSERVER).await[0], "moved");
 }

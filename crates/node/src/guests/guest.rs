@@ -14,6 +14,7 @@ use stillframe_config::keys::random;
 use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, Errand, ToGateway};
+use stillframe_core::roster::Member;
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
@@ -251,7 +252,9 @@ impl Driver {
         let mut took = |request| self.asked.remove(&request).map(|at| (now - at).as_secs_f64());
         match output {
             GuestOutput::Dial { link, voter } => {
-                let voter = self.core.roster().listing().members[usize::from(voter)].clone();
+                let voter = self.later_voter().unwrap_or_else(|| {
+                    self.core.roster().listing().members[usize::from(voter)].clone()
+                });
                 self.links.insert(link, self.dialler.clone().dial(link, voter));
             }
             GuestOutput::Send { link, message } => {
@@ -283,6 +286,16 @@ impl Driver {
             GuestOutput::Halt(cause) => return Err(cause.into()),
         }
         Ok(())
+    }
+
+    /// The file may go on with changes that it does not prove, and those may have moved or replaced every voter.
+    /// Half of the dials then go to any voter of its last roster. No gateway is believed, so any will do.
+    fn later_voter(&self) -> Option<Member> {
+        let (last, draw) =
+            (&self.config.last_signed, u16::from_le_bytes(stillframe_config::keys::random()));
+        let voter = last.voters().iter().nth(usize::from(draw) % (2 * last.voters().len()))?;
+        let is_later = last.number() > self.core.roster().number();
+        is_later.then(|| last.listing().members[usize::from(voter)].clone())
     }
 
     fn learn_addresses(&self) {
