@@ -20,7 +20,8 @@ A second model tester sent the operator's command to the site after its retireme
 
 - It names the host that was dialled. A node with TLS takes it only if its own certificate has that name. Every port that is not on loopback has TLS.
 - It names the method and the path, and a node takes it only once.
-- A scan that it opens has a proof and no slots, which is all that `withdraw` needs.
+- A scan that it opens has a proof and no slots, which is all that `withdraw` needs. Only a change with `--free-from` signs for one scan with slots, to compare that period with the sales.
+  At first no pass showed slots, and a model tester found that this switched the comparison off (`a_pass_lets_submit_compare_a_free_period_with_the_sales`).
 
 **Tests.** `site_borrows_operators_pass` showed the bug without the fix, and holds with it. `a_pass_opens_one_request_at_the_host_that_was_dialled_and_shows_no_value` has the three rules on a real node.
 
@@ -28,4 +29,4 @@ A second model tester sent the operator's command to the site after its retireme
 A proxy that speaks TLS to a node needs its own host in that node's certificate, or else the command needs a token.
 
 **What no fix can reach.** An SSH tunnel or a proxy before a loopback port passes on the very bytes that a false site would, so neither end can tell them apart. Nor can two sites that share a certificate be told apart.
-A false site there gets one answer for each of the operator's requests: a status, the fleet's survey or a certificate.
+A false site there gets one answer for each of the operator's requests: a status, the fleet's survey, a certificate, or the one scan for a `--free-from`.

@@ -187,9 +187,37 @@ async fn a_pass_opens_one_request_at_the_host_that_was_dialled_and_shows_no_valu
     let borrowed = token("mill.example.net", "GET", "/v1/scan");
     assert!(curl(&node, &borrowed, "GET", "/v1/scan").ends_with("401"));
 
-    let operator = node.client(TOKEN).with_passes(token).unwrap();
+    let operator =
+        node.client(TOKEN).with_passes(move |host, _, _| token(host, "GET", "/v1/scan")).unwrap();
+    let widened = operator.clone().with_slots("0".parse().unwrap());
+    assert!(matches!(widened.scan().await, Err(Error::Refused { status: 401, .. })));
     assert_eq!(operator.scan().await.unwrap().slots, []);
     assert!(matches!(operator.scan().await, Err(Error::Refused { status: 401, .. })));
+}
+
+#[tokio::test]
+async fn a_pass_lets_submit_compare_a_free_period_with_the_sales() {
+    let mut cluster = Cluster::init(1);
+    fs::write(cluster.folder(0).join("token"), TOKEN).unwrap();
+    cluster.nodes[0] = Some(Process::spawn(cluster.command(0).arg("--set=api.token_file=token")));
+    cluster.ready(0).await;
+    let command = |words: &str| {
+        let mut command = program(cluster.dir.path());
+        let url = format!("http://127.0.0.1:{}", cluster.ports.api(0));
+        command.args(words.split(' ')).env("STILLFRAME_NODE", url);
+        command
+    };
+    for words in [
+        "roster pool line --limit=1000 --rating=600",
+        "roster submit --timeout-ms=60000",
+        "reserve --pool=line --period=2000000 --amount=5 --token-file=node-0/token --timeout-ms=60000",
+        "roster pool line --limit=2000 --free-from=0",
+    ] {
+        succeed(&mut command(words));
+    }
+    let said = command("roster submit --timeout-ms=60000").output().unwrap().stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("looks too early"), "{said}");
 }
 
 /// If it differed, dpkg would stop an unattended upgrade at each site that has edited it.

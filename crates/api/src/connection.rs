@@ -21,6 +21,7 @@ use hyper::rt::Executor;
 use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use stillframe_client::wire::Pass;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{mpsc, watch};
 use tower::ServiceExt;
@@ -130,14 +131,15 @@ impl Desk {
         let account = self.account.clone();
         let Port { routers, handle, challenges, protection } = &self.port;
         let (protection, by_pass) = (protection.borrow(), Cell::new(false));
+        let route = Pass::route(request.uri().path_and_query().map_or("/", |it| it.as_str()));
         let is_pass = |token: &str| {
             let (certificate, now) = (protection.certificate.as_ref(), crate::clock::since_boot());
-            let route = (request.method(), request.uri().path());
+            let route = (request.method(), route);
             by_pass.set(challenges.admits(&handle.roster(), now, token, certificate, route));
             by_pass.get()
         };
         let (rights, refusal) = guard::judge(protection.tokens, &request, is_pass);
-        if by_pass.get() {
+        if by_pass.get() && route != Pass::CHOSEN_SCAN {
             request.extensions_mut().insert(crate::pass::ByPass);
         }
         account.show(rights);

@@ -1,7 +1,7 @@
 //! Lets the operator change the roster with a fresh signature, and so without any site's token.
 //!
 //! Whoever the operator dials can hand on another node's challenge, and so gets passes for that node. So a pass opens
-//! one request, names the host that was dialled, and shows no value.
+//! one request, names the host that was dialled, and shows no value unless the command has asked for slots.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -25,7 +25,7 @@ use crate::request::Params;
 /// A challenge is given out for this long, and its answer is taken for as long again.
 const CHALLENGE_LASTS: Duration = Duration::from_secs(300);
 /// All that `roster submit`, `apply`, `version` and `withdraw` ask for.
-const PATHS: [&str; 4] = ["/v1/fleet", "/v1/roster", "/v1/status", "/v1/scan"];
+const PATHS: [&str; 5] = ["/v1/fleet", "/v1/roster", "/v1/status", "/v1/scan", Pass::CHOSEN_SCAN];
 
 /// Makes challenges that no other process gives, and that nobody can foresee. It stores none of them.
 #[derive(Clone)]
@@ -35,7 +35,7 @@ pub(crate) struct Challenges {
     spent: Arc<Mutex<BTreeSet<(u64, u64)>>>,
 }
 
-/// Marks a request that a pass has opened.
+/// Marks a request that a pass has opened, and that must be shown no value.
 #[derive(Clone, Copy)]
 pub(crate) struct ByPass;
 

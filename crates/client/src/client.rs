@@ -368,7 +368,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<(Incoming, Option<Floor>), Error> {
         let uri = format!("{}{target}", self.transport.origin());
-        let path = target.split('?').next().unwrap_or_default();
+        let path = crate::wire::Pass::route(target);
         let authorization = self.authorization.as_ref().map(|make| make(&method, path));
         let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
         if let Some(header) = authorization.transpose()? {

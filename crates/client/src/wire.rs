@@ -90,6 +90,16 @@ pub struct Pass<'a> {
 pub const PASS_PREFIX: &str = "operator.";
 
 impl<'a> Pass<'a> {
+    /// The only route on which a pass shows values.
+    pub const CHOSEN_SCAN: &'static str = "/v1/scan?slots";
+
+    /// What a pass names of a request's path and query.
+    pub fn route(target: &str) -> &str {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let has_slots = query.split('&').any(|it| it.starts_with("slots="));
+        if path == "/v1/scan" && has_slots { Self::CHOSEN_SCAN } else { path }
+    }
+
     /// What the operator's key signs. The signer must refuse a challenge that holds a space.
     pub fn text(&self, challenge: &str, method: &str, path: &str) -> String {
         format!("{} {} {method} {path} {challenge}", self.serial, self.host)

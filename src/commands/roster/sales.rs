@@ -3,9 +3,9 @@
 use anyhow::{Result, bail};
 use stillframe_cli::{Saved, note};
 use stillframe_client::Client;
-use stillframe_core::Roster;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
+use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{Objection, Seen, objection};
 
 /// C5: refuses the last change of `next` if a scan speaks against its `--free-from`.
@@ -13,16 +13,26 @@ pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
     let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
     let has_word = edits.any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. })));
     let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
-    let scan = async { Saved::check(client.clone().with_proofs(true).scan().await?, next) };
+    let scan = async {
+        // The operator's pass shows only slots that are asked for. A choice of all is the whole view.
+        let all = client.clone().with_slots((0..current.slots() as NodeId).collect());
+        let mut view = all.with_proofs(true).scan().await?;
+        let Some(proof) = view.proof.as_mut().filter(|it| it.roster == current.number()) else {
+            return Ok(None);
+        };
+        (view.chosen, proof.path) = (None, None);
+        Saved::check(view, next).map(Some)
+    };
     let saved = match scan.await {
-        Ok(saved) => saved,
+        Ok(Some(saved)) => saved,
+        // The change is in force already.
+        Ok(None) => return Ok(()),
         // A stolen key must be replaced even then, and the node says why if it cannot take the change.
         Err(error) => {
             note!("warning: --free-from was not compared with the fleet's sales: {error:#}");
             return Ok(());
         }
     };
-    // The view is of another roster if the change is in force already.
     let Some(seen) = Seen::of(current.into(), &saved.snapshot, None) else { return Ok(()) };
     for pool in next.pools().all() {
         if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
