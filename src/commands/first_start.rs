@@ -12,7 +12,8 @@ pub struct Args {
     /// The node's folder, with its roster.toml, and with any volume mounted
     #[arg(long)]
     dir: PathBuf,
-    /// For a trial cluster that starts over from a copy: forget that this machine has run its key
+    /// For a trial cluster that starts over from a copy: forget that this machine has run its key.
+    /// Delete its clients' floors too, or they get `behind`
     #[arg(long)]
     again: bool,
 }
