@@ -11,7 +11,7 @@ import signal
 from collections.abc import Sequence
 
 from harness.fleet import PROGRAM, Site, need_running, on_loopback, start, value
-from harness.steps import CONTROL, MissedRace, Verdict, must, need, within
+from harness.steps import CONTROL, Verdict, must, need, within
 
 
 def stop(sites: Sequence[Site]) -> None:
@@ -44,12 +44,11 @@ def case() -> Verdict:
     for count in range(60):
         voters[1].save(b"%d" % count)
     new = voters[0].view()
-    if new["round"] <= old["round"] or (seq != held and not CONTROL):
-        raise MissedRace("the voters did not use the seq again in a later round")
+    need(new["round"] > old["round"], "the voters make up the lost rounds")
 
     guest.process.send_signal(signal.SIGCONT)
     view = within(20, guest.scan)
     need_running(sites)
     # A wrong answer would be another bug, and must not pass for this one.
     need(not view or value(view, 0) == value(new, 0), "no lost value is shown")
-    return not view, f"the light site answered within 20 s: {bool(view)}"
+    return not view, f"with seq {held}, and then {seq}, it answered: {bool(view)}"

@@ -15,6 +15,8 @@ use crate::{NodeId, Roster, Time};
 
 /// A view may outgrow the last by this much before its further bytes stop earning its gateway time.
 const GROWTH_BYTES_MAX: usize = 1 << 20;
+/// After this many views that do not fit, or more than f, what the guest holds is suspected too.
+const MISFITS_MAX: usize = 4;
 
 /// One gateway's go at the errand.
 #[derive(Default)]
@@ -49,6 +51,8 @@ pub(super) struct Job {
     ask: Ask,
     /// What the ask says that the guest holds.
     held: Items,
+    /// How many views have not fitted their certificates.
+    misfits: usize,
     /// How much the chosen slots are known to take.
     proven_bytes: usize,
     attempts: BTreeMap<LinkId, Attempt>,
@@ -93,6 +97,7 @@ impl Job {
             unwanted_since: None,
             ask,
             held,
+            misfits: 0,
             proven_bytes,
             attempts,
             hedges,
@@ -283,6 +288,16 @@ impl Job {
         }
         self.attempts.insert(link, attempt);
         ended
+    }
+
+    /// A view has not fitted its certificate. Its gateway may have lied. But voters that were set back
+    /// use seqs again, and only a view with all its values then fits.
+    pub fn note_misfit(&mut self, roster: &Roster) {
+        self.misfits += 1;
+        if self.misfits >= MISFITS_MAX.min(roster.faults() + 1) {
+            self.held.clear();
+            self.ask.held = Places::default();
+        }
     }
 
     /// Tells the gateways that are still at it to stop, and learns from the `winner`.

@@ -28,7 +28,7 @@ use self::pace::{Pace, WAIT_MAX};
 use crate::context::Budget;
 use crate::crypto::SecretKeys;
 use crate::io::Halt;
-use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq};
+use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq, slot_of};
 use crate::message::Tags;
 use crate::message::guest::{Errand, MARKS_MAX, Tagged, ToGateway, ToGuest};
 use crate::stall::Wait;
@@ -246,7 +246,10 @@ impl Guest {
                     && let Ended::Whole(certified, items, part) =
                         job.end_view(link, self.kernel.roster(), &mut self.links)?
                 {
-                    let taken = self.kernel.take_view(&certified, &items, part)?;
+                    let Some(taken) = self.kernel.take_view(&certified, &items, part) else {
+                        job.note_misfit(self.kernel.roster());
+                        return None;
+                    };
                     self.keep(&taken.snapshot, items);
                     self.conclude(now, lane, link, taken)?;
                 }
@@ -292,6 +295,9 @@ impl Guest {
     }
 
     fn keep(&mut self, snapshot: &Snapshot, items: BTreeMap<NodeId, Arc<Held>>) {
+        // A view that came with all its values leaves out the cells that are no longer written.
+        let is_shown = |cell| snapshot.part.iter().all(|it| it.slots.contains(slot_of(cell)));
+        self.held.retain(|cell, _| !is_shown(*cell) || snapshot.view.version(*cell).seq > 0);
         for (slot, item) in items {
             match snapshot.view.holds(item.entry()) {
                 true => self.held.insert(slot, item),
