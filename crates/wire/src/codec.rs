@@ -1,6 +1,7 @@
 //! Turns messages into bytes and back.
 
-use stillframe_kernel::{Roster, crypto};
+use stillframe_kernel::roster::LIGHT_VALUE_BYTES_MAX;
+use stillframe_kernel::{Code, Roster, crypto};
 
 use crate::message::MessageKind;
 use crate::nat::NatKind;
@@ -10,6 +11,10 @@ use crate::{Message, Note};
 
 /// No message of any version begins with this byte, so a transport can mark its own frames with it.
 pub const NO_KIND: u8 = 0xff;
+/// What any slot may add to a message.
+const SLOT_BYTES: usize = 1536;
+/// A light site's value, claims that are as long, and what frames them.
+const LIGHT_BODY_BYTES_MAX: usize = 2 * LIGHT_VALUE_BYTES_MAX as usize + 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -25,7 +30,10 @@ impl Message {
     /// The longest message that a correct member of `roster` sends.
     pub fn bytes_max(roster: &Roster) -> usize {
         // A shard of a batch of the largest values is the longest, from about 300 slots up.
-        (1 << 20) + roster.slots() * 1536
+        // Among a few voters, a shard has up to half of each light site's entry.
+        let needed = Code::new(roster).map_or(usize::MAX, |code| code.needed);
+        let light_share = LIGHT_BODY_BYTES_MAX.div_ceil(needed).saturating_sub(SLOT_BYTES);
+        (1 << 20) + roster.slots() * SLOT_BYTES + roster.light_sites() * light_share
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -96,7 +96,7 @@ impl Views {
                         LOST: every update that it has ever acknowledged.\n";
             return Ok(Choice { edit, remarks: text.into(), joined: None, shown });
         };
-        let (round, contents) = (newest.snapshot.round(), all.contents(roster));
+        let (round, contents) = (all.safe_round(), all.contents(roster));
         let written =
             Members::from_iter(contents.view().entries().map(|it| slot_of(it.slot))).len();
         let mut remarks = format!(

@@ -62,7 +62,7 @@ impl Salvage {
     /// All that is whole, with every batch that adds to it and that its shards are enough for.
     pub fn decoded(&self, roster: &Roster) -> Self {
         let mut all = self.needed();
-        let Some(coded) = all.coded.pop() else { return all };
+        let coded = all.coded.pop().unwrap_or_default();
         let mut shards = BTreeMap::<Digest, BTreeMap<u16, &Shard>>::new();
         for (_, shard) in &coded.shards {
             shard
@@ -88,6 +88,6 @@ impl Salvage {
                 all.add_seal(its, sealed);
             }
         }
-        all
+        all.repacked()
     }
 }

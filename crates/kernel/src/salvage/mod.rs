@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 pub(crate) use self::coded::Coded;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Certificate, Entry, StoredBodies, View, Warrant, slot_of};
+use crate::lattice::{Certificate, Entry, Round, StoredBodies, View, Warrant, slot_of};
 use crate::log::{Stored, StoredSeal, recover};
 use crate::roster::number_at;
 use crate::{Contents, Held, Kernel, Quorate, Roster, Sealed, Snapshot};
@@ -66,7 +66,8 @@ impl Salvage {
         self.coded.extend(other.coded.iter().cloned());
     }
 
-    pub(crate) fn add_seal(&mut self, roster: &Roster, sealed: Sealed) {
+    /// `sealed` must be valid under `roster`.
+    pub fn add_seal(&mut self, roster: &Roster, sealed: Sealed) {
         self.seals.push((roster.number(), sealed));
     }
 
@@ -84,6 +85,24 @@ impl Salvage {
     pub fn in_force(&self) -> u32 {
         let handed_over = self.seals.iter().filter(|(_, it)| is_whole_hand_over(it)).map(|it| it.0);
         handed_over.chain(self.certified().map(|it| number_at(it.round()))).max().unwrap_or(0)
+    }
+
+    /// The last round whose updates it is shown to have. A roster's empty view needs no signature, so
+    /// it shows none.
+    pub fn safe_round(&self) -> Round {
+        let needed = self.needed();
+        let hand_overs = needed.seals.iter().flat_map(|(_, sealed)| match sealed.warrant() {
+            Warrant::HandOver { ballot, .. } if is_whole_hand_over(sealed) => Some(ballot.round),
+            _ => None,
+        });
+        hand_overs.chain(needed.newest().map(|it| it.round())).max().unwrap_or(0)
+    }
+
+    /// As it is read back from a file, where a hand-over gains each value that another entry has too.
+    fn repacked(&self) -> Self {
+        let (packed, values) = self.pack(|_| true);
+        let bodies = StoredBodies::new(values);
+        Self::unpack(packed, |entry| bodies.find(entry)).expect("it has its own values")
     }
 
     /// Only the highest certified view, and what may add to it a value that a client has seen.

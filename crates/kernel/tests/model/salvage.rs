@@ -5,7 +5,9 @@ use std::sync::Arc;
 use stillframe_kernel::crypto::{Digest, SecretKeys};
 use stillframe_kernel::lattice::{Entry, Round, View};
 use stillframe_kernel::roster::Edit;
-use stillframe_kernel::{Entrance, Freshness, Kernel, Nonce, Salvage, Snapshot, Storage};
+use stillframe_kernel::{
+    Entrance, Filled, Freshness, Kernel, Nonce, Quorate, Salvage, Snapshot, Storage,
+};
 use stillframe_kernel::{RestartError, restart_edit, restart_record};
 
 use crate::member::Member;
@@ -287,4 +289,37 @@ fn a_salvage_with_any_bit_changed_is_refused_or_gives_no_other_entry() {
     let mut forged = Snapshot::clone(&snapshot);
     forged.view.0[0].digest = Digest::of(b"forged");
     assert!(Salvage::decode(world::roster(1), Arc::new(forged), None).is_none());
+}
+
+#[test]
+fn a_later_rosters_empty_view_makes_no_further_round_safe() {
+    let mut member = Member::voting(1, 4);
+    member.certify(entry(OWNER, 14, 1), false);
+    let empty = Arc::new(Snapshot::genesis(world::roster(1)));
+    let beyond = member.saved().encode_beyond(&empty);
+    let lie = Salvage::decode(world::roster(1), empty, beyond.as_deref()).unwrap();
+    assert_eq!(lie.newest().unwrap().round(), world::roster(1).first_round());
+    assert_eq!(lie.safe_round(), 5);
+}
+
+#[test]
+fn joined_salvages_give_the_same_view_once_they_are_read_back() {
+    let [held, lacking] = [entry(OWNER, 14, 1), entry(LIAR, 14, 2)];
+    let view = view_of(&[held, lacking]);
+    let ballot = ballot_for(5, &view, Some(world::roster(1).digest()));
+    let whole = world::sealed_hand_over(ballot, &view).unwrap();
+    let part = Filled::part_of(whole.filled().batch().clone(), vec![world::held(&held)]).unwrap();
+    let quorate = Quorate::check(world::roster(1), whole.seal()).unwrap();
+    let mut all = Salvage::default();
+    all.add_seal(world::roster(1), quorate.fill(world::roster(1), part.into()).unwrap());
+
+    // Another site has the missing value, in another slot.
+    let mut member = Member::voting(1, 4);
+    member.certify(entry(2, 14, 2), false);
+    all.extend(&member.saved());
+    let all = all.decoded_with_fragments(world::roster(1));
+    let snapshot = all.newest().unwrap();
+    let beyond = all.encode_beyond(snapshot);
+    let read = Salvage::decode(world::roster(1), snapshot.clone(), beyond.as_deref()).unwrap();
+    assert_eq!(restart_edit(world::roster(1), &read), restart_edit(world::roster(1), &all));
 }

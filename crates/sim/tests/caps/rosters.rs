@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::Note;
+use stillframe_core::kernel::Code;
+use stillframe_core::roster::{GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits};
 use stillframe_core::{Message, NodeId, Roster};
 use stillframe_sim::changes::Step;
 use stillframe_sim::{World, ms};
@@ -97,4 +100,15 @@ fn chunks_of_rubbish_do_not_hold_up_the_fetch_of_a_hand_over() {
     }
     let took = fleet.now() - began;
     assert!(number_at(&fleet, VICTIM) == 1 && took < ms(300), "it was held for {took:?}");
+}
+
+#[test]
+fn a_shard_of_the_longest_entries_of_many_light_sites_fits_in_a_message() {
+    let sites = (4..4004).map(|slot| (&SecretKeys::stand_in(slot, 0).public()).into()).collect();
+    let limits = Limits { value_bytes: LIGHT_VALUE_BYTES_MAX, ..Limits::default() };
+    let roster = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(sites, Some(limits))]).0;
+    // Claims take as much again as the value.
+    let body = Bytes::from(vec![1; 2 * usize::from(LIGHT_VALUE_BYTES_MAX)]);
+    let shard = Code::new(&roster).unwrap().encode(std::iter::repeat_n(&body, 4000), 0);
+    assert!(shard.bytes.len() + 4096 < Message::bytes_max(&roster));
 }
