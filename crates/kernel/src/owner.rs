@@ -235,7 +235,7 @@ impl Owner {
         }
         let Some(shown) = self.shown_in(snapshot) else { return };
         self.hold = self.hold.max(shown.hold);
-        if self.unconfirmed(snapshot).is_none() {
+        if is_timely(shown.at, now) || self.unconfirmed(snapshot).is_none() {
             self.acknowledge(tenure, shown, snapshot)
         }
     }
