@@ -110,11 +110,7 @@ impl Log {
     }
 
     /// What the store lacks of `snapshot`: entries to write whole, and batches to name.
-    fn take_changes(
-        &mut self,
-        snapshot: &Snapshot,
-        is_whole: bool,
-    ) -> (Vec<Entry>, Vec<CodedBatch>) {
+    fn take_changes(&mut self, snapshot: &Snapshot) -> (Vec<Entry>, Vec<CodedBatch>) {
         let slots = snapshot.view.slots();
         self.kept.resize(slots, Default::default());
         let coded = std::mem::take(&mut self.certified);
@@ -128,9 +124,8 @@ impl Log {
         }
         let mut is_due = |entry: &Entry| {
             let kept = self.kept_in(entry.slot);
-            let is_old = kept
-                .coded_in
-                .is_some_and(|it| is_whole || it + SETTLE_AFTER_ROUNDS <= snapshot.round());
+            let is_old =
+                kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
             let is_due = entry.seq > kept.seq || is_old;
             if is_due {
                 *kept = Kept { seq: entry.seq, coded_in: None };
@@ -238,10 +233,7 @@ impl Kernel {
         if is_checkpoint {
             (log.kept, log.values, log.certified) = Default::default();
         }
-        // H8: a value that one disk can give must come with all that were acknowledged before it.
-        let needs_no_shards =
-            |it: &Sealed| it.warrant().coding().is_none() && !it.filled().items().is_empty();
-        let (entries, coded) = log.take_changes(snapshot, lock.iter().any(needs_no_shards));
+        let (entries, coded) = log.take_changes(snapshot);
         let value = |entry: &Entry| (entry.digest, snapshot.body(entry.slot));
         let mut values = log.unwritten(entries.iter().map(value));
         let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
