@@ -43,6 +43,6 @@ impl Kernel {
         let is_tagged = || held.tagged_for.get() == Some(&(self.roster.digest(), self.me));
         // A seal or a snapshot keeps no light site's signature, and its quorum has vouched for the entry.
         let is_sealed = || self.find(slot, seq, Some(digest)).is_some();
-        !is_sealed() || self.is_wary() || self.roster.is_light(slot) && !is_tagged() && !is_sealed()
+        self.is_wary() || self.roster.is_light(slot) && !is_tagged() && !is_sealed()
     }
 }
