@@ -108,9 +108,6 @@ pub(crate) struct Acceptor {
     pub closed_for: Option<Digest>,
     /// The highest round of a certificate that it has checked.
     pub checked_round: Round,
-    /// G5: when each light site will have paid for its certified entries, and the time of the snapshot.
-    pub paid_at: std::collections::BTreeMap<NodeId, Time>,
-    pub advanced_at: Time,
 }
 
 impl Acceptor {
@@ -127,8 +124,6 @@ impl Acceptor {
             earlier: VecDeque::new(),
             closed_for,
             checked_round: 0,
-            paid_at: Default::default(),
-            advanced_at: Time::ZERO,
         }
     }
 
@@ -323,15 +318,6 @@ impl Kernel {
         if !self.kept.is_empty() {
             self.kept = self.kept.beyond(&snapshot);
         }
-        for slot in self.roster.owners().iter().filter(|_| now < Time::MAX) {
-            if snapshot.view.seq(slot) > self.acceptor.snapshot.view.seq(slot)
-                && let Some(gap) = self.roster.light_gap(slot)
-            {
-                let paid_at = self.acceptor.paid_at.entry(slot).or_default();
-                (*paid_at, self.acceptor.advanced_at) = (now.max(*paid_at) + gap, now);
-            }
-        }
-        self.acceptor.advanced_at = now;
         self.acceptor.snapshot = snapshot;
         self.acceptor.forget();
         self.publish();

@@ -62,12 +62,6 @@ impl Kernel {
         Some(if *holder == me { shard.clone() } else { encode() })
     }
 
-    /// G5: whether views have shown so many more entries of a light site than its rate allows.
-    pub fn is_ahead_by(&self, slot: crate::NodeId, entries: u32) -> bool {
-        let both = self.acceptor.paid_at.get(&slot).zip(self.roster.light_gap(slot));
-        both.is_some_and(|(at, gap)| at.saturating_sub(self.acceptor.advanced_at) > gap * entries)
-    }
-
     pub fn shard(&self, coding: &Coding) -> Option<&Shard> {
         self.shards.0.get(coding)
     }
@@ -89,7 +83,6 @@ impl Kernel {
             || cut.renewed
             // R5: a key that has equivocated writes no more.
             || has_barred_owner
-            || filled.items().iter().any(|it| self.is_ahead_by(it.entry().slot, 16))
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
             // H10: so could a guess at an entry, which its owner may sign at any later time.

@@ -388,8 +388,6 @@ impl Cutter {
         entries: Vec<Arc<Held>>,
         may_code: bool,
     ) {
-        let mut entries = entries;
-        entries.retain(|held| !base.kernel.is_ahead_by(held.entry().slot, 12));
         let filled = Arc::new(Filled::new(entries).expect("they are in slot order"));
         let bytes = filled.value_bytes();
         let is_coded = may_code && is_worth_coding(base, &filled);

@@ -174,35 +174,3 @@ fn known_issue_a_lying_cutter_lets_a_light_site_past_its_rate() {
     let after = (0..20).try_fold(serving().0, cut_one_more);
     assert!(after.is_none(), "G5: a light site wrote past its rate");
 }
-
-/// A correct site has written in each of 20 rounds, at its rate. A voter gets them at once, after a pause.
-#[test]
-fn a_voter_that_catches_up_still_vouches_for_a_correct_light_site() {
-    let mut hosts = serving().0;
-    let next = |hosts: &Hosts| {
-        let seq = stillframe_kernel::lattice::seq_of(hosts.top().round() + 1);
-        Published::sign(&ROSTER, &KEYS, LIGHT, seq, "value".into())
-    };
-    let mut kernel = hosts.kernels[0].fork();
-    for _ in 0..20 {
-        let held = Held::new(Published::sign(
-            &ROSTER,
-            &KEYS,
-            LIGHT,
-            stillframe_kernel::lattice::seq_of(kernel.round()),
-            "value".into(),
-        ))
-        .unwrap();
-        let mut view = kernel.snapshot().view.clone();
-        view.join(held.entry());
-        let ballot = crate::refusals::ballot_for(kernel.round(), &view, None).under(&ROSTER);
-        let votes = world::sum(&ROSTER, Subject::Ballot(ballot).topic(&ROSTER), &[1, 2, LIAR]);
-        let certified = kernel
-            .check_certificate(NOW, &stillframe_kernel::lattice::Certificate { ballot, votes })
-            .unwrap();
-        let contents = stillframe_kernel::Contents::gather(view, |_| Some(held.clone())).unwrap();
-        assert!(kernel.adopt(NOW, &certified, &contents));
-    }
-    hosts.kernels[0] = kernel;
-    assert!(vouches(&hosts, 0, next(&hosts), 0), "it refused a correct site's entry");
-}
