@@ -83,16 +83,6 @@ impl Kernel {
     /// Compares a certified view of this roster with what the member did under earlier ones.
     pub(crate) fn check_overrun_against(&mut self, view: &View) {
         self.check_for_dropped_view(view);
-        // H8: a restart has dropped this member's own update, so it signs that again.
-        if !self.kept.is_empty() && is_restarted_since(&self.roster, self.kept.in_force()) {
-            let kept = self.kept.contents(&self.roster);
-            let is_lost = |it: &std::sync::Arc<crate::Held>| {
-                it.entry().slot == self.me && view.is_raised_by(it.entry())
-            };
-            if let Some(lost) = kept.items().find(is_lost) {
-                self.handle_update(u64::MAX / 2, lost.value().clone());
-            }
-        }
         let is_anothers = |Service { from_seq, signed, .. }: &Service| {
             let seq = view.seq(self.me);
             seq >= *from_seq && !signed.iter().any(|entry| entry.seq == seq && view.holds(entry))
