@@ -122,10 +122,7 @@ impl Usage {
     pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>) -> Result<bool> {
         let Some(mut unused) = Unused::of(records) else {
             let has_written = !records.is_empty();
-            let places = [&self.folder.0, &self.folder.secret_key(), Path::new("/var/tmp")];
-            let takes_no_note = !places.into_iter().any(is_writable);
-            let is_copy = has_written
-                && (takes_no_note || log.was_copy() || self.has_left_roster_of(records)?);
+            let is_copy = has_written && (log.was_copy() || self.has_left_roster_of(records)?);
             records.extend(is_copy.then(Kernel::copied_record));
             return Ok(has_written);
         };

@@ -66,10 +66,6 @@ impl Anchor {
     /// Whether `folder` has the very file that was made for the log with that header.
     pub(crate) fn is_in(&self, folder: &Path, header: &Header) -> bool {
         let path = folder.join(name(header));
-        // As on exFAT, nothing tells this file from a copy.
-        if self.born.is_none() && generations(&path).is_none() {
-            return false;
-        }
         fs::metadata(&path).is_ok_and(|file| self.is_same(&Self::of(file)))
             && generations(&path).is_none_or(|(noted, found)| noted == found)
     }

@@ -112,8 +112,7 @@ impl Locked {
 
     /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
     pub(crate) fn is_copy(&self, found: &Recovered) -> bool {
-        found.version < VERSION
-            || found.version == VERSION && (!self.is_anchored(found) || self.may_be_set_back(found))
+        found.version == VERSION && (!self.is_anchored(found) || self.may_be_set_back(found))
     }
 
     fn is_anchored(&self, found: &Recovered) -> bool {
