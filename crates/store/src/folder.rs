@@ -88,13 +88,6 @@ impl Locked {
             Err(error) if is_damage(&error) => Some(error.to_string()),
             Err(error) => return Err(error).context(format!("cannot read {shown}")),
         };
-        if recover_beside(&bytes, &self.receipt.found).is_err()
-            && let Ok(mirror) = fs::read(self.path.join("mirror"))
-            && recover_beside(&mirror, &self.receipt.found).is_ok()
-        {
-            fs::write(&path, &mirror)?;
-            bytes = mirror;
-        }
         match recover_beside(&bytes, &self.receipt.found) {
             Ok(found) => {
                 check_identity(found.header.identity, identity, &self.path)?;
@@ -184,24 +177,6 @@ impl Locked {
 
     /// Notes how far `tail` is synced. Returns the number of bytes written.
     pub(crate) fn confirm(&mut self, tail: &Tail) -> io::Result<u64> {
-        // A second file, which a write to the first may not spoil.
-        if self.log().exists() {
-            let bytes = fs::read(self.log())?;
-            let mirror = OpenOptions::new()
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(self.path.join("mirror"))?;
-            let old = fs::read(self.path.join("mirror"))?;
-            for (at, block) in bytes
-                .chunks(4096)
-                .enumerate()
-                .filter(|(at, it)| old.chunks(4096).nth(*at) != Some(it))
-            {
-                std::os::unix::fs::FileExt::write_all_at(&mirror, block, at as u64 * 4096)?;
-            }
-            mirror.sync_all()?;
-        }
         let written = self.receipt.write(&tail.header, tail.end)?;
         self.watermarks.raise(&self.handle, tail.file(), &tail.header, tail.end);
         self.tally.raise(&tail.header, tail.end);
