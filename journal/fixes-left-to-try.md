@@ -14,11 +14,6 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 
 | Bug | A fix to try | Its cost |
 |---|---|---|
-| [Folders of 0.3.0, and exFAT](bugs/earlier-roster-serves.md) | Always count them as copies | A `trust-copy` after each blackout |
-| [A hot backup restored in place](bugs/restore-keeps-anchor.md) | Note the log's length in `/dev/shm` | It helps only within one boot |
-| [A machine rolled back with its memory](bugs/first-log-believed-twice.md) | Look for the node's own forgotten vote in certificates | It fails if all are rolled back |
-| [A folder that takes no note](bugs/locked-folder-forgets-roster.md) | Count its log as a copy at each start | Availability |
-| [A disk that spoils much around a write](bugs/write-covers-synced-bytes.md) | A second file | More writes, and still no guarantee |
 | [Too early a `--free-from`](bugs/claims-rest-on-words.md) | Refuse a period below others' sales, or in the site's dropped span | It needs an override |
 | [A liar's old rating](bugs/claims-rest-on-words.md) | Bind the site's list at the change of the roster | |
 | [A late bare update](bugs/late-update-undoes-newer.md) | Answer with a 307 to a URL that has a ticket | curl needs `-L` |
@@ -26,6 +21,19 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 | [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a cell with no claims, and then read the other cell | A new format |
 | [An opening undoes a late entry](bugs/opening-undoes-late-entry.md) | Open in the annex, with a field for the writer's number | A new API |
 
-## Known fixes that have not been built
+## Fixes for disks and liars that have been built
 
-These entries weigh a fix and find it costly, which does not show that none works: [restart-hides-known-loss](bugs/restart-hides-known-loss.md), [forgotten-vote](bugs/forgotten-vote.md), [ended-roster-rejoins-in-silence](bugs/ended-roster-rejoins-in-silence.md), [liars-own-entries](bugs/liars-own-entries.md) and [guest-takes-mark-back](bugs/guest-takes-mark-back.md).
+| Bug | The fix | Result |
+|---|---|---|
+| [A fed member skips the wait](bugs/ended-roster-rejoins-in-silence.md) | Wait after any change that leaves room for it | Fixed |
+| [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Compare with the hand-over | Kept. A narrower case is open |
+| [A machine rolled back with its memory](bugs/first-log-believed-twice.md) | Look for its own forgotten vote | Kept. Open if it is shown none |
+| [A hot backup restored in place](bugs/restore-keeps-anchor.md), [a folder that takes no note](bugs/locked-folder-forgets-roster.md), and [a guest's mark](bugs/guest-takes-mark-back.md) | Notes in `/dev/shm` | Kept. Open after a reboot |
+| That folder, [folders of 0.3.0, and exFAT](bugs/earlier-roster-serves.md) | Always count them as copies | Failed: intact fleets stay down |
+| [A disk that spoils much around a write](bugs/write-covers-synced-bytes.md) | A second file | Failed: one erase block held both |
+| [An effect without its cause](bugs/restart-hides-known-loss.md) | Store earlier values whole with a short one | Failed: it wears out the disks |
+| [A site that `begin` refused](bugs/restart-passes-over-a-site.md) | It signs its value again | Failed: it revives what was given up |
+| [A pause that no clock counts](bugs/forgotten-vote.md) | Poll before each acknowledgment | Failed: thin voters time out |
+| [A liar's own entries](bugs/liars-own-entries.md) | Check every signature, and count certified entries | Failed: scan p99 is four times as long, and correct sites are refused |
+
+Two ideas have not been built. A restart could make a slot void if it knows its update to be lost. A guest could ask a quorum for marks at each start.

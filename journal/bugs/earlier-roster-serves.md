@@ -52,6 +52,8 @@ A client that has seen the later roster knows better. But one that is new, or wa
 | A newer file with no certificate, once any member at its addresses answers. Until then it only doubts (H6) | `a_site_that_no_one_can_dial_tries_the_addresses_of_a_file_with_no_certificate` |
 | A visit from any member, however long the history | `a_site_that_knows_no_member_catches_up_on_a_history_of_any_length` |
 
+**A failed attempt.** Every log of 0.3.0 or earlier counted as a copy, and so did every log on a file system with neither times of creation nor generations. Intact fleets then stayed down: two tests in `tests/cluster/formats.rs` failed, and so did `.ci/checks/copies` on exFAT. It was reverted.
+
 **Not used.** A copy of `roster.proof` in the machine's memory, as [first logs](first-log-believed-twice.md) have a note there. It would pass the script, whose blackout only kills
 processes, but a real one clears it. A first log can be refused in any later boot, and a used one cannot.
 Holding f down until every member has heard of a change would only put the run beyond f, with the same answers.

@@ -17,6 +17,8 @@ And `trust-copy` as root passed over the service's folder, so one that belongs t
 **What is left.** A node with nothing but `data/` that outlasts a boot. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
 Only refusing every change at such a node would help, and the manual promises that it follows them. `read_only_folder_serves_earlier_roster` shows this, and is expected to fail.
 
+**A failed attempt.** Such a node counted its log as a copy at every start. An intact one with only `data/` writable then answered no scan in the 20 s after a blackout, where it had served before. That is any container with a read-only root, so it was reverted.
+
 **Tests.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`, `a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only`.
 
 **Cost.** In such a folder, one more sync for each roster, and each checkpoint is decoded once.

@@ -14,5 +14,13 @@
 
 **Cost.** A pairing for each such seal. If no further disk survives, the view is still a mix.
 
-**Why that stays open.** The earlier value is gone, and the later one is on a surviving disk, which R16 promises to keep. A view either drops the later one, or has it without the earlier.
-Writing every value whole at every voter would prevent it, at the wear that R15 exists to avoid. `restart_keeps_effect_without_cause` is expected to fail.
+**A failed attempt.** A voter that stored a short value whole also stored whole every value of its snapshot that rested on shards. `restart_keeps_effect_without_cause` then held, and kept both updates.
+But late owners make small cuts all the time, and each then writes a whole wave. These are the KB a second that the median voter wrote in `stillframe-sim measure`:
+
+| Options | Before | With it |
+|---|---|---|
+| `--fleet` | 89 | 89 |
+| `-n 16 --updates 5 --value-bytes 2000` | 76 | 139 |
+| `-n 100 --cellular 10` | 105 | 487 |
+
+The last is 42 GB a day among only 100 sites, where the manual asks for flash rated for 35. Worn cards would cause the very disaster, so it was reverted. That test is still expected to fail.

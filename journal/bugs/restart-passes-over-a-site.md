@@ -11,6 +11,8 @@
 **Left.** Once n−f sites serve the restart, the update is lost. They cannot wait for a site that may be gone for good. Keeping that site out would not help, since scans have shown the view without its update.
 A second restart could bring the value back only by joining views of ended rosters, which would also revive what the operator gave up on purpose. That was not built.
 
+**A failed attempt.** A site that followed a restart signed its own dropped value again. The test then held. But after `roster restart --empty`, scans showed a slot empty, and then with the value that had been given up, though no client had written. It was reverted.
+
 **Test.** `restart_passes_over_a_sites_update`, which is expected to fail.
 
 **Cost.** The operator must begin at the sites with data first.

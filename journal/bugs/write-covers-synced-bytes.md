@@ -22,3 +22,5 @@ than 4 KiB around a write can still damage a log.
 
 **Why that stays open.** A flash card can spoil an erase block of several MiB, and chooses for itself which sectors share one. So no gap and no second file on that disk is sure to be apart.
 The damage is always noticed, and up to f such sites repair themselves. `power_cut_spoils_synced_blocks` is expected to fail.
+
+**A failed attempt.** Each commit also went to a second file, from which a damaged log was put back. That test then held, since it wipes only one file. But on a new ext4 image, the aligned 4 MiB around the log's end held both files, and wiping those left the log damaged as before. It doubled the log's writes, and was reverted.
