@@ -25,7 +25,7 @@ The last took `gives_up` and `rest_die`, without which some update opens a round
 
 - A router holds letters until it has a way, so a vote may never be seen on the wire, or be seen after a later one. The checks now see each share as the site gives it out.
 - A guest's core gives a second watch no view that it has given already, so none is owed while nothing is written.
-- Liars that withhold their values, and vote, can end every round before one correct voter has fetched them (seed 12344). Its calls finish. The check excuses such a voter if its own status says that it can vote, but that seed still fails as `absent`.
+- Liars that withhold their values, and vote, can end every round before one correct voter has fetched them (seed 12344). So can a lying cutter that keeps its cuts from one (45062). Its calls finish, and no voter can sign what it has not been sent. The check now requires that such a voter has left neither the rounds nor the waves, then kills the liars, and gives it 5 s to vote.
 
 ## Checks that had grown weaker
 

@@ -1,14 +1,16 @@
-# A voter with a very fast clock finishes nothing in a bare quorum (open)
+# A drafted voter with a very fast clock finished nothing
 
-**Found by** simulator seeds 25025 and 25397, which have the least caps, and long delays and wild clocks to the end. Both pass on the code from before [needed thin voters slowed the rounds](needed-thin-voter-is-flooded.md).
+**Found by** simulator seeds 25025, 25397, 30425, 32537, 32629, 34373, 34829 and 48689. All have a bare quorum or little more, and long delays and wild clocks to the end.
 
-**How it showed.** Rounds went on, at about 1.5 s each, and certified a voter's entries. But one of its updates waited for over 60 s. Its clock ran at about nine times the true rate.
+**How it showed.** Rounds went on, and certified a voter's entries. But its calls waited for over 60 s. Its clock ran at six to ten times the true rate.
 
-**Cause.** Both seeds pass if `Draft::look` does not test the link of a voter in a bare quorum whose round trips have grown. We think that the fast clock fails that test, the fleet slows down for it,
-and its certificates then come too late by its own clock to be dated (R17).
+**Cause.** By that clock its link had become slow, so it was [drafted](needed-thin-voter-is-flooded.md). A drafted voter spaced its polls by the rule for full processors.
+That rule also forbids it to ask the voters itself, and allows one hub for each block. Its polls then took over 5 s of its own clock, which dates no view (R17). We traced seed 32537.
 
-**Fix.** None yet. Leaving that test out would undo part of the other fix. **Test.** `a_few_rare_seeds_stall`, which is expected to fail.
+**Fix.** It only leaves half a second between its asks, and only while its link is full.
 
-**More seeds.** 30425, 32537, 32629, 34373 and 34829 stall too, which makes seven in 15,000. They have the same kind of plan, and 5 of them pass on the earlier code. They were not traced.
+**Tests.** `drafted_voters_with_racing_clocks_finish_their_operations`, and four of the seeds in `the_seeds_that_found_stalls_pass`.
 
-**Tried.** Without that test all seven pass, but a bare quorum with one thin link then waits over 15 s in `a_bare_quorum_finds_its_pace_after_one_link_has_become_thin`. That takes no wild clock, so the test stays.
+**Failed attempts.** With no draft for grown round trips the seeds pass, but a link that is really thin stalls the fleet for good. Answering all questions while drafted cured one seed of four, and answering its own as a hub cured none.
+
+**Cost.** Such a voter's own polls take more of its link. The longest wait as a link becomes thin grew by about 0.7 s.

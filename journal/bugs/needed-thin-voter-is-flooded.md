@@ -24,4 +24,24 @@ The longest operation as the five die now meets the timeout. In a draft of the f
 
 **Cost.** The tests take 3 KB a second of that link. Any voter can draw 8 KB of zeros a second from each peer. Peers on 0.4.0 send none, so among those the slower pace lasts for as long as the need.
 
-**Left.** If the link becomes thin while the quorum already needs it, its queue fills before its pings show that. With a simulated queue of 5 s, operations wait for up to 30 s (`known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin`).
+## A link that becomes thin while the quorum needs it (partly open)
+
+Operations then waited for 30 s. In the first second, peers sent the voter six seconds' worth of repeats. Each small cut drew a larger share, so its uplink stayed full, and its word that it is slow was lost or late.
+
+Each row adds to the one above. The figures are the longest wait in simulated seconds, over six or eight seeds of the test below.
+
+| Change | Seconds |
+|---|---|
+| None | 27 to 34 |
+| Of many cutters with one cut, not all are asked to repeat it | 26 to 28 |
+| In a bare quorum it pings eight times a second while a round is open. After three with no pong, it stretches its own waits and answers each peer's repeats once a second. One late pong then drafts it | 8 to 12 |
+| Reminders are spaced by twice the silence so far, up to 125 ms for every four collectors | 6 to 11 |
+| A poll's repeats are spaced by its age, up to 250 ms (**kept**) | 5 to 8 |
+| Sixteen pings a second | 4 to 8 |
+
+The last would let a hiccup of 0.2 s draft a voter. Drafting on three lost pings, with no late pong, took 2 to 8 s, but would slow a fleet whose links only lose packets.
+Rationing answers by the round's age, with no pings, took 21 to 28 s.
+
+**Tests.** `repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum`. `known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin` has what is left: repeats still queue for about 3 s, and the round that they have split is slow to end.
+
+**Cost.** Six more pings a second in a busy bare quorum. On near links, a message that is lost several times is repeated up to 250 ms later.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stillframe_core::{RequestId, Status, Time};
+use stillframe_core::{RequestId, Time};
 
 use crate::chaos::{RECOVERY_MAX, TIMEOUT};
 use crate::process::{Pid, Process};
@@ -60,22 +60,21 @@ impl World {
 
     /// Waits until each of `pids` has taken part in a new round. Without a load, it makes the rounds itself.
     pub fn check_all_vote(&mut self, pids: &[Pid]) -> Result<(), Violation> {
-        let (round, end) = (self.watch.height().round, self.now() + RETURN_MAX);
+        let (round, mut end) = (self.watch.height().round, self.now() + RETURN_MAX);
         // A member that is a quorum by itself sends no shares.
         let is_out = |it: &Process| it.shared_in <= round && it.roster.quorum() > 1;
-        // Liars can make one fetch their values, and end each round first. It must then at least be ready to vote.
-        let is_outrun = |world: &Self, pid: Pid| {
-            let could_vote = |it: Status| !it.not_voting.contains(&world.processes[pid].id);
-            world.now() >= end
-                && !world.wrappers.is_empty()
-                && world.status(pid).is_some_and(could_vote)
-        };
         for &writer in pids.iter().cycle() {
-            let mut out = pids.iter().filter(|pid| is_out(&self.processes[**pid]));
-            let Some(out) = out.find(|pid| !is_outrun(self, **pid)) else { break };
+            let out = Vec::from_iter(pids.iter().filter(|pid| is_out(&self.processes[**pid])));
+            let Some(first) = out.first() else { break };
             if self.now() >= end {
-                let stall = self.stall(&format!("node {out} has not voted since round {round}"));
-                return Err(Violation { kind: "absent", ..stall });
+                // Liars can keep cuts or values from a voter, and end each round before it has fetched them.
+                // It must not have left for that, and must vote as soon as they stop.
+                let has_left = |it: &Process| it.is_away || it.is_skipping;
+                if out.iter().any(|pid| has_left(&self.processes[**pid])) || !self.stop_liars() {
+                    let what = format!("node {first} has not voted since round {round}");
+                    return Err(Violation { kind: "absent", ..self.stall(&what) });
+                }
+                end = self.now() + TIMEOUT;
             }
             let before = self.watch.height();
             self.run_for(ms(250))?;
@@ -84,6 +83,15 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Says whether any was running.
+    fn stop_liars(&mut self) -> bool {
+        let lies = |it: &Process| it.is_up() && self.wrappers.contains_key(&it.id);
+        let liars =
+            Vec::from_iter((0..self.processes.len()).filter(|it| lies(&self.processes[*it])));
+        liars.iter().for_each(|pid| self.crash(*pid));
+        !liars.is_empty()
     }
 
     /// A report of a lack of progress, with each node's account of itself on a line of its own.

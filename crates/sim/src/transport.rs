@@ -68,9 +68,15 @@ impl World {
         let parcel = Arc::new(Parcel::new(self.processes[pid].id, message, encoded.len()));
         self.record_sent(pid, to, &parcel);
         self.watch.sent(&self.processes[pid], to, &parcel, &encoded);
-        if let Some(share) = wire::share(&parcel.message) {
-            let last = &mut self.processes[pid].shared_in;
-            *last = share.subject.round().max(*last);
+        let process = &mut self.processes[pid];
+        match parcel.message.bare() {
+            Message::Share(it) => process.shared_in = it.subject.round().max(process.shared_in),
+            Message::Away(is_away) => process.is_away = *is_away,
+            Message::Skipping => process.is_skipping = true,
+            Message::Subscribe { on: true } => {
+                (process.is_away, process.is_skipping) = (false, false)
+            }
+            _ => {}
         }
         let members = self.setup.members;
         for &to in to.iter().filter(|to| usize::from(**to) < members) {

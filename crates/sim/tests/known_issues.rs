@@ -3,7 +3,6 @@
 //! Each that measures first runs a control, and checks that its bug has not grown. Those checks panic with other words.
 
 use clap::Parser;
-use stillframe_sim::chaos::Plan;
 use stillframe_sim::measure;
 
 const TIMEOUT_MS: f64 = 5000.0;
@@ -78,15 +77,4 @@ fn starved_machines_stall_a_bare_quorum() {
     let flags = "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --dead 13 --side-by-side \
          --start-speedup 256 --settle 2s --span 3s --drain 25s";
     assert_in_time(flags, "--work-spread 1", 25_000.0);
-}
-
-/// A change to the protocol can move a seed off its stall and leave the cause, so one stall is enough.
-#[test]
-#[should_panic(expected = "stall at")]
-fn a_few_rare_seeds_stall() {
-    for seed in [25025, 25397] {
-        if let Err(violation) = Plan::new(seed, None).run(None) {
-            panic!("seed {seed}: {violation}");
-        }
-    }
 }

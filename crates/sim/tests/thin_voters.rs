@@ -132,8 +132,8 @@ fn the_fleet_is_quick_again_once_it_is_needed_no_more() {
 }
 
 /// Under a light load, f members have died, and then the link has become thin.
-fn needed_from_the_start() -> World {
-    let mut world = World::new(Setup::new(16));
+fn needed_from_the_start(seed: u64) -> World {
+    let mut world = World::new(Setup { seed, ..Setup::new(16) });
     let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
     world.clients.loads.fill(load);
     world.start_all();
@@ -146,18 +146,51 @@ fn needed_from_the_start() -> World {
 
 #[test]
 fn a_bare_quorum_finds_its_pace_after_one_link_has_become_thin() {
-    let mut world = needed_from_the_start();
+    let mut world = needed_from_the_start(0);
     world.run_for(ms(45_000)).unwrap();
     let longest = longest_wait(&mut world, ms(60_000), |pid| pid < 11);
     assert!(longest < ms(4750), "{longest:?}");
 }
 
-/// Stand-ins fill the link's queue of 5 s before its pings show that it is thin.
+/// The longest operation just after the link has become thin, in any of a few seeds.
+fn longest_wait_as_the_link_becomes_thin() -> Duration {
+    let wait = |seed| longest_wait(&mut needed_from_the_start(seed), ms(3000), |pid| pid < 11);
+    (0..6).into_par_iter().map(wait).max().unwrap()
+}
+
+#[test]
+fn repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum() {
+    let longest = longest_wait_as_the_link_becomes_thin();
+    assert!(longest < ms(12_000), "{longest:?}");
+}
+
+/// Stand-ins queue seconds of repeats for the link before its pings show that it is thin.
 #[test]
 #[should_panic(expected = "an operation took")]
 fn known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin() {
-    let longest = longest_wait(&mut needed_from_the_start(), ms(3000), |pid| pid < 11);
+    let longest = longest_wait_as_the_link_becomes_thin();
     assert!(longest < ms(5000), "an operation took {longest:?}");
+}
+
+/// By their clocks, every link has become slow. They are drafted, and have only half a second to date a view.
+#[test]
+fn drafted_voters_with_racing_clocks_finish_their_operations() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut setup = Setup { seed, ..Setup::new(16) };
+        (setup.tuning.least_caps, setup.tuning.poll_block) = (true, 2);
+        let mut world = World::new(setup);
+        let load = Load { updates_per_second: 2.0, scans_per_second: 2.0, ..Load::default() };
+        world.clients.loads.fill(load);
+        world.start_all();
+        world.run_for(ms(3000)).unwrap();
+        let (dead, live): (Vec<_>, Vec<_>) = (0..16).partition(|pid| pid % 3 == 2);
+        dead.into_iter().for_each(|pid| world.crash(pid));
+        world.run_for(ms(5000)).unwrap();
+        world.network.noise.jitter = ms(150);
+        live.iter().step_by(2).for_each(|pid| world.set_clock(*pid, Duration::ZERO, 900));
+        let longest = longest_wait(&mut world, ms(10_000), |pid| pid % 3 != 2);
+        assert!(longest < ms(20_000), "seed {seed}: {longest:?}");
+    });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::pleas::is_bare;
 use super::rivals::Rivals;
 use super::vouched::Vouched;
 use super::{Pleas, Stock, Voter, naming};
-use crate::base::{Base, stagger};
+use crate::base::{Base, Chore, stagger};
 use crate::context::doubled;
 use crate::crypto::Digest;
 use crate::fetch::Need;
@@ -215,7 +215,9 @@ impl Cuts {
         }
         if let Some(share) = voter.vouch_for(proposal.cut) {
             // Liars' cuts may have pushed it out of the few that are sent again unasked.
-            base.cx.send(from, Message::Share(Box::new(share.clone())));
+            if !base.rations.is_link_full || base.allows(from, Chore::Recap) {
+                base.cx.send(from, Message::Share(Box::new(share.clone())));
+            }
         } else if is_of_use
             && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
         {

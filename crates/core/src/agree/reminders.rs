@@ -92,6 +92,8 @@ impl Reminders {
         // In the end, all of them together remind it no more often than the usual collectors would.
         let most = RETRY_GAP_MAX * (1 + voter.stand_ins() / COLLECTORS) as u32;
         let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(most));
+        // Near collectors would fill a link that has just become thin before its owner could say so.
+        let lull = lull.max(((since - tally.grew_at) * 2).min(most / 4));
         if !base.cx.is_due(since + lull) {
             return;
         }
@@ -103,7 +105,11 @@ impl Reminders {
         Recaps::collect_from(base, &voters);
         if let Subject::Cut(cut) = tally.subject {
             let cutters = self.cuts.iter().filter(|(_, it)| **it == cut).map(|(id, _)| *id);
-            let mut to = Members::from_iter(cutters);
+            // Stand-ins often make the same cut, and one copy is enough. The second is in case the first cutter lies.
+            let cutters = Vec::from_iter(cutters);
+            let order = base.order(cut.round);
+            let first = order.members().iter().copied().find(|id| cutters.contains(id));
+            let mut to = Members::from_iter(first.into_iter().chain(base.cx.pick(&cutters)));
             if self.has_many_rivals(base) {
                 to.extend(voters.iter());
             }

@@ -135,6 +135,11 @@ impl Base {
         (order.members().iter().filter(is_waited_for).count() + slow_before) as u32
     }
 
+    /// Whether a quorum needs every voter that is not absent.
+    pub fn is_quorum_bare(&self) -> bool {
+        self.peers.absent.len() + self.cx.roster.quorum() >= self.cx.roster.voters().len()
+    }
+
     /// Whether there is no quorum without some slow members.
     pub fn needs_slow(&self) -> bool {
         let is_quick = |id: &NodeId| !self.peers.is_passed_over(*id, self.cx.now);

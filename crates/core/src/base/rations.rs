@@ -29,7 +29,11 @@ pub(crate) enum Chore {
 }
 
 #[derive(Default)]
-pub(crate) struct Rations(BTreeMap<(NodeId, Chore), Budget>);
+pub(crate) struct Rations {
+    spent: BTreeMap<(NodeId, Chore), Budget>,
+    /// A quorum needs this node, and its link is full. What peers ask for again is then still in the queue.
+    pub is_link_full: bool,
+}
 
 impl Rations {
     pub fn allows(&mut self, cx: &Context, peer: NodeId, chore: Chore) -> bool {
@@ -39,17 +43,18 @@ impl Rations {
             Chore::Plea => (Duration::from_millis(10), 8),
             Chore::LowerCertificate => (Duration::from_millis(100), 8),
             Chore::Repeat => (Duration::from_millis(2) * cx.roster.voters().len() as u32, 8),
+            Chore::Recap if self.is_link_full => (LOOK_EVERY * 4, 0),
             Chore::Recap => (Duration::from_millis(20), 8),
             Chore::Proofs => (Duration::from_secs(1), 0),
             Chore::LastingSeal => (Duration::from_secs(5), 2),
             Chore::Ballast => (LOOK_EVERY, 32),
         };
         peer == cx.me
-            || self.0.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)
+            || self.spent.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)
     }
 
     /// The work turned out to be of use, so it does not count.
     pub fn refund(&mut self, peer: NodeId, chore: Chore) {
-        self.0.remove(&(peer, chore));
+        self.spent.remove(&(peer, chore));
     }
 }

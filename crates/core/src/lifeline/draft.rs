@@ -16,6 +16,8 @@ pub(crate) struct Draft {
     until: Time,
     /// Even the slower pace has filled the link, so it also answers fewer questions.
     is_sparing: bool,
+    /// Its pings go unanswered. It spares the link at once, but says nothing, since they may only be lost.
+    is_suspect: bool,
     test: Option<Test>,
     /// When the next test is due.
     test_at: Time,
@@ -35,7 +37,15 @@ impl Draft {
     }
 
     pub fn is_sparing(&self, now: Time) -> bool {
-        self.is_sparing && self.is_on(now)
+        self.is_suspect || (self.is_sparing && self.is_on(now))
+    }
+
+    /// `are_late`: the last few pings got no pong in time, while a quorum needs it. `are_queued`: one has come since.
+    pub fn note_pings(&mut self, now: Time, are_late: bool, are_queued: bool) {
+        self.is_suspect = are_late;
+        if are_late && are_queued && !self.is_on(now) {
+            self.begin(now);
+        }
     }
 
     /// The link has just proved thin.
@@ -51,8 +61,7 @@ impl Draft {
 
     /// `trip` is the link's quickest round trip of late, and `clear_trip` the same with no queue.
     pub(super) fn look(&mut self, base: &mut Base, trip: Duration, clear_trip: Duration) {
-        let (roster, now) = (&base.cx.roster, base.cx.now);
-        let is_bare = base.peers.absent.len() + roster.quorum() >= roster.voters().len();
+        let (is_bare, now) = (base.is_quorum_bare(), base.cx.now);
         let is_full = trip > clear_trip + LOOK_EVERY + base.pace.crowding();
         let has_failed = self.test.take_if(|it| now > it.due_at).is_some();
         if if self.is_on(now) { base.needs_slow() } else { has_failed } {

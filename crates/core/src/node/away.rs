@@ -4,6 +4,7 @@ use super::Node;
 use crate::io::Standing;
 use crate::lifeline::{STARVED_FOR, Signs, ballast};
 use crate::message::Lifeline;
+use crate::read::Notices;
 use crate::{Message, NodeId, Time};
 
 impl Node {
@@ -61,6 +62,20 @@ impl Node {
                 self.lifeline.handle_answer(base, &self.board, from, &packed)
             }
         }
+    }
+
+    /// Slows this node down while a quorum needs it on a thin link.
+    pub(super) fn heed_draft(&mut self, notices: &mut Notices) {
+        let (base, is_away) = (&mut self.base, self.lifeline.is_away());
+        let (draft, now) = (&mut self.lifeline.draft, base.cx.now);
+        // A full processor makes pings late too.
+        let is_needed = base.is_quorum_bare() && !is_away && base.pace.crowding().is_zero();
+        draft.note_pings(now, is_needed && notices.are_pings_late, notices.are_pings_queued);
+        notices.is_needed_now = is_needed && self.voter.is_waiting(base);
+        notices.is_needed_on_full_link = draft.is_sparing(now);
+        base.rations.is_link_full = draft.is_sparing(now);
+        self.slowness.set_full(base, draft.is_sparing(now));
+        self.slowness.set_drafted(base, draft.is_on(now));
     }
 
     /// No quorum has answered the polls that were sent from `polled_at` on.

@@ -32,6 +32,8 @@ pub(super) struct Slowness {
     is_laggard: bool,
     /// A quorum needs it on a thin link: see `lifeline/draft.rs`.
     is_drafted: bool,
+    /// That link seems full, which may not have been borne out yet.
+    is_full: bool,
 }
 
 impl Slowness {
@@ -52,8 +54,14 @@ impl Slowness {
     }
 
     /// The round trip that this node reckons with for its own link, whatever it has measured.
-    pub fn own_pace(&self) -> Duration {
-        LAGGARD_TRIP * u32::from(self.is_drafted)
+    fn own_pace(&self) -> Duration {
+        LAGGARD_TRIP * u32::from(self.is_drafted || self.is_full)
+    }
+
+    pub fn set_full(&mut self, base: &mut Base, is_full: bool) {
+        if std::mem::replace(&mut self.is_full, is_full) != is_full {
+            self.heed(base);
+        }
     }
 
     /// Call this when a round begins. A slow link is spoken of only then, so that an idle fleet says nothing.

@@ -38,8 +38,7 @@ impl Node {
                 self.base.peers.note_voted(id, self.certified_at());
             }
         }
-        self.slowness.set_drafted(&mut self.base, self.lifeline.draft.is_on(now));
-        notices.is_needed_on_full_link = self.lifeline.draft.is_sparing(now);
+        self.heed_draft(&mut notices);
         let is_look = self.base.cx.is_due(self.look_at);
         if is_look {
             self.look_at = self.base.cx.after(LOOK_EVERY);
@@ -49,7 +48,7 @@ impl Node {
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
-            notices.poll_spacing = self.base.pace.poll_spacing().max(self.slowness.own_pace());
+            notices.poll_spacing = self.base.pace.poll_spacing();
             self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
             let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;

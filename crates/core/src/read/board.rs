@@ -44,10 +44,14 @@ pub(crate) struct Notices {
     pub poll_spacing: Duration,
     /// From the node: its link is full, and it cannot go away.
     pub is_needed_on_full_link: bool,
+    /// From the node: a round is open that cannot end without it.
+    pub is_needed_now: bool,
     pub carried: Carried,
     pub trips: RoundTrips,
     /// Its last few pings were all lost, or far slower than those.
     pub are_pings_late: bool,
+    /// One of them has been answered at last.
+    pub are_pings_queued: bool,
     /// Those whose answers are usually late or missing, with the worst first.
     pub late: Vec<NodeId>,
     /// When each slot's member last answered a poll, and those that said that they cannot vote.

@@ -39,6 +39,9 @@ pub(super) struct Pings {
     sent: u32,
     /// How many it has sent since a pong last came in about the usual time.
     missed: u32,
+    /// Pongs come although pings are late, so they have queued and are not merely lost.
+    pub are_queued: bool,
+    pinged_at: Time,
     ping_at: Time,
 }
 
@@ -53,9 +56,14 @@ impl Pings {
     }
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota) {
+        // If this link has become thin, every peer's repeats are filling it, so that must show soon.
+        if self.far.is_full() && board.notices().is_needed_now {
+            self.ping_at = self.ping_at.min(self.pinged_at + PING_EVERY.max(cx.strain) / 4);
+        }
         if !cx.is_due(self.ping_at) {
             return;
         }
+        self.pinged_at = cx.now;
         board.notices().are_pings_late = self.are_late();
         self.missed = if self.far.is_full() && !cx.is_away() { self.missed + 1 } else { 0 };
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
@@ -109,6 +117,7 @@ impl Pings {
         if sample <= usual + LOOK_EVERY / 2 {
             self.missed = 0;
         }
+        self.are_queued = self.are_late();
         self.last.truncate(LAST_MAX - 1);
         self.last.push_front((sample.min(SAMPLE_MAX), from));
         if kind == Kind::Check {

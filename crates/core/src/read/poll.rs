@@ -92,7 +92,9 @@ impl Poll {
         let wait = self.wait(cx, trips, usual);
         // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
         let since = self.asked_at.max(self.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
-        since + doubled(wait, self.hedges / 3, HEDGE_AFTER_MAX)
+        // Near scanners would fill a link that has just become thin before its owner could say so.
+        let least = (self.asked_at - self.sent_at).min(HEDGE_AFTER_MAX / 2);
+        since + doubled(wait, self.hedges / 3, HEDGE_AFTER_MAX).max(least)
     }
 
     /// How long it would be late after on idle machines.

@@ -110,6 +110,7 @@ impl Reader {
                 let mut notices = self.board.notices();
                 notices.trips = self.pings.trips();
                 notices.are_pings_late &= self.pings.are_late();
+                notices.are_pings_queued = self.pings.are_queued;
             }
             Read::Poll(poll) => self.intake.handle_poll(cx, (&self.rota, trips), from, poll),
             Read::Polls(all) => unshare(all).for_each(|it| self.dispatch(from, it)),

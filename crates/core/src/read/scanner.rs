@@ -226,6 +226,10 @@ impl Scanner {
         // The voters that the quorum lacks may be overloaded. Every scanner's hedges would keep them so.
         gap = gap.max(self.stalled_for.min(HEDGE_AFTER_MAX));
         cx.strain = gap;
+        // That is no strain, so it may still ask the voters itself. In a bare quorum, no hub may get every answer.
+        if board.notices().is_needed_on_full_link {
+            gap = gap.max(HEDGE_AFTER_MAX);
+        }
         if is_starting && cx.roster.voters().len() > PATIENT_FROM_VOTERS {
             gap = gap.max(START_GAP * cx.roster.voters().len() as u32);
         }
