@@ -80,8 +80,9 @@ impl Reminders {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             self.count = 0;
         }
-        // Among a few, all collect, and stand-ins soon succeed.
-        let Some(tally) = collector.foremost(base).filter(|_| !base.cx.grid.is_flat()) else {
+        // Among a few, all collect, and stand-ins soon succeed, unless the steps are long.
+        let is_needed = !base.cx.grid.is_flat() || base.pace.step() > RETRY_GAP_MAX;
+        let Some(tally) = collector.foremost(base).filter(|_| is_needed) else {
             return;
         };
         let lull = lull(base) + base.pace.queueing;

@@ -38,6 +38,9 @@ struct Seat {
     budgets: (Budget, Budget),
     outgoing: Outgoing,
     heard_at: Time,
+    /// When the peer was last shown a view, and how long it took over the one before this ask.
+    shown_at: Option<Time>,
+    view_took: Duration,
 }
 
 enum Stage {
@@ -87,8 +90,10 @@ impl Sponsor {
             _ => Stage::New,
         };
         let (heard_at, me) = (base.cx.now, base.cx.me);
-        let (budgets, mut outgoing) =
-            self.seats.remove(&from).map(|it| (it.budgets, it.outgoing)).unwrap_or_default();
+        let kept = |it: Seat| (it.budgets, it.outgoing, it.shown_at);
+        let (budgets, mut outgoing, mut shown_at) =
+            self.seats.remove(&from).map(kept).unwrap_or_default();
+        let view_took = heard_at - shown_at.take().unwrap_or(heard_at);
         let (task, seq) = (Task::after(None, ask, 0), entry.as_ref().map_or(0, |it| it.seq));
         if std::mem::take(&mut outgoing.early) != seq {
             outgoing.entry = entry;
@@ -97,7 +102,18 @@ impl Sponsor {
             (piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES), VecDeque::new());
         self.seats.insert(
             from,
-            Seat { task, piece_bytes, seq, stage, wanted, budgets, outgoing, heard_at },
+            Seat {
+                task,
+                piece_bytes,
+                seq,
+                stage,
+                wanted,
+                budgets,
+                outgoing,
+                heard_at,
+                shown_at,
+                view_took,
+            },
         );
         if self.seats.len() > SEATS_MAX {
             let furthest = self.seats.keys().copied().max_by_key(|id| distance(*id, me));
@@ -188,9 +204,13 @@ impl Seat {
                 stock.snapshot.view.seq(peer) < self.seq && may_cut(self.seq, base.round());
             let is_ready = self.task.is_ready(stock) && !is_awaited;
             // An answer with too few tags tells the peer that a quorum may need it.
-            if !stock.is_certified() || !is_ready && !base.cx.is_due(since + HEADER_WITHIN) {
+            // With enough, the entry is worth as long again as that further view would take.
+            let further = self.view_took.min(HEADER_WITHIN) * u32::from(self.task.is_ready(stock));
+            let due_at = since + HEADER_WITHIN + further;
+            if !stock.is_certified() || !is_ready && !base.cx.is_due(due_at) {
                 return;
             }
+            self.shown_at = Some(base.cx.now);
             stock.piece_bytes = self.piece_bytes;
             let cost = self.task.show(stock, true);
             self.spend(base, cost);

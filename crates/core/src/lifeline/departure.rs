@@ -49,13 +49,14 @@ pub(super) struct Departure {
     wait: Option<Wait>,
     /// The link's round trip without the queue that the rounds build up when they overfill it.
     pub trip: Duration,
-    /// When values last came.
+    /// When values last came, and when anything did.
     pub fed_at: Time,
+    pub heard_at: Time,
 }
 
 impl Departure {
-    /// Goes on under another roster, on the same link.
-    pub fn succeed(&self) -> Self {
+    /// Begins afresh, on the same link.
+    pub fn afresh(&self) -> Self {
         Self { trip: self.trip, ..Self::default() }
     }
 
@@ -79,6 +80,8 @@ impl Departure {
         // Behind a standing queue, old views still come, but the node does not catch up.
         let is_queued = is_fed && signs.trip > self.trip + LOOK_EVERY / 2 && certified > held + 1;
         self.wait.take_if(|it| held >= it.certified && !is_queued);
+        // Even the thinnest link brings something. What it missed in an outage says nothing of the mended one.
+        self.wait.take_if(|_| now > self.heard_at + STARVED_FOR + late_by);
         let Some(wait) = &mut self.wait else {
             let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
             self.wait = (certified > held).then_some(wait);
@@ -127,6 +130,7 @@ mod tests {
                 has_joined: true,
                 trip: Duration::ZERO,
             };
+            departure.heard_at = Time::from_millis(at);
             Some((departure.look(Time::from_millis(at), signs, false)?, at))
         })
     }

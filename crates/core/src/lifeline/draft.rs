@@ -11,6 +11,9 @@ use crate::read::LOOK_EVERY;
 use crate::samples::LAPSE_AFTER;
 use crate::{NodeId, Time};
 
+/// A link works if it brings messages from so many peers.
+const HEARD_MIN: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Draft {
     until: Time,
@@ -18,6 +21,7 @@ pub(crate) struct Draft {
     is_sparing: bool,
     /// Its pings go unanswered. It spares the link at once, but says nothing, since they may only be lost.
     is_suspect: bool,
+    are_pings_late: bool,
     test: Option<Test>,
     /// When the next test is due.
     test_at: Time,
@@ -41,9 +45,16 @@ impl Draft {
     }
 
     /// `are_late`: the last few pings got no pong in time, while a quorum needs it. `are_queued`: one has come since.
-    pub fn note_pings(&mut self, now: Time, are_late: bool, are_queued: bool) {
-        self.is_suspect = are_late;
-        if are_late && are_queued && !self.is_on(now) {
+    pub fn note_pings(&mut self, base: &Base, are_late: bool, are_queued: bool) {
+        let now = base.cx.now;
+        if std::mem::replace(&mut self.are_pings_late, are_late) != are_late {
+            // A link that is filling up is never silent. Pongs also come late after an outage.
+            let is_heard =
+                |id: &NodeId| base.peers.heard_at(*id).is_some_and(|at| now < at + LOOK_EVERY);
+            let least = (base.cx.roster.quorum() / 2).min(HEARD_MIN);
+            self.is_suspect = are_late && base.cx.others().filter(is_heard).count() >= least;
+        }
+        if self.is_suspect && are_queued && !self.is_on(now) {
             self.begin(now);
         }
     }

@@ -92,6 +92,8 @@ pub(crate) struct Lifeline {
 #[derive(Default)]
 struct Away {
     errand: Option<Errand>,
+    /// Those that say that they are away too, and so sponsor no one.
+    others: Members,
     /// Those that were asked for the last errand, and had not answered when it failed.
     tardy: Members,
     /// How long it waits for the next message of values. The first answer sets it, and only a failure raises it.
@@ -147,11 +149,19 @@ impl Lifeline {
         last.map_or(Duration::ZERO, |it| (HEADER_WITHIN + it.took * 2).min(DATE_HOLDS_FOR * 2))
     }
 
-    pub fn note_values(&mut self, now: Time) {
-        self.departure.fed_at = now;
+    /// Call this for each message from a peer.
+    pub fn note_message(&mut self, now: Time, from: NodeId, message: &Message) {
+        self.departure.heard_at = now;
+        match (&mut self.away, message) {
+            (None, Message::Bundle(_)) => self.departure.fed_at = now,
+            (Some(away), Message::Away(true)) => away.others.insert(from),
+            (Some(away), Message::Away(false)) => away.others.remove(from),
+            _ if !message.passes_while_away() => self.note_stale(now, from),
+            _ => {}
+        }
     }
 
-    pub fn note_stale(&mut self, now: Time, from: NodeId) {
+    fn note_stale(&mut self, now: Time, from: NodeId) {
         let Some(away) = &mut self.away else { return };
         // Only the first view can be behind what is stale. Later, this is from a peer that has not heard.
         if away.last.is_none() {
@@ -167,8 +177,12 @@ impl Lifeline {
         order.retain(|id| base.cx.roster.voters().contains(*id));
         let known = Members::from_iter(order.iter().copied());
         order.extend(base.cx.others().filter(|id| !known.contains(*id)));
-        let away = away.map(|Away { piece_bytes, .. }| Away { piece_bytes, ..Away::default() });
-        Self { away, order, departure: self.departure.succeed(), ..self }
+        let away = away.map(|Away { others, piece_bytes, .. }| Away {
+            others,
+            piece_bytes,
+            ..Away::default()
+        });
+        Self { away, order, departure: self.departure.afresh(), ..self }
     }
 
     /// Call this at each look, unless it is away. `signers` have signed the best certificate.
@@ -196,7 +210,8 @@ impl Lifeline {
         let view_bytes = base.kernel.snapshot().values.iter().map(|it| it.len()).sum::<usize>();
         // When a load has only just begun, the snapshot does not show its values yet.
         let piece_bytes = view_bytes.max(cx.roster.voters().len() * PIECE_BYTES_MIN) / WINDOW / 2;
-        self.away = Some(Away { piece_bytes, reminded_at: cx.now, ..Away::default() });
+        let others = cx.away.clone();
+        self.away = Some(Away { others, piece_bytes, reminded_at: cx.now, ..Away::default() });
         (self.moved, self.draft) = (Some((cx.now, 0)), Draft::default());
     }
 
@@ -213,6 +228,8 @@ impl Lifeline {
             }
         }
         (self.away, self.moved) = (None, Some((base.cx.now, 0)));
+        // The rounds that ended while it was away do not show that a quorum can do without it now.
+        self.departure = self.departure.afresh();
         base.cx.away = Members::default();
         announce(&mut base.cx, board, Members::default());
     }
@@ -455,7 +472,8 @@ impl Lifeline {
                 Some(Errand::new(base.cx.now, &base.kernel, poll, away.piece_bytes, entry));
         }
         // Each further sponsor costs a handshake.
-        let hedge_every = HEADER_WITHIN * 5 / if away.is_draining(base.cx.now) { 2 } else { 4 };
+        let is_draining = away.is_draining(base.cx.now);
+        let hedge_every = HEADER_WITHIN * 5 / if is_draining { 2 } else { 4 };
         let busy = away.race.busy();
         let late_sponsor = away.race.late.as_ref().map(|it| it.sponsor);
         let Some(errand) = &mut away.errand else { return };
@@ -494,6 +512,9 @@ impl Lifeline {
                 away.patience = (HEADER_WITHIN + took).min(DATE_HOLDS_FOR * 2 / 3) * 3;
             }
         }
+        if let Some(transfer) = errand.transfer.as_mut().filter(|_| !is_draining) {
+            transfer.probe(&mut base.cx);
+        }
         if let Some(transfer @ &Transfer { sponsor, began_at, heard_at, longest_gap, .. }) =
             errand.transfer.as_ref()
         {
@@ -524,8 +545,9 @@ impl Lifeline {
         // R17: the poll would not date a certificate that came later.
         } else if base.cx.is_due(errand.began_at + DATE_HOLDS_FOR - HEADER_WITHIN / 2) {
             self.fail(base, board);
-        } else if let Some(next) =
-            self.order.iter().find(|id| !errand.asked.contains(**id) && late_sponsor != Some(**id))
+        } else if let Some(next) = (self.order.iter())
+            .filter(|id| !errand.asked.contains(**id) && late_sponsor != Some(**id))
+            .min_by_key(|id| away.others.contains(**id))
             && (needs_second
                 || base.cx.is_due(errand.began_at + hedge_every * errand.asked.len() as u32))
         {

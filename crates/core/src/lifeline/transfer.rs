@@ -34,6 +34,8 @@ pub(super) struct Transfer {
     /// When the last piece came, and the longest wait for one.
     pub heard_at: Time,
     pub longest_gap: Duration,
+    /// When it last asked the sponsor again for the last piece owed, unless that has come since.
+    probed_at: Option<Time>,
     /// How long the first piece took, and the bytes of all.
     pub first_took: Option<Duration>,
     pub bytes: usize,
@@ -80,6 +82,7 @@ impl Transfer {
             began_at: cx.now,
             heard_at: cx.now,
             longest_gap: Duration::ZERO,
+            probed_at: None,
             first_took: None,
             bytes: 0,
             packed_bytes: 0,
@@ -139,6 +142,18 @@ impl Transfer {
         }
     }
 
+    /// After a silence, asks the sponsor again for just the last piece that it owes. Pieces come in order, so if that
+    /// one comes first, an outage has taken the rest.
+    pub fn probe(&mut self, cx: &mut Context) {
+        let since = self.heard_at.max(self.probed_at.unwrap_or_default());
+        if let Some(&last) = self.owed.get(&self.sponsor).and_then(|it| it.last())
+            && cx.is_due(since + (HEADER_WITHIN + self.longest_gap) * 3 / 2)
+        {
+            self.probed_at = Some(cx.now);
+            cx.send(self.sponsor, Lifeline::More { number: self.number, pieces: vec![last] });
+        }
+    }
+
     pub fn note_ballast(&mut self, now: Time, from: NodeId) {
         if from == self.sponsor {
             self.ballast_bytes += ballast::CONTENT.len();
@@ -164,7 +179,11 @@ impl Transfer {
         let Some(owed) = self.owed.get_mut(&from).filter(|it| it.contains(&piece)) else {
             return Progress::Open;
         };
+        let is_probe = from == self.sponsor && owed.last() == Some(&piece);
         owed.retain(|it| *it != piece);
+        if self.probed_at.take_if(|_| from == self.sponsor).is_some() && is_probe {
+            owed.drain(..).for_each(|lost| _ = self.missing.entry(lost).and_modify(|it| *it = 0));
+        }
         let is_sound = self.missing.remove(&piece).is_none() || self.add(cx, from, (piece, slots));
         if is_sound && !self.missing.is_empty() {
             self.ask(cx, from, self.owed.len() - 1);

@@ -10,13 +10,9 @@ use crate::{Message, NodeId, Time};
 impl Node {
     /// Says whether the message is to be read. What still comes for a node that is away is stale.
     pub(super) fn heed_absences(&mut self, from: NodeId, message: &Message) -> bool {
+        self.lifeline.note_message(self.base.cx.now, from, message);
         if self.lifeline.is_away() {
-            (!message.passes_while_away())
-                .then(|| self.lifeline.note_stale(self.base.cx.now, from));
             return message.passes_while_away();
-        }
-        if matches!(message, Message::Bundle(_)) {
-            self.lifeline.note_values(self.base.cx.now);
         }
         let has_just_spoken = self.absences.has_just_spoken(self.base.cx.now, from);
         let is_away = match message {
@@ -70,7 +66,7 @@ impl Node {
         let (draft, now) = (&mut self.lifeline.draft, base.cx.now);
         // A full processor makes pings late too.
         let is_needed = base.is_quorum_bare() && !is_away && base.pace.crowding().is_zero();
-        draft.note_pings(now, is_needed && notices.are_pings_late, notices.are_pings_queued);
+        draft.note_pings(base, is_needed && notices.are_pings_late, notices.are_pings_queued);
         notices.is_needed_now = is_needed && self.voter.is_waiting(base);
         notices.is_needed_on_full_link = draft.is_sparing(now);
         base.rations.is_link_full = draft.is_sparing(now);

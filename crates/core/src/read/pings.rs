@@ -1,6 +1,6 @@
 //! How long a round trip takes. Every wait follows it, so liars must not be able to stretch it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
@@ -34,6 +34,8 @@ pub(super) struct Pings {
     near: Samples<7>,
     /// Of either kind. They are few, so that a link which turns slow soon shows it.
     last: VecDeque<(Duration, NodeId)>,
+    /// Each peer's last, since some are always further off than most.
+    by_peer: BTreeMap<NodeId, Duration>,
     /// Each ping's number, peer and time.
     open: VecDeque<(u64, NodeId, Time, Kind)>,
     sent: u32,
@@ -58,7 +60,8 @@ impl Pings {
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota) {
         // If this link has become thin, every peer's repeats are filling it, so that must show soon.
         if self.far.is_full() && board.notices().is_needed_now {
-            self.ping_at = self.ping_at.min(self.pinged_at + PING_EVERY.max(cx.strain) / 4);
+            let gap = self.trips().far + PING_EVERY.max(cx.strain) / 4;
+            self.ping_at = self.ping_at.min(self.pinged_at + gap);
         }
         if !cx.is_due(self.ping_at) {
             return;
@@ -117,7 +120,8 @@ impl Pings {
         if sample <= usual + LOOK_EVERY / 2 {
             self.missed = 0;
         }
-        self.are_queued = self.are_late();
+        let before = self.by_peer.insert(from, sample).unwrap_or(sample);
+        self.are_queued = self.are_late() && sample > before + LOOK_EVERY;
         self.last.truncate(LAST_MAX - 1);
         self.last.push_front((sample.min(SAMPLE_MAX), from));
         if kind == Kind::Check {

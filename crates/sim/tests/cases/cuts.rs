@@ -298,11 +298,10 @@ fn a_voter_vouches_for_rival_cuts_in_the_order_of_their_cutters() {
     assert_eq!(Vec::from_iter(ranks), Vec::from_iter(0..cuts.len()));
 }
 
-/// A needed voter's slow link makes the steps long, and it waits 8 s for the cutter's next turn. Mixed seed 735
+/// A needed voter's slow link makes the steps long, so the cutter's next turn is 8 s off. Mixed seed 735
 /// found this, where the voter had been away.
 #[test]
-#[should_panic(expected = "the round stays open")]
-fn known_issue_a_slow_voter_among_a_few_waits_long_for_a_missed_cut() {
+fn a_slow_voter_among_a_few_is_soon_sent_a_cut_that_it_missed() {
     with_seeds(0..8, &spread_out(7, 1, 1), |setup| {
         let mut script = Script::settled(setup);
         let correct = script.leave_a_bare_quorum();

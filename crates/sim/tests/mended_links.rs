@@ -1,0 +1,156 @@
+//! A thin voter whose link or sponsor fails, and what it does afterwards. Times are simulated.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use rayon::prelude::*;
+use stillframe_core::message::{Lane, Lifeline};
+use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::process::Parcel;
+use stillframe_sim::{Setup, Verdict, World, ms};
+
+const THIN: usize = 1;
+
+/// Each message of the thin voter's, with its recipient.
+type Sent = Rc<RefCell<Vec<(Message, NodeId)>>>;
+
+/// 13 busy members, of whom one has just got a link on which a view takes about a second.
+fn fleet(seed: u64) -> World {
+    let mut world = World::new(Setup { seed, ..Setup::new(13) });
+    let values = ValueKind::Random(2048);
+    let load = Load { updates_per_second: 10.0, scans_per_second: 1.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    world.age(100_000);
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    world.set_link_rate(THIN, Some(200_000));
+    world
+}
+
+fn record(world: &mut World) -> Sent {
+    let sent = Sent::default();
+    let seen = sent.clone();
+    world.filter(move |parcel, to| {
+        if usize::from(parcel.from) == THIN {
+            seen.borrow_mut().push((parcel.message.clone(), to));
+        }
+        Verdict::Pass
+    });
+    sent
+}
+
+/// Runs until the thin voter sends such a message, and returns the first recipient.
+fn next(world: &mut World, within_ms: u64, is_it: fn(&Message) -> bool) -> Option<NodeId> {
+    let sent = record(world);
+    let find = || sent.borrow().iter().find(|(it, _)| is_it(it)).map(|(_, to)| *to);
+    (0..within_ms / 10).find_map(|_| world.run_for(ms(10)).map(|()| find()).unwrap())
+}
+
+fn leaves(message: &Message) -> bool {
+    matches!(message, Message::Away(true))
+}
+
+fn asks(message: &Message) -> bool {
+    matches!(message, Message::Lifeline(it) if matches!(**it, Lifeline::Ask { .. }))
+}
+
+fn asks_for_pieces(message: &Message) -> bool {
+    matches!(message, Message::Lifeline(it) if matches!(**it, Lifeline::More { .. }))
+}
+
+fn cut_off(world: &mut World, for_ms: u64) {
+    let is_cut = |from: NodeId, to: NodeId| [from, to].contains(&(THIN as NodeId));
+    world.filter(move |it, to| if is_cut(it.from, to) { Verdict::Drop } else { Verdict::Pass });
+    world.run_for(ms(for_ms)).unwrap();
+    world.filter(|_, _| Verdict::Pass);
+}
+
+#[test]
+fn one_that_was_behind_as_an_outage_began_does_not_leave_as_it_ends() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = fleet(seed);
+        world.set_link_rate(THIN, None);
+        world.network.lag[THIN] = ms(50);
+        world.run_for(ms(5000)).unwrap();
+        let is_lost = |it: &Parcel, to| it.lane == Lane::Bulk && usize::from(to) == THIN;
+        world.filter(move |it, to| if is_lost(it, to) { Verdict::Drop } else { Verdict::Pass });
+        world.run_for(ms(600 + 60 * seed)).unwrap();
+        cut_off(&mut world, 15_000);
+        assert_eq!(next(&mut world, 5000, leaves), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn pieces_that_a_blip_has_taken_are_soon_asked_for_again() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = fleet(seed);
+        // Its first view, which it has the most patience for.
+        world.transport.lost = Some(Box::new(|it| asks_for_pieces(&it.message)));
+        world.transport.log = Some(Vec::new());
+        let has_asked = |world: &World| {
+            world
+                .transport
+                .log
+                .iter()
+                .flat_map(|it| it.last())
+                .any(|it| asks_for_pieces(&it.message))
+        };
+        assert!(world.run_until(ms(20_000), has_asked).unwrap());
+        (world.transport.lost, world.transport.log) = (None, None);
+        world.set_link_rate(THIN, None);
+        let round = world.status(THIN).unwrap().round;
+        world.run_for(ms(2500)).unwrap();
+        assert!(world.status(THIN).unwrap().round > round, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_peer_that_is_away_too_is_not_asked_to_sponsor() {
+    let mut world = fleet(0);
+    world.run_for(ms(15_000)).unwrap();
+    let sponsor = next(&mut world, 5000, asks).unwrap();
+    world.send(sponsor.into(), &[THIN as NodeId], Message::Away(true));
+    assert_ne!(next(&mut world, 5000, asks).unwrap(), sponsor);
+}
+
+#[test]
+fn one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it() {
+    let mut world = fleet(0);
+    let is_piece = |it: &Lifeline| matches!(it, Lifeline::Answer(it) if it.len() > 1500);
+    world.transport.lost = Some(Box::new(move |parcel| match &parcel.message {
+        Message::Lifeline(it) => is_piece(it),
+        message => matches!(message, Message::Want { .. }) && usize::from(parcel.from) == THIN,
+    }));
+    world.run_for(ms(15_000)).unwrap();
+    world.set_link_rate(THIN, None);
+    (9..13).for_each(|pid| world.crash(pid));
+    next(&mut world, 20_000, |it| matches!(it, Message::Away(false))).unwrap();
+    assert_eq!(next(&mut world, 5000, leaves), None);
+}
+
+/// Disks are slow, so an entry takes over a second to be certified.
+#[test]
+fn a_sponsor_waits_for_a_slow_entry_where_a_further_view_would_take_longer() {
+    let mut world = fleet(0);
+    world.run_for(ms(15_000)).unwrap();
+    (0..13).for_each(|pid| world.set_disk(pid, ms(450), false));
+    world.run_for(ms(10_000)).unwrap();
+    let from = world.now();
+    world.run_for(ms(60_000)).unwrap();
+    let own = world.clients.operations.iter().filter(|it| it.pid == THIN && it.start >= from);
+    let longest = own.map(|it| it.answer.as_ref().map_or(world.now(), |it| it.at) - it.start).max();
+    assert!(longest.unwrap() < ms(8000), "{longest:?}");
+}
+
+#[test]
+fn a_call_shortens_its_wait_for_a_sponsor_that_has_gone_deaf_in_mid_view() {
+    let mut world = fleet(0);
+    // Its first view, which it has the most patience for.
+    let sponsor = next(&mut world, 20_000, asks_for_pieces).unwrap();
+    world.run_for(ms(50)).unwrap();
+    world.transport.lost = Some(Box::new(|it| asks_for_pieces(&it.message)));
+    world.run_for(ms(1000)).unwrap();
+    world.send(if sponsor == 0 { 2 } else { 0 }, &[THIN as NodeId], Lifeline::Needed.into());
+    assert!(next(&mut world, 2000, asks).is_some_and(|it| it != sponsor));
+}
