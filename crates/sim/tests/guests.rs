@@ -144,10 +144,10 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
     let signatures = Work::of(|| world.run_for(ms(2000)).unwrap()).signatures as usize;
     let (polls, messages, entries) = counts.take();
     assert!(polls > 10_000 && polls > messages * 10, "{polls} polls in {messages} messages");
-    // A voter checks an entry as a gateway, as a row mate and for its wrong tag, and voters write too.
-    // That makes 47 or 48 for each entry, and 90 if the copies from several gateways share no check.
+    // A voter checks an entry as a gateway, and often as a row mate or for its wrong tag, and voters write too.
+    // That makes about 35 for each entry, and 90 if the copies from several gateways share no check.
     let entries = entries.len();
-    assert!(entries > 100 && signatures < entries * 52, "{signatures} for {entries} entries");
+    assert!(entries > 100 && signatures < entries * 40, "{signatures} for {entries} entries");
 }
 
 #[test]

@@ -99,6 +99,8 @@ pub(crate) struct Lights {
     /// What this node's own guests have given it, and what its row has.
     for_row: Gathering,
     for_subscribers: Gathering,
+    /// The last that have left for the row. This node has checked them, and gets them back as its own row mate.
+    sent_to_row: Vec<GuestEntry>,
     audiences: OnceCell<Audiences>,
     /// What row mates have sent, and what sources have sent without the right tag.
     from_row: Vec<Arrival>,
@@ -163,6 +165,8 @@ impl Lights {
             // A site may have sent it to every gateway. All copies then share one check of the signature.
             let Entry { slot, seq, digest } = *held.entry();
             let waiting = self.from_row.iter().filter(|_| is_gateway).map(|it| &it.entry.held);
+            let own = self.for_row.entries.iter().chain(&self.sent_to_row).map(|it| &it.held);
+            let waiting = waiting.chain(own.take_while(|_| is_gateway));
             let mut known = pool.find(slot, seq, Some(digest)).into_iter().chain(waiting);
             let held = known.find(|it| it.signed() == held.signed()).cloned().unwrap_or(held);
             Some(Arrival { at: now, from, entry: GuestEntry { held, tags } })
@@ -193,6 +197,13 @@ impl Lights {
     fn check(&mut self, base: &mut Base, pool: &mut Pool, mut arrivals: Vec<Arrival>) {
         let now = base.cx.now;
         arrivals.retain(|it| !base.peers.is_banned(it.from, now));
+        // Another copy may have been checked while this one waited.
+        for Arrival { entry: GuestEntry { held, .. }, .. } in &mut arrivals {
+            let Entry { slot, seq, digest } = *held.entry();
+            let known =
+                pool.find(slot, seq, Some(digest)).filter(|it| it.signed() == held.signed());
+            known.into_iter().for_each(|it| *held = it.clone());
+        }
         let all = arrivals.iter().map(|it| (it.entry.held.entry(), &it.entry.held));
         Held::check_all(&base.cx.roster, BTreeMap::from_iter(all).into_values(), &mut base.cx.rng);
         for Arrival { at, from, entry } in arrivals {
@@ -275,7 +286,8 @@ impl Lights {
     }
 
     fn send_to_row(&mut self, base: &mut Base, relay: &Relay) {
-        for some in self.for_row.take(base.cx.now).chunks(ENTRIES_PER_MESSAGE_MAX) {
+        self.sent_to_row = self.for_row.take(base.cx.now);
+        for some in self.sent_to_row.chunks(ENTRIES_PER_MESSAGE_MAX) {
             let audiences = self.audiences.get_or_init(|| audiences(&base.cx));
             for mate in relay.listeners(base).into_iter().chain([base.cx.me]) {
                 base.cx.send(mate, message_of(some, audiences[&mate].iter().map(|it| it.1)));
