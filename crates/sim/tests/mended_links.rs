@@ -154,3 +154,18 @@ fn a_call_shortens_its_wait_for_a_sponsor_that_has_gone_deaf_in_mid_view() {
     world.send(if sponsor == 0 { 2 } else { 0 }, &[THIN as NodeId], Lifeline::Needed.into());
     assert!(next(&mut world, 2000, asks).is_some_and(|it| it != sponsor));
 }
+
+/// Its log has only shards of the values, so it needs a whole view, which never gets past the rounds' messages.
+#[test]
+fn one_that_restarts_on_its_thin_link_leaves_the_rounds_and_serves() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut world = fleet(seed);
+        world.crash(THIN);
+        world.set_link_rate(THIN, Some(400_000));
+        world.run_for(ms(2000)).unwrap();
+        world.start(THIN);
+        let calls = [world.update(THIN), world.scan(THIN)];
+        let are_done = |world: &World| calls.iter().all(|it| world.clients.answer(*it).is_some());
+        assert!(world.run_until(ms(15_000), are_done).unwrap(), "seed {seed}");
+    });
+}

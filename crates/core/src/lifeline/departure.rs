@@ -99,6 +99,8 @@ impl Departure {
         let (rounds, lasted) = (certified.saturating_sub(wait.certified), now - wait.since);
         // A link that is only far needs this long for the view that is on its way and the next.
         let patience = (self.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
+        // One that has started on a full link has never seen it without its queue.
+        let patience = if signs.has_joined || !signs.is_clogged { patience } else { STARVED_FOR };
         if (signs.is_clogged || is_queued)
             && rounds > Round::from(has_just_returned)
             && wait.idle + LOOK_EVERY > patience

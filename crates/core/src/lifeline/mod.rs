@@ -189,7 +189,9 @@ impl Lifeline {
     pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
         let cause = self.departure.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
         self.draft.look(base, signs.trip, self.departure.trip);
-        if cause.is_some_and(|it| !is_common(base, it)) && !base.kernel.is_rebuilding() {
+        // One that rebuilds is behind whatever its processor. But a full link would never bring it a view.
+        let cause = cause.filter(|it| *it == Cause::Link || !base.kernel.is_rebuilding());
+        if cause.is_some_and(|it| !is_common(base, it)) {
             self.has_good_link = cause == Some(Cause::Processor);
             self.leave(base, signers);
         }

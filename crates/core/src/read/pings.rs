@@ -68,7 +68,7 @@ impl Pings {
         }
         self.pinged_at = cx.now;
         board.notices().are_pings_late = self.are_late();
-        self.missed = if self.far.is_full() && !cx.is_away() { self.missed + 1 } else { 0 };
+        self.missed = if cx.is_away() { 0 } else { self.missed + u32::from(self.far.is_full()) };
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
         self.ping_at =
             cx.after(if is_new { PING_EVERY / HASTE } else { PING_EVERY.max(cx.strain / 4) });
@@ -121,7 +121,10 @@ impl Pings {
             self.missed = 0;
         }
         let before = self.by_peer.insert(from, sample).unwrap_or(sample);
-        self.are_queued = self.are_late() && sample > before + LOOK_EVERY;
+        let has_queued = sample > before + LOOK_EVERY;
+        // Just after a start, a missing pong may only wait for a handshake.
+        self.missed += u32::from(has_queued && !self.far.is_full());
+        self.are_queued = self.are_late() && has_queued;
         self.last.truncate(LAST_MAX - 1);
         self.last.push_front((sample.min(SAMPLE_MAX), from));
         if kind == Kind::Check {
