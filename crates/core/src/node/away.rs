@@ -64,8 +64,9 @@ impl Node {
     pub(super) fn heed_draft(&mut self, notices: &mut Notices) {
         let (base, is_away) = (&mut self.base, self.lifeline.is_away());
         let (draft, now) = (&mut self.lifeline.draft, base.cx.now);
-        // A full processor makes pings late too.
-        let is_needed = base.is_quorum_bare() && !is_away && base.pace.crowding().is_zero();
+        // A full processor makes pings late too, and so does a relay's trouble.
+        let do_pings_tell = base.pace.crowding().is_zero() && !base.hidden().contains(base.cx.me);
+        let is_needed = base.is_quorum_bare() && !is_away && do_pings_tell;
         draft.note_pings(base, is_needed && notices.are_pings_late, notices.are_pings_queued);
         notices.is_needed_now = is_needed && self.voter.is_waiting(base);
         notices.is_needed_on_full_link = draft.is_sparing(now);

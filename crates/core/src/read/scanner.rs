@@ -18,6 +18,7 @@ use super::strain::Strain;
 use super::{Board, RoundTrips, fair_gap, gap, tick_length};
 use crate::context::{Budget, Context};
 use crate::io::ScanStages;
+use crate::lattice::Round;
 use crate::members::Members;
 use crate::message::{Nonce, Report, Request};
 use crate::samples::Samples;
@@ -63,6 +64,8 @@ pub(super) struct Scanner {
     is_strained: bool,
     /// How long its polls have gone unserved, beyond what further hubs would need to mend that.
     stalled_for: Duration,
+    /// The snapshot's round, and when that was first seen.
+    newest: (Round, Time),
     census_at: Time,
     /// Rounds suffer while nodes differ over who is late, so a scanner with few scans then polls more often.
     is_unsettled: bool,
@@ -91,6 +94,7 @@ impl Scanner {
             strain: Strain::default(),
             is_strained: false,
             stalled_for: Duration::ZERO,
+            newest: Default::default(),
             census_at: Time::ZERO,
             is_unsettled: false,
             singly_until: Time::ZERO,
@@ -198,6 +202,10 @@ impl Scanner {
             }
         }
         self.retire(cx, trips);
+        let round = board.witness.height().round;
+        if round != self.newest.0 {
+            self.newest = (round, cx.now);
+        }
         // After a blackout no poll can succeed, and hundreds of scanners would keep the voters from coming back.
         let is_starting = {
             let mut notices = board.notices();
@@ -210,7 +218,9 @@ impl Scanner {
             let patience = (HEDGE_AFTER_MAX * 3).max(trips.least * 16);
             // A start has its own pace.
             let since = since.filter(|_| notices.quorum_heard_at.is_some());
-            self.stalled_for = cx.now.saturating_sub(since.fold(cx.now, Time::min) + patience);
+            // While rounds end briskly, a quorum has time to spare, and its answers were only lost.
+            let since = since.fold(cx.now, Time::min).max(self.newest.1);
+            self.stalled_for = cx.now.saturating_sub(since + patience);
             if notices.is_fleet_starting {
                 return;
             }
