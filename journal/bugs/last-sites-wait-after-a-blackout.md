@@ -18,7 +18,10 @@ But those rounds were slow. Polls began again as soon as a node had its floor, a
 | The first, and that pace only until R11 ends | 8 of 24 | 5.8 s |
 | All three (**kept**) | 0 of 48 | 4.98 s |
 
-**Test.** `polls_leave_slow_processors_to_the_shards_after_a_blackout` runs 12 seeds, of which five were late before. The margin is only about two standard deviations, so it lets one seed be late by under a second.
+**Test.** `polls_leave_slow_processors_to_the_shards_after_a_blackout` runs 12 seeds, of which five were late before. None may be.
+
+**More margin.** Later changes made one of those seeds take 5.1 s. A node whose processor is full now asks for a sixteenth more shards than it needs, and not a quarter. The mean of the 12 fell from 4.3 to 4.0 s, and the longest to 4.8.
+Repeating inquiries half as often during the rebuild gave 4.4 and 5.1, and was not kept.
 
 **Cost.** On such machines the first scans come up to 1.5 s later, and the median update a little later too.
 

@@ -81,7 +81,6 @@ fn a_bare_quorum_goes_at_the_pace_of_voters_that_run_a_tenth_of_the_time() {
 }
 
 /// These machines serve that load in about a second, but a start is far more work. With polls it took over 12 s.
-/// The longest update of a seed takes 4.2 s, give or take 0.4, so a rare one may just miss the timeout.
 #[test]
 fn polls_leave_slow_processors_to_the_shards_after_a_blackout() {
     let longest = (0..12).into_par_iter().map(|seed| {
@@ -92,5 +91,5 @@ fn polls_leave_slow_processors_to_the_shards_after_a_blackout() {
         figure(&report, "update", 5).max(figure(&report, "scan", 5))
     });
     let late: Vec<_> = longest.filter(|it| *it >= 5000.0).collect();
-    assert!(matches!(late[..], [] | [..6000.0]), "{late:?}");
+    assert!(late.is_empty(), "{late:?}");
 }

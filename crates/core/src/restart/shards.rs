@@ -89,7 +89,9 @@ impl Shards {
             base.kernel.handle_shard(own.clone());
             return base.cx.go_on_soon();
         }
-        let wanted = code.needed.saturating_sub(held.len()) + code.needed / 4 + 1;
+        // Spare shards make up for slow suppliers. On full processors they make all of them slower.
+        let spare = code.needed / if base.pace.is_pressed() { 16 } else { 4 } + 1;
+        let wanted = code.needed.saturating_sub(held.len()) + spare;
         self.job.take_if(|job| job.coding != coding);
         let wait = self.wait(base);
         let job = self.job.get_or_insert_with(|| Job::new(base, coding, wanted, wait));
