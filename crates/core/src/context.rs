@@ -170,6 +170,9 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
+    /// How long most budgets can be saved up for, so that a burst is at most one second's worth.
+    pub const SAVED: Duration = Duration::from_secs(1);
+
     /// When more may be spent, if up to `saved` can be saved up.
     pub fn ready_at(&self, saved: Duration) -> Time {
         self.paid_at.saturating_sub(saved)

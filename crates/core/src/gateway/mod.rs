@@ -42,10 +42,8 @@ const RETIRED_BYTES_PER_SECOND: u64 = 250_000;
 const RETIRED_HELD_BYTES_MAX: usize = 2 << 20;
 /// So many keys take 10 ms to derive.
 const KEYS_AT_ONCE: usize = 200;
-/// Each budget can be saved up for this long.
-const SAVED: Duration = Duration::from_secs(1);
 /// A budget that has run out is left to grow for this long. What waits for it then shares packets and wake-ups.
-const REFILL: Duration = SAVED.checked_div(10).expect("ten is not zero");
+const REFILL: Duration = Budget::SAVED.checked_div(10).expect("ten is not zero");
 /// A seat is handed no more while this much has yet to leave.
 const UNSENT_BYTES_MAX: usize = 48 << 10;
 /// What open asks and unsent answers may hold together. The last large answer may pass it.
@@ -135,7 +133,7 @@ fn lists(roster: &Roster, id: NodeId, key: SigningKey) -> bool {
 
 /// What a new or idle guest counts as having had: two large values less than the busy ones.
 fn with_head_start(fair: Duration) -> Duration {
-    fair.saturating_sub(SAVED * (2 * VALUE_BYTES_MAX) as u32 / SENT_BYTES_PER_SECOND as u32)
+    fair.saturating_sub(Budget::SAVED * (2 * VALUE_BYTES_MAX) as u32 / SENT_BYTES_PER_SECOND as u32)
 }
 
 /// What guests take turns at.
@@ -409,7 +407,7 @@ impl Gateway {
             if bytes > LINGERING_BYTES_MAX {
                 self.close(id);
                 // It has had its turn, or it could come straight back to the head of the line.
-                let cost = SAVED.mul_f64(left as f64 / SENT_BYTES_PER_SECOND as f64);
+                let cost = Budget::SAVED.mul_f64(left as f64 / SENT_BYTES_PER_SECOND as f64);
                 *self.had.entry(guest).or_default() += cost;
             }
             bytes += left;
@@ -436,8 +434,8 @@ impl Gateway {
         let (mut room, mut has_acted) = (self.room(ration), false);
         for &(rank, id, guest) in &line {
             let (budget, refilled_at) = &mut self.budgets[ration as usize];
-            if budget.ready_at(SAVED) > now {
-                *refilled_at = budget.ready_at(SAVED) + REFILL;
+            if budget.ready_at(Budget::SAVED) > now {
+                *refilled_at = budget.ready_at(Budget::SAVED) + REFILL;
             }
             if *refilled_at > now {
                 self.deadline = self.deadline.min(*refilled_at);

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
+use super::GuestEntry;
 use super::reply::{SLOTS_BYTES, Stock};
 use super::task::Task;
-use super::{GuestEntry, SAVED};
 use crate::base::Base;
 use crate::context::Budget;
 use crate::guest::distance;
@@ -165,8 +165,9 @@ impl Sponsor {
 impl Outgoing {
     /// The entry to spread, once its own budget and the `shared` one allow, if it is the peer's and of any use.
     fn take(&mut self, base: &mut Base, peer: NodeId, shared: &mut Budget) -> Option<GuestEntry> {
-        let is_due =
-            |_: &mut _| is_paid(base, self.budget) && base.cx.is_due(shared.ready_at(SAVED));
+        let is_due = |_: &mut _| {
+            is_paid(base, self.budget) && base.cx.is_due(shared.ready_at(Budget::SAVED))
+        };
         let (entry, now) = (self.entry.take_if(is_due)?, base.cx.now);
         self.budget.spend(now, ASK_COSTS);
         (entry.slot == peer && can_raise_view(base, &entry)).then_some(())?;

@@ -7,8 +7,6 @@ use super::Letter;
 use crate::NodeId;
 use crate::context::{Budget, Context};
 
-/// One member may have this node forward as many bytes as the waves take, and save up this long.
-const SAVED: Duration = Duration::from_secs(1);
 /// A small message costs about as much work as a full packet.
 const BYTES_MIN: usize = 1500;
 /// The small messages of one writer for one reader may take one part in so many of that rate.
@@ -42,18 +40,21 @@ impl Tolls {
         let (now, is_bulk) = (cx.now, letter.is_bulk);
         let cost = cx.time_for(letter.message.len().max(BYTES_MIN));
         let writer = self.writers.entry(from).or_default();
-        if writer.ready_at(SAVED) > now {
+        if writer.ready_at(Budget::SAVED) > now {
             return false;
         }
         let reader = self.readers.entry((to, is_bulk)).or_default();
-        let is_crowded = reader.ready_at(SAVED) > now;
+        let is_crowded = reader.ready_at(Budget::SAVED) > now;
         let share = if is_bulk { 1 } else { SMALL_SHARE };
         let share = if is_crowded { share * CROWDED_SHARE } else { share };
-        let allows =
-            self.pairs.entry((from, to, is_bulk)).or_default().try_spend(now, cost * share, SAVED);
+        let allows = self.pairs.entry((from, to, is_bulk)).or_default().try_spend(
+            now,
+            cost * share,
+            Budget::SAVED,
+        );
         if allows {
             writer.spend(now, cost);
-            reader.try_spend(now, cost, SAVED * 2);
+            reader.try_spend(now, cost, Budget::SAVED * 2);
         }
         allows
     }
@@ -63,24 +64,25 @@ impl Tolls {
         self.sweep(cx);
         let pair = self.pairs.entry((from, to, is_bulk)).or_default();
         *pair = Budget::default();
-        pair.spend(cx.now, SAVED + wait.min(HUSH_MAX));
+        pair.spend(cx.now, Budget::SAVED + wait.min(HUSH_MAX));
     }
 
     /// Whether to answer what `from` has sent by way of `via`, which may be itself.
     pub fn may_answer(&mut self, cx: &Context, from: NodeId, via: NodeId) -> bool {
         self.sweep(cx);
         let relay = self.relays.entry(via).or_default();
-        let is_crowded = from != via && relay.ready_at(SAVED) > cx.now;
+        let is_crowded = from != via && relay.ready_at(Budget::SAVED) > cx.now;
         let cost = if is_crowded { CROWDED_ANSWER_COSTS } else { ANSWER_COSTS };
-        let may = self.answers.entry((from, via)).or_default().try_spend(cx.now, cost, SAVED);
+        let may =
+            self.answers.entry((from, via)).or_default().try_spend(cx.now, cost, Budget::SAVED);
         if may {
-            relay.try_spend(cx.now, RELAYED_ANSWER_COSTS, SAVED * 2);
+            relay.try_spend(cx.now, RELAYED_ANSWER_COSTS, Budget::SAVED * 2);
         }
         may
     }
 
     fn sweep(&mut self, cx: &Context) {
-        if self.swept_at + SAVED <= cx.now {
+        if self.swept_at + Budget::SAVED <= cx.now {
             self.swept_at = cx.now;
             self.answers.retain(|_, budget| budget.ready_at(Duration::ZERO) > cx.now);
             self.pairs.retain(|_, budget| budget.ready_at(Duration::ZERO) > cx.now);

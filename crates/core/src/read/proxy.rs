@@ -25,7 +25,6 @@ const HUBS_MAX: u8 = 3;
 const SPARE_COSTS: Duration = Duration::from_millis(2);
 /// It asks the voters itself only for a poll that has been late once for every so many of them.
 const VOTERS_PER_EFFORT: usize = 100;
-const SAVED: Duration = Duration::from_secs(1);
 
 /// The guests' polls that wait at a hub, each with its gateway, by the member that brought them.
 #[derive(Default)]
@@ -103,14 +102,14 @@ impl Proxy {
         for GuestPoll { request, effort, .. } in desk.polls.drain(..) {
             let voters = cx.roster.voters().len();
             if usize::from(effort) > voters / VOTERS_PER_EFFORT
-                && self.direct.try_spend(cx.now, direct_cost(cx), SAVED)
+                && self.direct.try_spend(cx.now, direct_cost(cx), Budget::SAVED)
             {
                 direct.extend((0..cx.grid.blocks()).map(|it| (it, question(vec![(me, request)]))));
                 continue;
             }
             let gap = gap(cx, trips, false).max(GAP_MIN);
-            let has_spare =
-                effort > 0 && self.spare.try_spend(cx.now, SPARE_COSTS * voters as u32, SAVED);
+            let has_spare = effort > 0
+                && self.spare.try_spend(cx.now, SPARE_COSTS * voters as u32, Budget::SAVED);
             for block in 0..cx.grid.blocks() {
                 let ticks =
                     (rota.next_tick(cx, trips, block, gap)..).step_by(stride(cx, gap) as usize);

@@ -35,7 +35,6 @@ const FURTHER_HUBS_COST: Duration = SPARE_POLL_EVERY.checked_div(2).expect("two 
 const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
-const DIRECT_SAVED: Duration = Duration::from_secs(1);
 /// While polls stall, it is charged this many times as much.
 const STALLED_COSTS: u32 = 16;
 /// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
@@ -231,7 +230,7 @@ impl Scanner {
         // In a lull every scanner has an old poll, and would ask all the voters at once.
         if self.is_strained {
             self.direct = Budget::default();
-            self.direct.spend(cx.now, DIRECT_SAVED + direct_cost(cx));
+            self.direct.spend(cx.now, Budget::SAVED + direct_cost(cx));
         }
         // The voters that the quorum lacks may be overloaded. Every scanner's hedges would keep them so.
         gap = gap.max(self.stalled_for.min(HEDGE_AFTER_MAX));
@@ -483,7 +482,7 @@ impl Scanner {
         let cost = direct_cost(cx) * if self.stalled_for.is_zero() { 1 } else { STALLED_COSTS };
         if let Some(newest) = self.polls.iter().rfind(|poll| self.is_awaited(poll))
             && !cx.grid.is_flat()
-            && self.direct.try_spend(cx.now, cost, DIRECT_SAVED)
+            && self.direct.try_spend(cx.now, cost, Budget::SAVED)
         {
             let request = Request { thorough: true, ..newest.request };
             self.own_asks.extend((0..cx.grid.blocks()).map(|block| (block, request)));
