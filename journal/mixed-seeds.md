@@ -33,8 +33,8 @@ The last took `gives_up` and `rest_die`, without which some update opens a round
 |---|---|
 | `no_one_stands_in_when_polls_are_as_slow_as_ballots` | [Cured](bugs/second-cutter-cuts-beside-first.md), and on 24 seeds |
 | `it_does_where_values_are_relayed` | On 16 seeds. Others' cuts are lost, so that the cutter stands. Without that, 8 seeds missed the case |
-| The updates after a blackout | [Held to the timeout](bugs/last-sites-wait-after-a-blackout.md) in 11 of 12 seeds |
-| `a_floods_polls_share_packets_and_its_entries_share_checks` | Over 2 s again, and under 52 signatures an entry. Four seeds have 47 or 48, and 89 or 90 if copies share no check. The old 40 is not met |
+| The updates after a blackout | [Held to the timeout](bugs/last-sites-wait-after-a-blackout.md) in all 12 seeds |
+| `a_floods_polls_share_packets_and_its_entries_share_checks` | Over 2 s again, and under the old 40 signatures an entry. It had 47, and has 35 since a copy that waited, or that a gateway sends itself, shares the first check |
 | The known issues | Each runs a control. All but `full_processors_finish_nothing` also bound the median update |
 | An impatient owner's 15 recipients, on seed 0 | **Not restored.** It has 13 today, but with the same slow members, 9 of 12 other courses reach 15. Its bundles are all lost, so each member rightly tries every source in its row |
 | `hostile_light_sites_slow_the_voters_by_less_than_half` | The same bound, over two seeds, and with 14 times the scans among seven voters |

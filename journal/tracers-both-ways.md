@@ -53,3 +53,7 @@ A bundle now replaces the bundles that wait for the same connection and have no 
 - **Probing, or no pleas to all, while links are full** gained nothing.
 
 **Cost.** Up to 88 small messages a second at a node that traces. For 4 s after links were full, one liar among its neighbours can keep the measured queue in force.
+
+## A further attempt at 600 ms
+
+Where round trips are over 500 ms, an owner that had missed the wave signed at once, and did not wait for the next. Over seeds 0 to 35 of the test's fleet, the median seed still took 4.5 s. Two took 5.3 and 5.8 s, where none had taken over 4.9. It was not kept.

@@ -34,3 +34,14 @@ Answers to requests took up whatever the rest gave way, since nothing stretched 
 and this build 17 and 13. None failed. So the release has a good mode that this build has not shown, and the cause is not known.
 
 **Measured again.** With [tracers both ways](../tracers-both-ways.md), seeds 0 to 3 take 18, 23, 36 and 22 s. No further fix was tried. `known_issue_largest_values_on_full_links_take_many_waves` shows it.
+
+**Further attempts.** These are the longest updates in seconds, from `stillframe-sim measure` with that test's flags, for seeds 0 to 5. The median was 10 to 13 s in every run. None was kept.
+
+| Change | Seconds |
+|---|---|
+| None, after [the repeats were thinned](needed-thin-voter-is-flooded.md) | 23, 30, 57, 28, 18, 16 |
+| A voter leaves for its link only while rounds are brisk | The same |
+| Entries are three queues apart, and not two | 23, 16, 36, 20, 19, 18 |
+| They are 1.3 queues apart | 21, 14, never, 23, 18, 14 |
+
+Just before, seeds 0 to 3 took 18, 23, 39 and 23 s, so those fixes may have cost something here. Three queues would slow every fleet on full links, and still misses the test's 12 s.

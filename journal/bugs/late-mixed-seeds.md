@@ -1,14 +1,17 @@
-# A few mixed seeds are late after the healing (open)
+# A few mixed seeds were late after the healing
 
-**Found by** [the mixed seeds](../mixed-seeds.md). Of 0 to 1,249, five had a call that took 5.1 to 8.2 s, counted from 5 s after the healing. None failed in another way.
+**Found by** [the mixed seeds](../mixed-seeds.md). Of 0 to 1,249, five had a call that took 5.1 to 8.2 s, counted from 5 s after the healing.
 
-| Seed | How it showed | Cause |
-|---|---|---|
-| 735 | No round for 6 s after the last needed voter was back | It had missed the cut while it was away. Collectors remind no one in a fleet of up to 12, and slow members had made the steps long |
-| 1086 | No round for 13 s, among four | A hidden voter went away after a long outage. It and another hidden one then sent to each other directly for 9 s, which their NATs drop. We think that going away had forgotten their relay |
-| 672 | No round for 8 s | A needed voter came back, and left again. Not traced |
-| 1019, 1238 | 5.1 and 5.3 s | Not traced |
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| 735 | A needed voter had missed the cut. Collectors reminded no one in a fleet of up to 12, and slow members had made the steps long | They do once a step is over 500 ms | `a_slow_voter_among_a_few_is_soon_sent_a_cut_that_it_missed` |
+| 1086 | A voter left the rounds just as its outage ended, since it counted all that time as spent behind | A second with no message at all begins the count again | `one_that_was_behind_as_an_outage_began_does_not_leave_as_it_ends` |
+| 672 | A needed voter came back with no view, and left again for the rounds that had ended while it was away | So does a return | `one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it` |
+| 1019 | An outage took the pieces of a voter's first view, and it waited 10 s for them | After 1.5 s of silence it asks again for the last piece. If that comes first, it asks for the rest | `pieces_that_a_blip_has_taken_are_soon_asked_for_again` |
+| 1238 | A voter asked a sponsor that was away itself, which cost 1.25 s | It asks those last | `a_peer_that_is_away_too_is_not_asked_to_sponsor` |
 
-**Test.** `known_issue_a_slow_voter_among_a_few_waits_long_for_a_missed_cut` has the first.
+Each test was seen to fail without its fix.
 
-**Tried.** Reminders among a few too, once a step is longer than `RETRY_GAP_MAX`, made seed 735 pass. No other test was run with that, so it is not in.
+**Cost.** A link that is only slow may carry one piece twice. A voter whose link is still thin after an outage leaves a second later.
+
+**Left.** In seed 1086 the voter was hidden, and its word that it was away did not reach another hidden one. We think that it had just restarted, and did not know yet that it needed a relay. That was not changed.

@@ -32,3 +32,16 @@ The last change brought the longest update of `thin_voters_time_out_when_a_load_
 A model tester found that a voter on 1 Mbit/s, among four, stayed out after a blip of 8 s, though it had followed the rounds with ease. Ballast had to come at about 2 Mbit/s whatever the fleet.
 
 It now has to come only at the rate that the rounds' small messages need, by an estimate from the number of voters and the rounds' pace (`ballast::time_for`). Two thirds of that earn an early trial. `one_whose_modest_link_can_carry_the_rounds_votes_again_after_a_blip` failed before. The end of a [draft](needed-thin-voter-is-flooded.md) still takes the fixed rate, which costs only speed.
+
+## Attempts to leave sooner as a load begins
+
+In `thin_voters_time_out_when_a_load_begins`, the voter leaves after 2 s. The fleet is young, so the entry that it then signs has lapsed, and its update needs a second view. Leaving sooner would mend both.
+The figures are the longest update in seconds, from `stillframe-sim measure` with that test's flags, for seeds 0 to 3. None was kept.
+
+| Change | Seconds |
+|---|---|
+| None | 5.6, 8.1, 5.5, 5.5 |
+| Quicker pings while it is two rounds behind | 6.0, for seed 0 |
+| It needs no sign of a clog once it is four rounds behind | 6.2, 5.9, 5.5, 5.5 |
+| Half the patience | 5.6, 8.1, 5.1, 5.1 |
+| Both of those | 5.4, 5.7, 5.1, 6.2 |

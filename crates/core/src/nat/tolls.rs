@@ -23,6 +23,7 @@ const RELAYED_ANSWER_COSTS: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct Tolls {
+    /// One member may have this node forward as many bytes as the waves take.
     writers: BTreeMap<NodeId, Budget>,
     /// By reader and lane.
     readers: BTreeMap<(NodeId, bool), Budget>,
