@@ -64,9 +64,14 @@ impl Node {
     pub(super) fn heed_draft(&mut self, notices: &mut Notices) {
         let (base, is_away) = (&mut self.base, self.lifeline.is_away());
         let (draft, now) = (&mut self.lifeline.draft, base.cx.now);
-        // A full processor makes pings late too, and so does a relay's trouble.
-        let do_pings_tell = base.pace.crowding().is_zero() && !base.hidden().contains(base.cx.me);
-        let is_needed = base.is_quorum_bare() && !is_away && do_pings_tell;
+        // A full processor makes pings late too, and so do a relay's trouble and slow peers.
+        let is_slow_peer = |id: NodeId| id != base.cx.me && !base.peers.absent.contains(id);
+        let do_pings_tell = || {
+            base.pace.crowding().is_zero()
+                && !base.hidden().contains(base.cx.me)
+                && !base.peers.said_slow().iter().any(is_slow_peer)
+        };
+        let is_needed = base.is_quorum_bare() && !is_away && do_pings_tell();
         draft.note_pings(base, is_needed && notices.are_pings_late, notices.are_pings_queued);
         notices.is_needed_now = is_needed && self.voter.is_waiting(base);
         notices.is_needed_on_full_link = draft.is_sparing(now);
