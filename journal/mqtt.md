@@ -30,3 +30,21 @@ Twelve bugs came mostly from guesses about what is retained, and from the librar
 **Three drafts were wrong.** The model found that a stale answer to a ping could end each survey and begin the next for ever, so a lost survey now waits for a tick. Reckoning with the longer `false` did not save a full light site, since the bridge learns its limit only from a refusal, so `true` is now padded. A ping after every message was needless.
 
 **What stays open.** A device that retains `online`, sends `offline` unretained, and retains `online` again in an outage looks exactly like one that sent nothing. The slot keeps `offline`, and an error names the topic. [A session that the broker keeps](bugs/mqtt-retained-again.md) was tried, and lost. Only Mosquitto was tried as a real broker. The unit tests of the new modules cannot run on the old code, so for their bugs only the testers' scripts were seen to fail.
+
+## One memory for cuts and restarts
+
+Model testers broke the bridge a third time, and its seeded model had found none of it. That model cleared a topic only at rest, and let any error excuse any value.
+`session/seeds.rs` now mixes clearings, repeats, crashes and unwritten messages freely, and judges at each rest. An error is no excuse where only a new message explains what the broker retains.
+
+| Seeds | Wrong with no error | Went back | An error, where it could have followed |
+|---|---|---|---|
+| Before, of 2,000 | 150 | 0 | 185 |
+| Now, of 24,000 | 0 | 0 | 4 |
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| What a later run knows | All that the last knew. Two kinds of note make a topic's state, and the diary replays them | Five kinds of fact, from which a restart guessed the state |
+| Is a device's next message retained? | Not known until a survey says so | Like its last, which hid clearings |
+| Which topics a connection surveys | Each, at least once | Only those that were retained, so the others kept old dates |
+
+**Drafts were wrong** in two ways, each of which set a topic back in under one seed in a thousand. A retained payload whose verdict waited was forgotten when a live message came. And an uptime that a backlog had dropped passed for a broker that gives none.

@@ -8,11 +8,28 @@ const LONG_BYTES: usize = 32 << 10;
 /// Far below the usual limits of brokers, which are 100 or 1,000, and twice the answers to a narrow survey.
 const LONG_MESSAGES: usize = 16;
 
+/// Some messages that may all have been in the queue at once.
+#[derive(Default)]
+pub(crate) struct Queue {
+    messages: usize,
+    bytes: usize,
+}
+
+impl Queue {
+    pub fn add(&mut self, bytes: usize) {
+        self.messages += 1;
+        self.bytes += bytes;
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.messages >= LONG_MESSAGES && self.bytes >= LONG_BYTES
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     pings_unanswered: usize,
-    messages: usize,
-    bytes: usize,
+    queue: Queue,
     /// How many of the messages were not retained ones.
     live: usize,
     was_used_this_tick: bool,
@@ -22,18 +39,16 @@ impl Backlog {
     /// If the queue has been long, says whether live messages made it so. The count then starts over,
     /// since the answers to pings may have been dropped too.
     pub fn note_message(&mut self, bytes: usize, is_live: bool) -> Option<bool> {
-        self.messages += 1;
-        self.bytes += bytes;
+        self.queue.add(bytes);
         self.live += usize::from(is_live);
-        let is_long = self.messages >= LONG_MESSAGES && self.bytes >= LONG_BYTES;
-        let long = is_long.then(|| std::mem::take(self));
+        let long = self.queue.is_long().then(|| std::mem::take(self));
         self.was_used_this_tick = true;
-        long.map(|it| 2 * it.live > it.messages)
+        long.map(|it| 2 * it.live > it.queue.messages)
     }
 
     /// A few messages are no long queue, so they are not worth a ping.
     pub fn needs_ping(&self) -> bool {
-        !self.is_measuring() && self.messages >= LONG_MESSAGES / 4
+        !self.is_measuring() && self.queue.messages >= LONG_MESSAGES / 4
     }
 
     pub fn is_measuring(&self) -> bool {
@@ -47,7 +62,7 @@ impl Backlog {
     pub fn note_answer(&mut self) {
         self.pings_unanswered = self.pings_unanswered.saturating_sub(1);
         if !self.is_measuring() {
-            (self.messages, self.live, self.bytes) = (0, 0, 0);
+            (self.queue, self.live) = Default::default();
         }
     }
 

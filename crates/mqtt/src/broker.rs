@@ -88,10 +88,10 @@ impl Broker {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut can_send, mut list) = (true, None);
-        session.begin();
+        session.begin(now_ms());
         loop {
             // The notes go first, so that a later run knows the past of whatever is in the slot.
-            diary.append(&std::mem::take(&mut session.memory.unsaved));
+            diary.append(session.memory.take_unsaved());
             session.memory.shrink().inspect(|kept| diary.replace(kept));
             let mut packets = Vec::new();
             for output in session.outputs.drain(..) {
@@ -119,7 +119,7 @@ impl Broker {
             tokio::select! {
                 _ = ticks.tick() => {
                     diary.sync();
-                    session.tick();
+                    session.tick(now_ms());
                 }
                 Some(names) = async { Some(list.as_mut()?.await) } => {
                     list = None;

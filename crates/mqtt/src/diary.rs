@@ -1,6 +1,6 @@
 //! The file that keeps the bridge's [memory](crate::memory) for its next run.
 //!
-//! It is a list of notes. Each stands alone, so a torn end loses only itself.
+//! It is a list of notes of one length, so a torn end loses only itself.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -22,7 +22,9 @@ impl Diary {
     /// Opens the diary of the bridge between these two addresses, and returns its notes too.
     pub fn open(broker: &str, node: &str) -> (Self, Vec<Note>) {
         let folder = stillframe_client::floor_folder().map(|it| it.with_file_name("mqtt"));
-        Self::open_at(folder.map(|it| it.join(format!("{:016x}", hash_json(&(broker, node))))))
+        Self::open_at(
+            folder.map(|it| it.join(format!("{:016x}.notes", hash_json(&(broker, node))))),
+        )
     }
 
     fn open_at(path: Option<PathBuf>) -> (Self, Vec<Note>) {

@@ -105,7 +105,7 @@ impl Mailbox {
         if self.state().doubted.insert(topic.into()) {
             note!(
                 "error: the broker retains an earlier message of {topic:?} than the last that came, \
-                 or none any more. The slot keeps the last, which is wrong if the topic has changed unseen."
+                 or none. The slot keeps the last, which is wrong if the topic has changed unseen."
             );
         }
     }

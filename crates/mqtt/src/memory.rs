@@ -1,43 +1,34 @@
 //! What the bridge has learnt about each topic's past, in a form that outlasts the process.
 //!
-//! The slot holds only a topic's newest message. To know an old one when a broker sends it again, a later
-//! run needs the earlier ones too. [`crate::diary`] keeps the notes on disk.
+//! Nothing is learnt but by a note, and [`crate::diary`] keeps the notes on disk. So a later run knows just
+//! what the last one did, and a restart is judged like any other outage.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
 
 use serde::Serialize;
 
-use crate::retained::Fingerprint;
+use crate::retained::{ANY, Fingerprint, Retained};
 
-/// Beyond so many facts, the busiest topics lose their oldest.
-const FACTS_MAX: usize = 400_000;
+/// Beyond so many notes, the busiest topics lose their oldest.
+const NOTES_MAX: usize = 400_000;
 
-/// A message's payload, and when it came.
-pub(crate) type Arrival = (Fingerprint, Option<u64>);
-
-#[derive(Clone, Copy, Serialize)]
-pub(crate) enum Fact {
-    /// This was the topic's newest message, so the facts about earlier ones are here too.
-    Came(Arrival),
-    /// A later message has followed this payload.
-    Replaced(Fingerprint),
-    /// The broker has said that it retains this message.
-    Retained(Arrival),
-    /// It has said that it retains another, or none. That voids what it had said before.
-    Lags,
-    /// This one has no topic: the broker still had all that it had said.
-    Current,
+#[derive(Clone, Copy)]
+pub(crate) enum Event {
+    /// This payload is the topic's newest.
+    News = 0,
+    /// The broker has said that it retains this payload.
+    Held = 1,
 }
 
-/// The hashes of a topic and of a fact, and when that was last learnt.
+/// A topic's hash, a payload's, and twice the time plus the [`Event`].
 pub(crate) type Note = [u64; 3];
 
 #[derive(Default)]
 pub(crate) struct Memory {
-    topics: HashMap<u64, HashMap<u64, u64>>,
-    /// An upper bound on the facts here, and on the notes that have been saved.
-    noted: usize,
-    pub unsaved: Vec<Note>,
+    topics: HashMap<u64, Retained>,
+    notes: Vec<Note>,
+    saved: usize,
 }
 
 /// The same in every run.
@@ -51,42 +42,57 @@ pub(crate) fn hash_json(value: &impl Serialize) -> u64 {
 
 impl Memory {
     pub fn new(saved: &[Note]) -> Self {
-        let mut memory = Self::default();
+        let mut memory = Self { saved: saved.len(), ..Self::default() };
         saved.iter().for_each(|note| memory.insert(*note));
         memory
     }
 
-    fn insert(&mut self, [topic, fact, at_ms]: Note) {
-        self.topics.entry(topic).or_default().insert(fact, at_ms);
-        self.noted += 1;
+    fn insert(&mut self, note @ [topic, payload, stamp]: Note) {
+        let retained = self.topics.entry(topic).or_default();
+        match stamp % 2 == Event::Held as u64 {
+            true => retained.note_held(payload, stamp / 2),
+            false => retained.note_news(payload, stamp / 2),
+        }
+        self.notes.push(note);
     }
 
-    pub fn note(&mut self, topic: &str, fact: Fact, now_ms: u64) {
-        let note = [hash(topic.as_bytes()), hash_json(&fact), now_ms];
-        self.insert(note);
-        self.unsaved.push(note);
+    pub fn note(&mut self, topic: &str, event: Event, payload: Fingerprint, now_ms: u64) {
+        self.insert([hash(topic.as_bytes()), payload, now_ms << 1 | event as u64]);
     }
 
-    /// When the fact was last learnt.
-    pub fn recall(&self, topic: &str, fact: Fact) -> Option<u64> {
-        self.topics.get(&hash(topic.as_bytes()))?.get(&hash_json(&fact)).copied()
+    pub fn of(&self, topic: &str) -> &Retained {
+        static UNKNOWN: LazyLock<Retained> = LazyLock::new(Retained::default);
+        self.topics.get(&hash(topic.as_bytes())).unwrap_or(&UNKNOWN)
+    }
+
+    pub fn take_unsaved(&mut self) -> &[Note] {
+        let from = std::mem::replace(&mut self.saved, self.notes.len());
+        &self.notes[from..]
     }
 
     /// If there are too many notes, returns those that replace them all.
-    pub fn shrink(&mut self) -> Option<Vec<Note>> {
-        if self.noted <= FACTS_MAX {
-            return None;
+    pub fn shrink(&mut self) -> Option<&[Note]> {
+        (self.notes.len() > NOTES_MAX).then(|| self.shrink_to(NOTES_MAX / 2))
+    }
+
+    /// Keeps each topic's last notes. One that a later note repeats adds nothing.
+    pub fn shrink_to(&mut self, count: usize) -> &[Note] {
+        let (mut known, mut ranks, mut ranked) = (HashSet::new(), HashMap::new(), Vec::new());
+        for (age, note) in std::mem::take(self).notes.into_iter().rev().enumerate() {
+            if known.insert([note[0], note[1], note[2] % 2]) {
+                let rank: &mut usize = ranks.entry(note[0]).or_default();
+                *rank += 1;
+                ranked.push((*rank, age, note));
+            }
         }
-        let mut ranked = Vec::new();
-        for (&topic, facts) in &self.topics {
-            let mut notes = Vec::from_iter(facts.iter().map(|(&fact, &at)| [topic, fact, at]));
-            notes.sort_unstable_by_key(|&[.., at_ms]| std::cmp::Reverse(at_ms));
-            ranked.extend(notes.into_iter().enumerate());
+        ranked.sort_unstable();
+        let lost = ranked.split_off(count.min(ranked.len()));
+        let mut cut: HashSet<_> = lost.into_iter().map(|(.., [topic, ..])| topic).collect();
+        ranked.sort_unstable_by_key(|&(_, age, _)| age);
+        for (.., note @ [topic, ..]) in ranked.into_iter().rev() {
+            self.insert(if cut.remove(&topic) { [topic, ANY, Event::News as u64] } else { note });
         }
-        ranked.sort_unstable_by_key(|&(rank, [.., at_ms])| (rank, std::cmp::Reverse(at_ms)));
-        let kept = Vec::from_iter(ranked.into_iter().take(FACTS_MAX / 2).map(|(_, note)| note));
-        *self = Self::new(&kept);
-        Some(kept)
+        self.take_unsaved()
     }
 }
 
@@ -97,10 +103,13 @@ mod tests {
     #[test]
     fn a_busy_topic_does_not_push_out_a_quiet_ones_past() {
         let mut memory = Memory::default();
-        memory.note("quiet", Fact::Replaced(7), 0);
-        (1..=FACTS_MAX as u64).for_each(|it| memory.insert([1, it, it]));
+        memory.note("quiet", Event::News, 7, 0);
+        (2..NOTES_MAX as u64 + 2).for_each(|it| memory.note("busy", Event::News, it, it));
         let kept = memory.shrink().unwrap();
-        assert!(kept.len() == FACTS_MAX / 2 && kept.contains(&[1, 399_999, 399_999]));
-        assert_eq!(Memory::new(&kept).recall("quiet", Fact::Replaced(7)), Some(0));
+        assert_eq!(kept.len(), NOTES_MAX / 2);
+        let later = Memory::new(kept);
+        let (quiet, busy) = (later.of("quiet"), later.of("busy"));
+        assert_eq!((quiet.last_seen_ms(7), busy.last_seen_ms(399_999)), (Some(0), Some(399_999)));
+        assert!(busy.may_be(8) && !quiet.may_be(8));
     }
 }

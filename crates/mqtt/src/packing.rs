@@ -29,6 +29,27 @@ fn bytes(topics: &Topics) -> usize {
     empty_bytes() + sizes.sum::<usize>().saturating_sub(1)
 }
 
+/// Removes the oldest cleared topics, if that frees so many bytes. Returns how many it has freed.
+fn remove_cleared(topics: &mut Topics, lack: usize, spared: &str) -> usize {
+    let cleared = topics
+        .iter()
+        .take_while(|_| lack > 0)
+        .filter(|(name, it)| it.is_empty() && *name != spared);
+    let mut cleared =
+        Vec::from_iter(cleared.map(|(name, it)| (it.at_ms, size(name, it), name.clone())));
+    cleared.sort_unstable();
+    let mut freed = 0;
+    let Some(last) = cleared.iter().position(|(_, size, _)| {
+        freed += size;
+        freed >= lack
+    }) else {
+        return 0;
+    };
+    cleared[..=last].iter().for_each(|(.., name)| _ = topics.remove(name));
+    // The last has no comma.
+    freed - usize::from(topics.is_empty())
+}
+
 impl Packer {
     pub fn new(saved: Topics) -> Self {
         Self {
@@ -72,6 +93,7 @@ impl Packer {
     }
 
     /// Topics that are in the slot come before new ones, and those that grow least come first.
+    /// Cleared ones leave when a message needs their room, or short-lived names would fill the slot.
     pub fn pack(&mut self, limit: usize) -> Packed {
         // A write that is over the limit cannot have been saved, unless the limit has fallen.
         let base = self.unknown.iter().rfind(|it| bytes(it) <= limit).unwrap_or(&self.acknowledged);
@@ -93,9 +115,12 @@ impl Packer {
         news.sort_by_key(|&(old, new, _)| (old == 0, new as isize - old as isize));
         // A retained message grows by its time when it is next sent live. No new topic takes that room.
         let mut promised: usize = topics.values().map(Message::missing_time_bytes).sum();
-        for (old, new, topic) in news {
+        for (_, new, topic) in news {
             let message = &self.waiting[topic];
+            let old = topics.get(topic).map_or(0, |old| size(topic, old));
             let kept = if old == 0 { promised + message.missing_time_bytes() } else { 0 };
+            let lack = (used + new + kept).saturating_sub(old + limit);
+            used -= remove_cleared(&mut topics, lack, topic);
             let after = used + new - old - usize::from(topics.is_empty());
             if after + kept <= limit {
                 (used, promised) = (after, promised.max(kept));
@@ -149,6 +174,19 @@ mod tests {
         assert_eq!(encode_now(&packed.topics, false).len(), before - 490);
 
         assert_eq!(left_out(&Packer::new(packed.topics).pack(before - 491)), ["large"]);
+    }
+
+    #[test]
+    fn cleared_topics_make_room_for_new_ones() {
+        let mut packer = Packer::new(topics(&[("mode", 4)]));
+        for (number, length) in (10..40).flat_map(|it| [(it, 9), (it, 0)]) {
+            packer.add(topics(&[(&format!("offer/{number}"), length)]));
+            let packed = packer.pack(256);
+            assert!(packed.left_out.is_empty() && packed.topics.contains_key("mode"), "{number}");
+            assert!(encode_now(&packed.topics, true).len() <= 256);
+            assert_eq!(packed.topics.len(), 4.min(number - 8));
+            packer.note_saved(packed.topics);
+        }
     }
 
     #[test]

@@ -4,14 +4,14 @@
 //! retained one that it passes on live. So a retained message is news only if it can be none of those
 //! that have come before: neither the one that was last retained, nor a live one since.
 
-use std::collections::HashSet;
-
-use crate::memory::Arrival;
+use std::collections::{HashMap, HashSet};
 
 /// Stands for a payload.
 pub(crate) type Fingerprint = u64;
 /// That of an empty payload. It also stands for no retained message, since an empty one clears it.
 pub(crate) const EMPTY: Fingerprint = 0;
+/// Stands for messages that have been forgotten, and so may have had any payload.
+pub(crate) const ANY: Fingerprint = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -21,92 +21,53 @@ pub(crate) enum Verdict {
     Earlier,
 }
 
+/// All that is known of one topic. It follows from two kinds of event, which the [memory](crate::memory) saves.
 #[derive(Default)]
 pub(crate) struct Retained {
-    newest: Arrival,
-    /// What the broker last said that it retains.
-    held: Fingerprint,
-    /// That was the newest message then, so the topic's device has its messages retained.
-    is_kept: bool,
-    /// Nothing was retained although a message had come, so the device does not ask for that.
-    is_fleeting: bool,
-    /// The live messages since, any of which it may have retained.
-    live: HashSet<Fingerprint>,
-    has_forgotten: bool,
+    pub newest: Fingerprint,
+    /// When the broker last said what it retains.
+    pub surveyed_ms: u64,
+    /// What it said then, and each message since. Unless a message was missed, it retains one of these.
+    possible: HashSet<Fingerprint>,
+    /// When each payload was last seen.
+    seen_ms: HashMap<Fingerprint, u64>,
 }
 
 impl Retained {
-    /// For a message that an earlier run has left in the slot.
-    pub fn inherited(newest: Arrival, was_retained: bool) -> Self {
-        let held = if was_retained { newest.0 } else { EMPTY };
-        Self { newest, held, is_kept: was_retained, is_fleeting: !was_retained, ..Self::default() }
+    pub fn note_news(&mut self, payload: Fingerprint, now_ms: u64) {
+        self.newest = payload;
+        self.possible.insert(payload);
+        self.seen_ms.insert(payload, now_ms);
     }
 
-    pub fn note_live(&mut self, message: Arrival) {
-        self.newest = message;
-        self.live.insert(message.0);
+    pub fn note_held(&mut self, payload: Fingerprint, now_ms: u64) {
+        (self.possible, self.surveyed_ms) = ([payload].into(), now_ms);
+        self.seen_ms.insert(payload, now_ms);
     }
 
     /// Judges what the broker retains now. That is no news unless a message `may_be_missed`.
     pub fn judge(&self, payload: Fingerprint, may_be_missed: bool) -> Verdict {
-        let may_have_come =
-            payload == self.held || self.live.contains(&payload) || self.has_forgotten;
         match payload {
-            _ if payload == self.newest.0 => Verdict::Known,
-            EMPTY
-                if may_be_missed && self.is_kept && self.live.is_empty() && !self.has_forgotten =>
-            {
-                Verdict::News
-            }
-            // The broker may only have lost an older message than the newest.
-            EMPTY if may_be_missed && self.may_be_held() => Verdict::Earlier,
-            _ if may_be_missed && !may_have_come => Verdict::News,
-            EMPTY => Verdict::Known,
+            _ if payload == self.newest => Verdict::Known,
+            EMPTY if !may_be_missed || !self.may_be_held() => Verdict::Known,
+            // The broker may never have retained the newest message, and only have lost an older one.
+            EMPTY if self.possible != [self.newest].into() => Verdict::Earlier,
+            _ if may_be_missed && !self.may_be(payload) => Verdict::News,
             _ => Verdict::Earlier,
         }
     }
 
-    /// Takes what the broker retains now.
-    pub fn settle(&mut self, payload: Fingerprint, verdict: Verdict) {
-        let newest = if verdict == Verdict::News { (payload, None) } else { self.newest };
-        let is_kept = payload == newest.0 && payload != EMPTY;
-        let is_fleeting = payload == EMPTY && newest.0 != EMPTY;
-        *self = Self { newest, held: payload, is_kept, is_fleeting, ..Self::default() };
-    }
-
-    pub fn newest(&self) -> Arrival {
-        self.newest
-    }
-
-    /// If a survey finds nothing, that needs no missed message to explain it.
-    pub fn may_be_empty(&self) -> bool {
-        !self.is_held() || self.live.contains(&EMPTY)
+    /// Whether the broker can retain this payload although no message was missed.
+    pub fn may_be(&self, payload: Fingerprint) -> bool {
+        self.possible.contains(&payload) || self.possible.contains(&ANY)
     }
 
     pub fn may_be_held(&self) -> bool {
-        self.is_held() || !self.is_fleeting && !self.live.is_empty()
+        self.possible.iter().any(|it| *it != EMPTY)
     }
 
-    pub fn is_held(&self) -> bool {
-        self.held != EMPTY
-    }
-
-    pub fn is_kept(&self) -> bool {
-        self.is_kept
-    }
-
-    pub fn remembered(&self) -> usize {
-        self.live.len()
-    }
-
-    /// The topic's past is not known, so any retained message may be an earlier one.
-    pub fn distrust(&mut self) {
-        self.has_forgotten = true;
-    }
-
-    /// Frees memory. The next retained message could then be any that has come.
-    pub fn forget(&mut self) {
-        self.has_forgotten |= !std::mem::take(&mut self.live).is_empty();
+    pub fn last_seen_ms(&self, payload: Fingerprint) -> Option<u64> {
+        self.seen_ms.get(&payload).copied()
     }
 }
 
@@ -114,19 +75,18 @@ impl Retained {
 mod tests {
     use super::*;
 
-    const OFF: Fingerprint = 1;
-    const ON: Fingerprint = 2;
+    const OFF: Fingerprint = 2;
+    const ON: Fingerprint = 3;
 
     #[test]
     fn an_earlier_payload_is_news_again_only_if_the_broker_had_replaced_it() {
         for (retained_at_last, verdict) in [(OFF, Verdict::Earlier), (ON, Verdict::News)] {
             let mut retained = Retained::default();
             assert_eq!(retained.judge(OFF, true), Verdict::News);
-            retained.settle(OFF, Verdict::News);
-            retained.note_live((ON, Some(1)));
-            let last = retained.judge(retained_at_last, true);
-            assert_ne!(last, Verdict::News);
-            retained.settle(retained_at_last, last);
+            retained.note_held(OFF, 0);
+            retained.note_news(ON, 1);
+            assert_ne!(retained.judge(retained_at_last, true), Verdict::News);
+            retained.note_held(retained_at_last, 2);
             assert_eq!(retained.judge(OFF, true), verdict);
         }
     }
@@ -134,9 +94,8 @@ mod tests {
     #[test]
     fn a_forgotten_payload_does_not_come_back() {
         let mut retained = Retained::default();
-        retained.note_live((OFF, Some(1)));
-        retained.note_live((ON, Some(2)));
-        retained.forget();
+        retained.note_news(ANY, 1);
+        retained.note_news(ON, 2);
         assert_eq!(retained.judge(OFF, true), Verdict::Earlier);
     }
 }

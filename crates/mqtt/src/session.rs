@@ -18,10 +18,10 @@ use anyhow::{Result, ensure};
 use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Queue};
 use crate::filter;
-use crate::memory::{Arrival, Fact, Memory, hash, hash_json};
-use crate::retained::{EMPTY, Fingerprint, Retained, Verdict};
+use crate::memory::{Event, Memory, hash, hash_json};
+use crate::retained::{ANY, EMPTY, Fingerprint, Verdict};
 use crate::uptime::{self, Life, Uptime};
 use crate::value::{Message, Topics};
 
@@ -29,7 +29,6 @@ use crate::value::{Message, Topics};
 const FOLLOWED_BYTES_MAX: usize = 16 << 20;
 const TOPIC_BYTES: usize = 200;
 pub(crate) const TOPICS_MAX: usize = FOLLOWED_BYTES_MAX / TOPIC_BYTES;
-const REMEMBERED_MESSAGES_MAX: usize = 1 << 20;
 /// Some brokers take no more filters in one subscription. So few answers also make no backlog.
 const NARROW_TOPICS_MAX: usize = 8;
 /// So many of a topic's messages in a tick are each surveyed at once, if they have at most so many bytes.
@@ -41,6 +40,8 @@ const SURVEY_BYTES_A_TICK: usize = 64 << 10;
 const HANG_UPS_MAX: usize = 2;
 /// A survey ends by unsubscribing, which needs a filter even if there is none to give up.
 const NO_FILTER: &str = "stillframe/survey";
+/// No topic has this name. A note on it says that the broker still had all that the other notes say.
+const ALL: &str = "";
 
 pub(crate) enum Output {
     Send(Packet),
@@ -68,6 +69,7 @@ pub(crate) struct Session {
     pub outputs: Vec<Output>,
     pub memory: Memory,
     filters: Vec<String>,
+    now_ms: u64,
     /// When the last packet came.
     heard_ms: u64,
     /// The slot has been taken over.
@@ -82,7 +84,12 @@ pub(crate) struct Session {
 
 #[derive(Default)]
 struct Topic {
-    retained: Retained,
+    /// What the slot has of it, or is about to get.
+    shown: Option<Fingerprint>,
+    /// That came in this run.
+    has_news: bool,
+    /// That message's [`Message::is_retained`].
+    is_kept: bool,
     /// What the broker retains can never fit, so it is not worth a narrow survey.
     is_oversized: bool,
     /// This connection has had a message of it.
@@ -91,12 +98,10 @@ struct Topic {
     is_missing: bool,
     /// How many narrow surveys have lacked it since, but may have lost it in a backlog.
     unclear_looks: usize,
-    /// If it has not been surveyed on this connection: when the broker last had what `retained` says.
-    unseen_since_ms: Option<u64>,
-    /// An earlier run did not learn that its newest message was retained, so any earlier one may still be.
-    is_unconfirmed: bool,
-    /// Its newest message came in this run.
-    has_news: bool,
+    /// This connection has learnt what the broker retains of it.
+    is_surveyed: bool,
+    /// A retained payload whose verdict waits.
+    undecided: Option<Fingerprint>,
     live_this_tick: usize,
 }
 
@@ -107,7 +112,10 @@ struct Link {
     last_id: u16,
     backlog: Backlog,
     has_had_backlog: bool,
+    /// The least time in which a subscription has been answered.
+    trip_ms: Option<u64>,
     survey: Option<Survey>,
+    was_last_full: bool,
     needs_full_survey: bool,
     /// What the last full survey cost, less what has been earned since.
     owed_bytes: usize,
@@ -125,61 +133,76 @@ struct Link {
     uptime: Option<Uptime>,
     has_had_oversized: bool,
     has_listed: bool,
-    /// A connection notes [`Fact::Current`] once, after a tick. Its first survey may be too close to the
+    /// A connection makes a note on [`ALL`] once, after a tick. Its first survey may be too close to the
     /// broker's start for an uptime to tell which came first.
     needs_date: bool,
     is_dated: bool,
 }
 
+#[derive(Default)]
 struct Survey {
     /// Those of its subscription, and of the packet that ends it.
     ids: [u16; 2],
     is_full: bool,
-    /// Those for which no answer means that nothing is retained.
-    topics: Vec<String>,
+    /// Those of which nothing is retained, unless a message of theirs comes before its end.
+    topics: BTreeSet<String>,
+    sent_ms: u64,
+    is_granted: bool,
     /// A tick's ping has followed it, whose answer cannot overtake its end.
     is_chased: bool,
-    may_lack_answers: bool,
+    /// What has come since its first answer could have. Earlier messages had left the broker's queue.
+    queue: Queue,
 }
 
 impl Session {
     /// `seen` is what an earlier run has left in the slot so far, and `memory` what it had learnt.
     pub fn new(filters: Vec<String>, seen: &Topics, memory: Memory) -> Self {
-        let topics =
-            seen.iter().map(|(name, it)| (name.clone(), Topic::inherited(name, it, &memory)));
-        Self { filters, topics: topics.collect(), memory, ..Self::default() }
+        let mut session = Self { filters, memory, ..Self::default() };
+        seen.iter().for_each(|(name, message)| _ = session.inherit(name, message));
+        session
+    }
+
+    /// Takes a message that an earlier run has left in the slot.
+    fn inherit(&mut self, name: &str, message: &Message) -> &mut Topic {
+        let (payload, at_ms) = (fingerprint(message), message.at_ms.unwrap_or_default());
+        if self.memory.of(name).last_seen_ms(payload) < Some(at_ms) {
+            // Notes are missing. Unless this message has replaced theirs, the broker may retain any.
+            if !message.is_retained {
+                self.memory.note(name, Event::News, ANY, at_ms);
+            }
+            self.memory.note(name, Event::News, payload, at_ms);
+        }
+        let topic =
+            Topic { shown: Some(payload), is_kept: message.is_retained, ..Topic::default() };
+        self.topics.entry(name.into()).insert_entry(topic).into_mut()
     }
 
     /// The slot has been taken over, and holds `saved`. An earlier run's last write may have landed since
     /// it was seen, and a new key keeps nothing of such a run.
     pub fn handle_opening(&mut self, saved: &Topics) {
-        let is_saved =
-            |name: &String, it: &Topic| saved.get(name).map(arrival) == Some(it.retained.newest());
+        let is_saved = |name: &String, it: &Topic| saved.get(name).map(fingerprint) == it.shown;
         let stale = self.topics.extract_if(.., |name, it| !it.has_news && !is_saved(name, it));
         self.link.due.extend(stale.map(|(name, _)| name));
         for (name, message) in saved {
             if !self.topics.contains_key(name) {
-                let topic =
-                    Topic { is_missing: true, ..Topic::inherited(name, message, &self.memory) };
-                self.topics.insert(name.clone(), topic);
+                self.inherit(name, message).is_missing = true;
                 self.link.due.insert(name.clone());
             }
         }
-        // What it has brought so far may just have been forgotten.
-        self.link.survey.iter_mut().for_each(|it| it.may_lack_answers |= !it.topics.is_empty());
         self.is_open = true;
         self.link.due.append(&mut self.link.undecided);
         self.survey();
     }
 
     /// The broker has accepted a new connection.
-    pub fn begin(&mut self) {
+    pub fn begin(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
+        self.date();
         let was_asking = self.link.uptime.as_ref().is_some_and(Uptime::is_unanswered);
         self.hang_ups = if was_asking { self.hang_ups + 1 } else { 0 };
         self.link = Link { needs_full_survey: true, ..Link::default() };
         for topic in self.topics.values_mut() {
-            topic.is_heard = false;
-            topic.unseen_since_ms.get_or_insert(self.heard_ms);
+            (topic.is_heard, topic.is_surveyed) = (false, false);
         }
         self.survey();
         if let Some(names) = self.late_list.take() {
@@ -189,7 +212,7 @@ impl Session {
 
     /// Fails if the broker refuses one of the filters.
     pub fn handle(&mut self, packet: Packet, now_ms: u64) -> Result<()> {
-        self.heard_ms = now_ms;
+        (self.now_ms, self.heard_ms) = (now_ms, now_ms);
         let [first_id, last_id] = self.link.survey.as_ref().map_or([0; 2], |it| it.ids);
         match packet {
             Packet::Publish(message) => {
@@ -215,9 +238,8 @@ impl Session {
             Packet::UnsubAck(answer) if answer.pkid == last_id => self.end_survey(),
             Packet::PingResp => {
                 self.link.backlog.note_answer();
-                if std::mem::take(&mut self.link.needs_date) && self.is_current() {
-                    self.link.is_dated = true;
-                    self.memory.note("", Fact::Current, now_ms);
+                if std::mem::take(&mut self.link.needs_date) {
+                    self.date();
                 }
                 let is_drained = !self.link.backlog.is_measuring();
                 if let Some(lost) = self.link.survey.take_if(|it| it.is_chased && is_drained) {
@@ -247,7 +269,8 @@ impl Session {
     }
 
     /// Call it every few seconds. Its ping keeps the connection alive.
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
         let link = &mut self.link;
         link.owed_bytes = link.owed_bytes.saturating_sub(SURVEY_BYTES_A_TICK);
         let rested = std::mem::take(&mut link.resting);
@@ -258,26 +281,25 @@ impl Session {
         link.needs_date = !link.is_dated;
         link.backlog.tick();
         link.survey.iter_mut().for_each(|survey| survey.is_chased = true);
-        let remembered: usize = self.topics.values().map(|it| it.retained.remembered()).sum();
-        if remembered > REMEMBERED_MESSAGES_MAX {
-            self.topics.values_mut().for_each(|topic| topic.retained.forget());
-        }
         self.ping();
         self.survey();
         self.topics.values_mut().for_each(|topic| topic.live_this_tick = 0);
     }
 
-    /// Whether every topic has been judged on this connection.
-    fn is_current(&self) -> bool {
-        let link = &self.link;
-        let is_asked = |name: &String| {
-            link.will_ask_about(name)
-                || link.survey.as_ref().is_some_and(|it| it.is_full || it.topics.contains(name))
-        };
-        let mut unseen = self.topics.iter().filter(|(_, it)| it.unseen_since_ms.is_some());
-        self.is_open
-            && !link.needs_full_survey
-            && !unseen.any(|(name, it)| it.retained.may_be_held() || is_asked(name))
+    /// Notes that the memory is up to date, if every topic has been judged on this connection.
+    fn date(&mut self) {
+        // A topic that never rests gets no survey of its own.
+        let is_judged = |it: &Topic| it.is_surveyed || it.is_heard && !self.link.has_had_backlog;
+        if self.is_open && self.link.is_subscribed && self.topics.values().all(is_judged) {
+            self.link.is_dated = true;
+            self.memory.note(ALL, Event::Held, EMPTY, self.heard_ms);
+        }
+    }
+
+    /// Whether the slot's message may be wrong if the broker retains nothing.
+    fn may_be_cleared(&self, name: &str) -> bool {
+        let retained = self.memory.of(name);
+        self.topics[name].shown.is_some_and(|it| it != retained.newest || retained.may_be_held())
     }
 
     fn ping(&mut self) {
@@ -286,6 +308,11 @@ impl Session {
     }
 
     fn handle_grants(&mut self, codes: &[SubscribeReasonCode]) -> Result<()> {
+        if let Some(survey) = &mut self.link.survey {
+            let trip_ms = self.now_ms.saturating_sub(survey.sent_ms);
+            self.link.trip_ms = Some(self.link.trip_ms.unwrap_or(trip_ms).min(trip_ms));
+            survey.is_granted = true;
+        }
         if !std::mem::replace(&mut self.link.is_subscribed, true) {
             for (filter, code) in self.filters.iter().zip(codes) {
                 let is_taken = *code != SubscribeReasonCode::Failure;
@@ -311,12 +338,17 @@ impl Session {
         link.has_had_oversized |= message.retain && message.payload.len() > VALUE_BYTES_MAX;
         if let Some(is_live) = link.backlog.note_message(bytes, !message.retain) {
             link.has_had_backlog = true;
+            link.uptime.iter_mut().for_each(|it| it.may_be_dropped = true);
             // A full survey that is a backlog by itself would only be one again.
             link.needs_full_survey |= is_live;
             if link.has_had_oversized && !std::mem::replace(&mut link.has_listed, true) {
                 self.outputs.push(Output::List);
             }
-            link.survey.iter_mut().for_each(|survey| survey.may_lack_answers = true);
+        }
+        if let Some(survey) = &mut link.survey
+            && self.now_ms.abs_diff(survey.sent_ms) >= link.trip_ms.unwrap_or_default()
+        {
+            survey.queue.add(bytes);
         }
         if link.backlog.needs_ping() {
             self.ping();
@@ -336,28 +368,33 @@ impl Session {
         let message = fits.then(|| Message::new(&payload, (!retain).then_some(now_ms)));
         let fingerprint = message.as_ref().map_or_else(|| hash(&payload), fingerprint);
         let topic = self.topics.entry(name.clone()).or_default();
-        (topic.is_missing, topic.unclear_looks) = (false, 0);
+        // What follows a live message in a long queue may have been dropped.
+        topic.is_missing &= !retain && self.link.is_behind();
+        topic.unclear_looks = 0;
+        self.link.survey.iter_mut().for_each(|survey| _ = survey.topics.remove(&name));
         let is_news = if retain {
             topic.is_oversized = !fits;
             let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
             self.handle_retained(&name, fingerprint, may_be_missed)
         } else {
-            let before = topic.retained.newest();
-            topic.retained.note_live((fingerprint, Some(now_ms)));
+            // The broker may go on retaining what it had before this message.
+            if let Some(before) = topic.undecided.take().or((!topic.is_surveyed).then_some(EMPTY)) {
+                self.memory.note(&name, Event::News, before, now_ms);
+            }
             topic.is_heard = true;
             topic.live_this_tick += 1;
             let is_cheap =
                 topic.live_this_tick <= PROMPT_MESSAGES_MAX && payload.len() <= PROMPT_BYTES_MAX;
             if fits && !topic.is_oversized {
-                if is_cheap && (topic.retained.is_held() || before.0 == EMPTY) {
+                if is_cheap {
                     self.link.resting.remove(&name);
                 }
                 self.link.ask_about(&name);
             }
-            self.remember_news(&name, before);
+            self.remember_news(&name, fingerprint);
             true
         };
-        let is_kept = self.topics[&name].retained.is_kept();
+        let is_kept = self.topics[&name].is_kept;
         self.outputs.extend(is_news.then(|| match message {
             Some(mut message) => {
                 message.is_retained |= is_kept;
@@ -369,49 +406,59 @@ impl Session {
 
     /// Takes what the broker retains of a topic now, and says whether that is news.
     fn handle_retained(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> bool {
-        let Some(verdict) = self.judge(name, payload, may_be_missed) else {
+        let verdict = self.judge(name, payload, may_be_missed);
+        let topic = self.topics.entry(name.into()).or_default();
+        topic.undecided = verdict.is_none().then_some(payload);
+        let Some(verdict) = verdict else {
             self.link.undecided.insert(name.into());
             return false;
         };
-        let topic = self.topics.entry(name.into()).or_default();
-        let (before, was_kept) = (topic.retained.newest(), topic.retained.is_kept());
-        topic.retained.settle(payload, verdict);
-        (topic.unseen_since_ms, topic.is_unconfirmed) = (None, false);
+        let is_kept =
+            payload != EMPTY && (verdict == Verdict::News || topic.shown == Some(payload));
+        if std::mem::replace(&mut topic.is_kept, is_kept) != is_kept {
+            self.outputs.push(Output::Retains(name.into(), is_kept));
+        }
+        topic.is_surveyed = true;
         topic.is_heard |= payload != EMPTY;
-        let (newest, is_kept) = (topic.retained.newest(), topic.retained.is_kept());
-        self.outputs.extend((is_kept != was_kept).then(|| Output::Retains(name.into(), is_kept)));
         match verdict {
-            Verdict::News => self.remember_news(name, before),
+            Verdict::News => self.remember_news(name, payload),
             Verdict::Earlier => self.outputs.push(Output::Doubt(name.into())),
+            // A later message was never written, and is lost now.
+            Verdict::Known
+                if topic.shown == Some(payload) && payload != self.memory.of(name).newest =>
+            {
+                self.memory.note(name, Event::News, payload, self.heard_ms)
+            }
             Verdict::Known => {}
         }
-        if payload == newest.0 {
-            self.memory.note(name, Fact::Retained(newest), self.heard_ms);
-        } else if verdict == Verdict::Earlier {
-            self.memory.note(name, Fact::Lags, self.heard_ms);
-        }
-        if ![EMPTY, newest.0].contains(&payload) {
-            self.memory.note(name, Fact::Replaced(payload), self.heard_ms);
-        }
+        self.memory.note(name, Event::Held, payload, self.heard_ms);
         verdict == Verdict::News
     }
 
     /// There is no verdict while it waits for the opening, or for the uptime.
     fn judge(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> Option<Verdict> {
-        let topic = &self.topics[name];
-        let verdict = topic.retained.judge(payload, may_be_missed);
-        let is_repeat = self.memory.recall(name, Fact::Replaced(payload)).is_some();
+        let (topic, retained) = (&self.topics[name], self.memory.of(name));
+        let verdict = match (topic.shown, retained.judge(payload, may_be_missed)) {
+            (None, _) if payload == EMPTY => Verdict::Known,
+            (None, _) => Verdict::News,
+            (Some(shown), _) if shown == payload => Verdict::Known,
+            // An earlier run has ended before it could write its newest message.
+            (Some(shown), Verdict::Known) if shown != retained.newest => {
+                if payload == retained.newest { Verdict::News } else { Verdict::Earlier }
+            }
+            (_, verdict) => verdict,
+        };
+        let is_repeat = ![EMPTY, retained.newest].contains(&payload)
+            && retained.last_seen_ms(payload).is_some();
         if verdict == Verdict::News && !self.is_open && (is_repeat || payload == EMPTY) {
             return None;
         }
-        let Some(since_ms) =
-            topic.unseen_since_ms.filter(|_| verdict == Verdict::News && is_repeat)
-        else {
+        if verdict != Verdict::News || !is_repeat || topic.is_surveyed || topic.shown.is_none() {
             return Some(verdict);
-        };
-        // An earlier payload is back. Unless the broker never replaced it, a device or a crash has brought
-        // it. A clock that has gone back cannot tell which.
-        if topic.is_unconfirmed || self.heard_ms < since_ms || self.hang_ups >= HANG_UPS_MAX {
+        }
+        // A device or a crash has brought an earlier payload back. A clock that has gone back cannot tell which.
+        let since_ms = retained.surveyed_ms.max(self.memory.of(ALL).surveyed_ms);
+        if self.heard_ms < since_ms || self.hang_ups >= HANG_UPS_MAX {
             return Some(Verdict::Earlier);
         }
         if self.link.uptime.is_none() {
@@ -422,20 +469,18 @@ impl Session {
         Some(if life == Life::Restarted { Verdict::Earlier } else { Verdict::News })
     }
 
-    fn remember_news(&mut self, name: &str, (before, _): Arrival) {
+    fn remember_news(&mut self, name: &str, payload: Fingerprint) {
         let topic = self.topics.entry(name.into()).or_default();
-        topic.has_news = true;
-        let newest = topic.retained.newest();
-        if ![EMPTY, newest.0].contains(&before) {
-            self.memory.note(name, Fact::Replaced(before), self.heard_ms);
-        }
-        self.memory.note(name, Fact::Came(newest), self.heard_ms);
+        (topic.shown, topic.has_news) = (Some(payload), true);
+        self.memory.note(name, Event::News, payload, self.heard_ms);
     }
 
     /// Begins the next survey, if one is due.
     fn survey(&mut self) {
         let link = &mut self.link;
-        let is_full = link.needs_full_survey && link.owed_bytes == 0;
+        // A link that is always busy always needs a full one, so the two kinds take turns.
+        let has_turn = !link.was_last_full || link.due.is_empty();
+        let is_full = link.needs_full_survey && link.owed_bytes == 0 && has_turn;
         if link.survey.is_some() || !is_full && link.due.is_empty() {
             return;
         }
@@ -443,9 +488,12 @@ impl Session {
         if is_full {
             link.needs_full_survey = false;
             // A retained message counts as cleared only when a second survey lacks it.
-            let is_clear = |it: &Topic| it.is_missing || !it.retained.is_held();
-            let refused = std::mem::take(&mut link.refused).into_iter();
-            topics.extend(refused.filter(|name| self.topics.get(name).is_some_and(is_clear)));
+            let is_clear = |name: &String| {
+                self.topics
+                    .get(name)
+                    .is_some_and(|it| it.is_missing || self.memory.of(name).may_be(EMPTY))
+            };
+            topics.extend(std::mem::take(&mut link.refused).into_iter().filter(is_clear));
             self.topics.values_mut().for_each(|topic| topic.is_missing = true);
         } else {
             topics.extend(std::iter::from_fn(|| link.take_due()).take(NARROW_TOPICS_MAX));
@@ -458,72 +506,47 @@ impl Session {
         let ids = [link.last_id, link.next_id()];
         let unsubscribe = Unsubscribe { pkid: ids[1], topics: borrowed.collect() };
         self.outputs.extend([subscribe, Output::Send(Packet::Unsubscribe(unsubscribe))]);
-        link.survey =
-            Some(Survey { ids, is_full, topics, is_chased: false, may_lack_answers: false });
+        link.was_last_full = is_full;
+        let (topics, sent_ms) = (BTreeSet::from_iter(topics), self.now_ms);
+        link.survey = Some(Survey { ids, is_full, topics, sent_ms, ..Survey::default() });
     }
 
     fn end_survey(&mut self) {
         let Some(survey) = self.link.survey.take() else { return };
+        let may_lack_answers = survey.queue.is_long();
         for name in &survey.topics {
             let topic = self.topics.entry(name.clone()).or_default();
-            let is_held = topic.retained.is_held();
-            if survey.may_lack_answers && survey.is_full {
-                // Another would be no better.
-                self.outputs
-                    .extend((topic.is_missing && is_held).then(|| Output::Doubt(name.clone())));
-            } else if survey.may_lack_answers {
-                // On a link that is always busy, a clear look can take long.
-                topic.unclear_looks += usize::from(topic.is_missing && is_held);
-                self.outputs.extend((topic.unclear_looks > 2).then(|| Output::Doubt(name.clone())));
-                self.link.ask_about(name);
-            } else if std::mem::take(&mut topic.is_missing) {
-                if self.handle_retained(name, EMPTY, true) {
+            let is_missing = topic.is_missing;
+            if may_lack_answers {
+                // A clear look can take long, and another full one would be no better.
+                topic.unclear_looks += usize::from(is_missing);
+                let is_overdue = is_missing && (survey.is_full || topic.unclear_looks > 2);
+                if is_overdue && self.may_be_cleared(name) {
+                    self.outputs.push(Output::Doubt(name.clone()));
+                }
+                (!survey.is_full).then(|| self.link.ask_about(name));
+            } else if is_missing || self.memory.of(name).may_be(EMPTY) {
+                topic.is_missing = false;
+                if self.handle_retained(name, EMPTY, is_missing || self.link.needs_full_survey) {
                     self.outputs.push(Output::News(name.clone(), Message::new(b"", None)));
                 }
-            } else if topic.retained.may_be_empty() && !self.link.will_ask_about(name) {
-                // None of its live messages was retained, or one has cleared it.
-                self.handle_retained(name, EMPTY, false);
             }
         }
-        if survey.is_full {
-            // A broker may send what it retains a little late, so the second look waits for a tick.
-            let looks_at_all = survey.may_lack_answers && !self.link.refuses_names;
-            let is_unclear = |(name, topic): &(&String, &Topic)| {
-                topic.is_missing
-                    && topic.retained.may_be_held()
-                    && survey.topics.binary_search(name).is_err()
-                    || looks_at_all && !topic.is_oversized
-            };
-            let unclear = self.topics.iter().filter(is_unclear);
-            self.link.resting.extend(unclear.map(|(name, _)| (name.clone(), true)));
+        // A broker may send what it retains a little late, so the second look waits for a tick.
+        let looks_at_all = may_lack_answers && !self.link.refuses_names;
+        for (name, topic) in self.topics.iter().take_while(|_| survey.is_full) {
+            let is_unclear = !topic.is_surveyed || self.may_be_cleared(name);
+            if topic.is_missing && is_unclear && !survey.topics.contains(name)
+                || looks_at_all && !topic.is_oversized
+            {
+                self.link.resting.insert(name.clone(), true);
+            }
         }
     }
 }
 
 fn fingerprint(message: &Message) -> Fingerprint {
     if message.is_empty() { EMPTY } else { hash_json(&message.payload()) }
-}
-
-fn arrival(message: &Message) -> Arrival {
-    (fingerprint(message), message.at_ms)
-}
-
-impl Topic {
-    /// For a message that an earlier run has left in the slot.
-    fn inherited(name: &str, message: &Message, memory: &Memory) -> Self {
-        let newest = arrival(message);
-        let confirmed_ms = (memory.recall(name, Fact::Retained(newest)))
-            .filter(|at| Some(*at) >= memory.recall(name, Fact::Lags))
-            .map(|at| at.max(memory.recall("", Fact::Current).unwrap_or_default()));
-        let mut retained = Retained::inherited(newest, message.is_retained);
-        match (memory.recall(name, Fact::Came(newest)), confirmed_ms) {
-            (None, None) if !message.is_retained => retained.distrust(),
-            (Some(_), None) => retained.note_live(newest),
-            _ => {}
-        }
-        let (is_unconfirmed, unseen_since_ms) = (confirmed_ms.is_none(), confirmed_ms.or(Some(0)));
-        Self { retained, is_unconfirmed, unseen_since_ms, ..Self::default() }
-    }
 }
 
 impl Link {
@@ -553,12 +576,16 @@ impl Link {
         }
     }
 
-    fn will_ask_about(&self, topic: &str) -> bool {
-        self.due.contains(topic)
-            || self.undecided.contains(topic)
-            || self.resting.get(topic) == Some(&true)
+    /// Whether what it reads now may have waited in a long queue.
+    fn is_behind(&self) -> bool {
+        let is_behind = |it: &Survey| it.is_full && (!it.is_granted || it.queue.is_long());
+        self.survey.as_ref().is_some_and(is_behind)
     }
 }
 
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod seeds;
 #[cfg(test)]
 mod tests;

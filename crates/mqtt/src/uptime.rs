@@ -12,6 +12,8 @@ pub(crate) struct Uptime {
     started_by_ms: Option<u64>,
     is_fresh: bool,
     answers: u8,
+    /// There has been a backlog since.
+    pub may_be_dropped: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -47,6 +49,7 @@ impl Uptime {
         match self.started_by_ms {
             Some(start) if start < since_ms => Some(Life::Unbroken),
             Some(_) => (self.is_fresh || self.answers >= ANSWERS_MAX).then_some(Life::Restarted),
+            None if self.may_be_dropped && self.answers < ANSWERS_MAX => None,
             // A retained message follows its answer.
             None => (self.answers >= 2).then_some(Life::Hidden),
         }
