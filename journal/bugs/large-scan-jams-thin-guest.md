@@ -15,5 +15,7 @@
 **A regression.** A model tester found that a client which paused for over 2 s between scans then never got a view that took 7 s. Now each view that is given up earns the next eight times the grace.
 The test is `a_view_that_is_asked_for_after_it_was_given_up_gets_longer`.
 
+That grace [jammed other clients](abandoned-scans-jam-guest.md).
+
 **Cost.** A long view still shares the line with one rival, since a thin line looks just like a liar that drips. Among four voters, the scan above now takes 17 s and 56 s.
 Among seven on 64 kbit/s it took 66 to 103 s, and two runs among 7 and 13 had not ended after 100 s. Most updates timed out meanwhile.

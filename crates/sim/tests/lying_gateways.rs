@@ -276,8 +276,8 @@ fn a_client_that_asks_again_keeps_its_view_coming() {
     assert_eq!(closed_at, None);
 }
 
-#[test]
-fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
+/// When the guest stops the views of two scans, which are given up at 5 and at 15 s.
+fn ends_of_abandoned_views(does_another_wait: bool) -> Vec<Time> {
     let (mut guest, certificate) = scanning(1, None);
     let (mut sending, mut ends) = (None, Vec::new());
     for step in 0..400 {
@@ -307,10 +307,21 @@ fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
         match step {
             60 => guest.handle_scan(2, Some((0..1).collect())),
             100 => guest.handle_cancel(2),
+            200 if does_another_wait => guest.handle_scan(3, Some((1..2).collect())),
             _ => {}
         }
     }
-    assert_eq!(ends, [ms(7000), ms(31_000)]);
+    ends
+}
+
+#[test]
+fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
+    assert_eq!(ends_of_abandoned_views(false), [ms(7000), ms(31_000)]);
+}
+
+#[test]
+fn no_view_gets_longer_while_another_scan_waits_behind_it() {
+    assert_eq!(ends_of_abandoned_views(true), [ms(7000), ms(20_100)]);
 }
 
 /// The first gateways lie: each sends a true view in under a second, with no tags, again and again. A correct one takes 4 s.
