@@ -9,7 +9,7 @@
 **Fix.** `stage` makes the present program the way back, going back leaves it alone, and 0.3.0 or earlier is refused.
 
 A second tester went back by staging the old archive's program, after which the manual's line went forward. Now a release that is earlier than the present one becomes the way back itself.
-At a site that `stage` never reached, the line still leads one release further back, since nothing there knows of the upgrade. Staging the old archive's program is right at every site.
+At a site that `stage` never reached, the line led one release further back, since nothing there knows of the upgrade. So the manual's line now names the release, and `stage` takes whichever of the two programs is that one.
 
 **Test.** `going_back_ends_at_one_release_however_far_a_site_has_come`.
 

@@ -131,12 +131,27 @@ fn going_back_ends_at_one_release_however_far_a_site_has_come() {
             "#!/bin/sh\n[ $1 != --version ] || exec echo stillframe {version}\nexec '{PROGRAM}' \"$@\"\n"
         );
         fs::write(&path, text).unwrap();
+        fs::set_permissions(&path, fs::metadata(PROGRAM).unwrap().permissions()).unwrap();
         path
     };
     let stage = |path: &std::path::Path| cluster.upgrade(0, &["stage", path.to_str().unwrap()]);
     fs::copy(release("0.3.0"), &previous).unwrap();
     fs::copy(release("0.4.0"), program).unwrap();
     assert_says(stage(&previous).unwrap_err(), "no way back");
+    let assert_goes_back_by_name = || {
+        stage("0.4.0".as_ref()).unwrap();
+        assert_says(cluster.upgrade(0, &["now"]).unwrap(), "0.4.0");
+    };
+    // The upgrade has missed this site.
+    assert_goes_back_by_name();
+    stage("0.4".as_ref()).unwrap_err();
+    for has_switched in [false, true] {
+        stage(&release("0.5.0")).unwrap();
+        if has_switched {
+            cluster.upgrade(0, &["now"]).unwrap();
+        }
+        (0..2).for_each(|_| assert_goes_back_by_name());
+    }
     for has_switched in [false, true] {
         stage(&release("0.5.0")).unwrap();
         if has_switched {
