@@ -1,11 +1,13 @@
-# A site that left 0.3.0 early, and went back, stalls the upgrade (open)
+# A site that left 0.3.0 early, and went back, stalled the upgrade
 
 **Found by** a model tester.
 
-**How it shows.** One of four sites switches before the others, and goes back to 0.3.0 on an empty disk, which the manual does not offer. At the real switch another site is down, and the other three do not serve.
+**How it showed.** One of four sites switched before the others, and went back to 0.3.0 on an empty disk, which the manual does not offer. At the real switch another site was down, and the other three did not serve.
 
-**Cause.** The folder notes that its log was converted. So `open_log`, in `crates/node/src/usage.rs`, takes the new log of the old format for a restored copy, and the site counts among the f.
+**Cause.** A node noted at its start that its log was converted. So `open_log` took any later log of the old format for a restored copy, and the site counted among the f.
 
-**Fix.** None has been tried. That rule is what keeps a real backup of 0.3.0 from voting.
+**Fix.** It notes that at its first write, before anything rests on the write. Until then the old log lacks nothing, and a site that has switched alone never gets so far.
 
-**Test.** None, since it needs the program of 0.3.0, which the tests of open bugs lack.
+**Test.** `a_site_that_switched_alone_and_went_back_counts_when_the_fleet_switches`.
+
+**Cost.** Until that write, a restored backup of 0.3.0 is believed, as it is before the switch. A note that 0.4.0 has made stays.

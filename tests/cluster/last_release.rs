@@ -83,3 +83,19 @@ fn a_proof_that_it_saved_is_verified() {
     let said = cluster.operate("verify proof.json --roster=roster.toml").unwrap();
     assert_says(said, "members signed these 7 slots");
 }
+
+#[tokio::test]
+async fn a_site_that_switched_alone_and_went_back_counts_when_the_fleet_switches() {
+    let mut cluster = restore(FIXTURE);
+    let data = cluster.folder(0).join("data");
+    let files = fs::read_dir(&data).unwrap().map(|it| it.unwrap().path());
+    let old = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    cluster.start(0);
+    cluster.ready_to_listen(0).await;
+    cluster.client(0).scan().await.unwrap_err();
+    cluster.kill(0);
+    fs::remove_dir_all(&data).and_then(|()| fs::create_dir(data)).unwrap();
+    old.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    (0..5).for_each(|node| cluster.start(node));
+    assert_has_every_value(&cluster, 0).await;
+}

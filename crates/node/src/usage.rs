@@ -30,7 +30,7 @@ use crate::refuge::Refuges;
 
 /// Has a line for each key and roster under which a node has begun to write.
 const FILE: &str = "secret.used";
-/// Ends a line whose node kept a log with an anchor, as release 0.3.0 did not.
+/// Ends a line whose node has added to a log with an anchor, so that any log of release 0.3.0 lacks something.
 const ANCHORED: &str = " anchored";
 /// It is in no image and on no volume, and any user may write to it.
 const MEMORY: &str = "/dev/shm";
@@ -104,7 +104,7 @@ impl Usage {
     }
 
     /// Opens the log. One in a released format has no anchor, so it is known for a copy only if the
-    /// folder notes that a node has converted its log already.
+    /// folder notes that a node has converted its log, and added to it.
     pub fn open_log(&self, data: Locked, identity: Identity) -> Result<(Log, Found)> {
         let key = self.line(&[]);
         let is_converted =
@@ -218,12 +218,16 @@ impl Usage {
 
     /// Notes that the key is in use under `roster`, durably.
     pub fn note(&self, roster: &Roster) -> Result<()> {
+        self.note_with(roster, "")
+    }
+
+    fn note_with(&self, roster: &Roster, ending: &str) -> Result<()> {
         let digest = roster.digest().0;
         if !(self.remember(&[]) && self.remember(&digest)) {
             tracing::warn!("cannot note in {MEMORY} that this key is in use");
         }
-        let (noted, line) = (self.read()?, self.line(&digest) + ANCHORED);
-        if noted.lines().any(|it| it == line) {
+        let (noted, line) = (self.read()?, self.line(&digest) + ending);
+        if noted.lines().any(|it| it.starts_with(&line)) {
             return Ok(());
         }
         let text = format!("{noted}{line}\n");
@@ -236,7 +240,7 @@ impl Usage {
     pub fn into_notes(self, roster: Arc<Roster>) -> impl FnMut(&[Write]) -> Result<()> {
         let (mut first, mut undated) = (Some(roster), None);
         move |group| {
-            first.take().map_or(Ok(()), |roster| self.note(&roster))?;
+            first.take().map_or(Ok(()), |roster| self.note_with(&roster, ANCHORED))?;
             for write in group {
                 if write.checkpoint {
                     let dated = self.dated_roster().unwrap_or(None);
