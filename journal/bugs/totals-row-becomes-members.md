@@ -16,4 +16,6 @@ or have the region that it lacks, and a last word with no region whose count is 
 The refusal of every row that stands out also hit real lists, and for a while was [a note](real-hosts-refused.md). That let an unknown placeholder become a member, and `apply` move a site to it.
 Now such a row is taken only if the roster has its host, a key file is named after it, or it is written `HOST:PORT`. So only `init`, and a move, can refuse a real one. `an_unknown_placeholder_is_no_sites_host` tests that.
 
-A plain word among plain words stays open (`placeholder_becomes_a_member`): the same list is right for a fleet that has a host of that name, and `init` may run where no name resolves.
+A plain word among plain words still passed: the same list is right for a fleet that has a host of that name, and `init` may run where no name resolves.
+So every short name without a digit now needs one of those three signs, which also replaces the rules about regions and sums (`placeholder_becomes_a_member`).
+The cost is that a new fleet with such names must write them as `HOST:PORT`. A made-up `site99` among `site1` and `site2` is a wrong host, which no list shows.

@@ -59,7 +59,7 @@ fn read_hosts_for(
     for (line, name) in &list.odd {
         anyhow::ensure!(
             is_known(name),
-            "{}, line {line}: {name:?} is unlike the other hosts. If it is a total or a placeholder, \
+            "{}, line {line}: {name:?} may be no host. If it is a total or a placeholder, \
              remove it, and otherwise write it as HOST:PORT",
             path.display()
         );

@@ -84,3 +84,9 @@ async fn a_closed_sites_key_file_does_not_have_a_running_site_retired() {
     };
     until("the node hears a quorum", has_surveyed).await;
 }
+
+#[test]
+fn ports_under_no_heading_become_no_regions() {
+    let found = Cluster::empty(0).with_list("10.0.0.1,21500", "init --hosts=hosts.csv --dir=.");
+    assert_says(found.unwrap_err(), "a region or a port");
+}

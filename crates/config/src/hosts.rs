@@ -47,7 +47,7 @@ pub struct HostList {
     pub ignored: Vec<String>,
     /// The label that such a column would have given, and the line of a cell that does not fit in one.
     pub unfit: Vec<(String, usize)>,
-    /// The line and name of each host that stands out, as a total or a placeholder would. It may be real.
+    /// The line and name of each host that could be a total or a placeholder. It may be real.
     pub odd: Vec<(usize, String)>,
     /// The line and name of what could be a host, in a comment, a title or a note.
     pub skipped: Vec<(usize, String)>,
@@ -274,7 +274,7 @@ pub fn parse(text: &str) -> Result<HostList> {
 
 fn is_full(name: &str) -> bool {
     let name = name.trim_end_matches('.');
-    (name.contains(['.', ':']) && !is_dotted_filler(name)) || name == "localhost"
+    (name.contains(['.', ':']) && !is_dotted_filler(name)) || name.eq_ignore_ascii_case("localhost")
 }
 
 /// As `t.b.d`, `xxx.xxx.xxx.xxx` and `0.0.0.0`, none of which can be dialled.
@@ -289,29 +289,15 @@ fn is_dotted_filler(name: &str) -> bool {
         || name.parse().is_ok_and(is_nowhere)
 }
 
-/// The rows that may name no host. No list of words is complete, so each is judged against the others.
+/// The rows that may name no host, if their names are short. No list of words is complete, so any plain
+/// word may be a placeholder, and so may a numbered one among full names.
 fn odd_ones(hosts: &[Host]) -> impl Iterator<Item = usize> {
-    let is_numbered = |host: &Host| host.name.contains(|c: char| c.is_ascii_digit());
-    let are_most = |count: usize| count >= 2 && 2 * count >= hosts.len();
-    let are_full = are_most(hosts.iter().filter(|host| is_full(&host.name)).count());
-    let are_numbered = are_most(hosts.iter().filter(|host| is_numbered(host)).count());
-    let has_region = |host: &Host| host.region != REGION_DEFAULT;
-    let have_regions = are_most(hosts.iter().filter(|host| has_region(host)).count());
-    let mut nodes_above = 0;
-    hosts.iter().enumerate().filter_map(move |(at, host)| {
-        let is_sum = at >= 2 && at + 1 == hosts.len() && host.nodes == nodes_above;
-        nodes_above += host.nodes;
-        let lacks_region = have_regions && !has_region(host);
-        let is_odd_word = are_numbered || lacks_region || (is_sum && !has_region(host));
-        let is_near = |other: &&Host| other.region == host.region;
-        let above = || hosts[..at].iter().rev().take_while(is_near);
-        let is_subtotal = has_region(host)
-            && hosts.get(at + 1).is_none_or(|next| !is_near(&next))
-            && above().count() >= 2
-            && host.nodes == above().map(|it| it.nodes).sum();
-        let says_total = host.name.split(['-', '_']).any(|word| NO_HOSTS.contains(&word));
-        let is_odd = are_full || says_total || (!is_numbered(host) && (is_odd_word || is_subtotal));
-        is_odd.then_some(at)
+    let full = hosts.iter().filter(|host| is_full(&host.name)).count();
+    let are_full = full >= 2 && 2 * full >= hosts.len();
+    (0..hosts.len()).filter(move |at| {
+        let name = &hosts[*at].name;
+        let says_total = name.split(['-', '_']).any(|word| NO_HOSTS.contains(&word));
+        are_full || says_total || !name.contains(|c: char| c.is_ascii_digit())
     })
 }
 
@@ -330,6 +316,15 @@ fn check_first_row(rows: &[Row]) -> Result<()> {
         "line {line}: {name:?} could be a heading or a host: begin the list with the headings \
          host, region, nodes"
     );
+    let may_be_port = |cell: &String| cell.parse::<u16>().is_ok_and(|it| it >= 1024);
+    if let Some((line, cells)) =
+        rows.iter().find(|(_, cells)| cells.get(1).is_some_and(may_be_port))
+    {
+        bail!(
+            "line {line}: {:?} could be a region or a port: begin the list with headings",
+            cells[1]
+        );
+    }
     Ok(())
 }
 

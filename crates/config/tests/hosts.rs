@@ -122,15 +122,18 @@ fn a_row_that_stands_out_is_taken_and_named() {
         ("quay;north\nmill;north", "weir", ";;1"),
         ("quay;;2\nmill;;3", "dune", ";;5"),
         ("quay;north;2\nmill;north;3", "zwischensumme", ";north;5"),
+        ("quay;north\nmill;north", "offen", ";north;1"),
         ("quay;north\nmill;north", "north-total", ";north;1"),
     ] {
         let list = |port| parse(&format!("host;region;nodes;port\n{rows}\n{name}{port}{rest}"));
         let (short, full) = (list("").unwrap(), list(":7").unwrap());
-        assert_eq!((short.hosts.len(), short.odd), (3, vec![(4, name.to_owned())]));
-        assert_eq!((full.hosts.len(), full.odd), (3, vec![]));
+        let words = [(2, "quay".to_owned()), (3, "mill".to_owned())];
+        let words = &words[..if rows.starts_with("quay;") { 2 } else { 0 }];
+        assert_eq!((short.hosts.len(), short.odd), (3, [words, &[(4, name.to_owned())]].concat()));
+        assert_eq!((full.hosts.len(), &full.odd[..]), (3, words));
     }
     assert_eq!(
-        parse("host,region,nodes\nquay,north,1\nmill,north,1\nweir,south,2").unwrap().odd,
+        parse("host,region,nodes\nsite1,north,1\nsite2,north,1\nsite3,south,2").unwrap().odd,
         []
     );
 }

@@ -15,6 +15,6 @@ def case() -> Verdict:
     word = "tbd" if CONTROL else "offen"
     Path("hosts.csv").write_text(f"host\nquay\nmill\n{word}\ndepot\nfarm\n")
     done = run(PROGRAM, "init", "--dir", FOLDER, "--hosts=hosts.csv")
-    need(done.returncode == 0 or word in done.stderr, "`init` reads the list")
+    need(done.returncode == 0 or "HOST:PORT" in done.stderr, "`init` reads the list")
     is_member = (FOLDER / "node-4").exists()
     return is_member, f"{word} became a member: {is_member}"
