@@ -14,3 +14,9 @@ Now both commands date the notes in `operator.signed` as changes come into force
 **Cost.** Every guest polls once after a change. Where there are more guests than seats, idle ones keep displacing each other. Such a `submit` takes 75 s.
 
 **Test.** `an_idle_guest_hears_from_its_gateway_that_this_has_been_retired`, `a_guest_is_sent_a_change_once_and_need_not_ask`, `apply_waits_for_idle_guests_once_it_has_retired_the_voters_they_know`, `dead_gateway_strands_idle_guest`
+
+## Hidden and moved voters
+
+A third model tester stranded a light site in two more ways. Voters behind NAT counted as staying, though no guest can dial them, and a move never caused the wait.
+The commands now count only the voters that the node takes for public, and wait after the loss of any of those, by retirement, a new key or a move. `move_of_public_voter_spares_no_guest` tests both.
+So in a fleet with guests and at most f+1 public voters, each change that takes one of those away lasts 75 s.

@@ -69,6 +69,10 @@ fn serve(args: &Args) -> Result<()> {
     }
     let folder = Folder(args.dir.clone());
     super::owner::check_for_node(&folder)?;
+    // A site may wait for weeks, so whoever starts it must hear of a mistake now.
+    if folder.joining().exists() {
+        stillframe_node::check_api(&folder.read_settings(&set)?.api)?;
+    }
     if !stillframe_node::await_admission(&folder)? {
         return Ok(());
     }

@@ -410,3 +410,35 @@ async fn a_site_with_the_file_of_a_larger_fleet_becomes_the_second_voter() {
     assert_says(cluster.apply(" --wait=60").unwrap(), "with 2 voters");
     cluster.update(new, "it serves").await;
 }
+
+#[tokio::test]
+async fn a_second_run_of_apply_still_waits_for_the_sites_of_the_first_step() {
+    let mut cluster = named_cluster().await;
+    let new = Vec::from_iter((0..6).map(|_| cluster.visit()));
+    new.iter().for_each(|node| cluster.start(*node));
+    cluster.list(0..10, 7);
+    assert_says(cluster.apply(" --wait=60").unwrap(), "Step 2:");
+    cluster.kill(new[0]);
+    let is_named =
+        async || cluster.apply(" --wait=0").is_err_and(|it| it.contains("4 (Site <b>4). Start"));
+    until("the first step's site is missed", is_named).await;
+}
+
+#[tokio::test]
+async fn a_site_with_bad_settings_does_not_begin_to_wait() {
+    let mut cluster = named_cluster_of(1).await;
+    let node = cluster.visit();
+    fs::write(cluster.folder(node).join("node.toml"), "[api").unwrap();
+    cluster.start(node);
+    cluster.process(node).logs("node.toml").await;
+    assert!(!cluster.nodes[node].take().unwrap().exit().await.success());
+}
+
+#[test]
+fn a_guests_key_does_not_become_the_operators() {
+    let mut cluster = Cluster::init(1);
+    let node = cluster.new_site().0;
+    cluster.operate(&format!("roster admit --light node-{node}/public.key")).unwrap();
+    let signed = cluster.operate(&format!("roster operator --new-key=node-{node}/secret.key"));
+    assert_says(signed.unwrap_err(), "has been in the roster");
+}

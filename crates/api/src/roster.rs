@@ -78,6 +78,7 @@ pub(crate) async fn submit(
         presence::check_public(&app, &next, deadline).await?;
         presence::check_speakers(&app, &next, deadline).await?;
         await_quorum(&app, &next, deadline).await?;
+        presence::check_way_out(&app, &next, deadline).await?;
         check_open(&app, number, deadline).await?;
         app.handle.submit(signed.clone()).await?;
     }

@@ -15,6 +15,7 @@ use stillframe_core::roster::Edit;
 use stillframe_core::{NodeId, Roster};
 
 use super::idle_guests::{self, stays};
+use super::signed::Signed;
 use super::{Operator, names, submit};
 use crate::commands::port;
 
@@ -107,8 +108,20 @@ impl Apply {
             }
             say!("Roster {number} of {last} is in force, with {} voters.", next.voters().len());
         }
-        let Some(before) = roster.earlier(first - 1) else { return Ok(()) };
-        idle_guests::await_them(&roster, first, &operator.key_path(), &self.connection).await;
+        // An earlier run may have carried out the plan's first steps.
+        let is_step = |it| Signed::after_digest(it, &operator.key_path()).leads_to(&roster);
+        let planned_from = roster.digests().take(first as usize).position(is_step);
+        let Some(before) = roster.earlier(planned_from.map_or(first - 1, |it| it as u32)) else {
+            return Ok(());
+        };
+        idle_guests::await_them(
+            &roster,
+            first,
+            &status.hidden,
+            &operator.key_path(),
+            &self.connection,
+        )
+        .await;
         if has_left(&roster) {
             say!(
                 "That node has left, so ask another's `stillframe status` whether all sites vote."

@@ -488,7 +488,8 @@ fn edits(
             let was = |it: &Edit| *it == Edit::Operator(key);
             let is_spent = roster.first_operator() == Some(key)
                 || roster.changes().iter().flat_map(|it| &it.change.edits).any(was)
-                || roster.has_ever_listed(&key);
+                || roster.has_ever_listed(&key)
+                || roster.guest_id(&key).is_some();
             let shown = new_key.display();
             ensure!(!is_spent, "{shown} has been in the roster before: name a new file");
             *remarks = format!("  The operator becomes {}, in {shown}.\n", outline_operator(key));

@@ -14,15 +14,23 @@ use super::signed::Signed;
 const FOLLOW_WITHIN: Duration = Duration::from_secs(75);
 
 /// Waits if a guest may be stranded, now that the changes from number `first` to `roster` are in force.
-pub async fn await_them(roster: &Roster, first: u32, key_path: &Path, connection: &Connection) {
+/// No guest could dial the voters that were `hidden` before them.
+pub async fn await_them(
+    roster: &Roster,
+    first: u32,
+    hidden: &[NodeId],
+    key_path: &Path,
+    connection: &Connection,
+) {
     // Earlier commands may only just have put theirs in force.
     let digests = Vec::from_iter(roster.digests().take(first as usize - 1));
     let is_recent = |it: &&_| Signed::after_digest(**it, key_path).is_younger_than(FOLLOW_WITHIN);
     let oldest = first - 1 - digests.iter().rev().take_while(is_recent).count() as u32;
     let mut held = (oldest..roster.number()).flat_map(|number| roster.earlier(number));
-    if shuts_out_a_voter(roster, first) && held.any(|it| may_strand(&it, roster)) {
+    if held.any(|it| may_strand(&it, roster, hidden)) {
         let text = format!(
-            "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running.",
+            "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running, \
+             and moved ones at their old addresses.",
             FOLLOW_WITHIN.as_secs()
         );
         if connection.json {
@@ -34,15 +42,11 @@ pub async fn await_them(roster: &Roster, first: u32, key_path: &Path, connection
     }
 }
 
-/// Whether a key has lost its vote in roster `first` or later. Its node is then about to be stopped.
-fn shuts_out_a_voter(roster: &Roster, first: u32) -> bool {
-    roster.past().tenures.values().any(|it| (first..=roster.number()).contains(&it.end))
-}
-
-/// Whether a guest that is still under `before` may know no correct voter that stays.
-fn may_strand(before: &Roster, after: &Roster) -> bool {
-    let staying = before.voters().iter().filter(|id| stays(before, after, *id));
-    before.guests().next().is_some() && staying.count() <= before.faults()
+/// Whether a guest that is still under `before` loses a voter that it can dial, and may be left no correct one.
+fn may_strand(before: &Roster, after: &Roster, hidden: &[NodeId]) -> bool {
+    let public = before.voters().iter().filter(|id| !hidden.contains(id));
+    let (staying, lost): (Vec<_>, Vec<_>) = public.partition(|id| stays(before, after, *id));
+    before.guests().next().is_some() && !lost.is_empty() && staying.len() <= before.faults()
 }
 
 /// Whether `id` votes under both, with one key and address. Only then can a site that has `before` find it.

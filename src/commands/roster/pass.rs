@@ -35,8 +35,8 @@ impl Operator {
             }
         }
         ensure!(
-            !is_refused,
-            "{} is not the operator's key at that node, which also takes no token that was given. If \
+            !is_refused && !can_only_read(&client).await,
+            "{} is not the operator's key at that node, and no token that can write was given. If \
              `roster operator` has replaced it, that change is in force: use the new key, as with --operator-key. \
              Behind a proxy, a node with TLS needs the proxy's host in its own certificate too",
             key_path.display()
@@ -47,4 +47,10 @@ impl Operator {
 
 async fn is_shut_out(client: &Client) -> bool {
     matches!(client.status().await, Err(Error::Refused { status: 401, .. }))
+}
+
+/// An empty change has no effect, but the node looks at the token first.
+async fn can_only_read(client: &Client) -> bool {
+    let answer = client.submit_roster(Vec::new()).await;
+    matches!(answer, Err(Error::Refused { code, .. }) if code == "read_only")
 }

@@ -53,6 +53,11 @@ impl Signed {
         Ok(())
     }
 
+    /// Whether the change was signed by the same command as the last of `roster`.
+    pub fn leads_to(&self, roster: &Roster) -> bool {
+        self.says(&hex::encode(roster.digest().0))
+    }
+
     /// Whether a line of the change's summary begins with `words`.
     pub fn says(&self, words: &str) -> bool {
         let note = fs::read_to_string(&self.0).unwrap_or_default();

@@ -42,7 +42,8 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
     })?;
     let client = operator.client(connection, &roster).await?;
     // The node is always shown the last one, so that it can say why that is not the one in force.
-    let first = last.min(client.status().await?.roster as usize);
+    let Status { roster: in_force, hidden, .. } = client.status().await?;
+    let first = last.min(in_force as usize);
     for signed in &roster.changes()[first..] {
         let number = signed.change.number;
         let next = roster.earlier(number).expect("it leads to the file's last");
@@ -56,7 +57,8 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
             say!("Roster {number} is in force.");
         }
     }
-    idle_guests::await_them(&roster, first as u32 + 1, &operator.key_path(), connection).await;
+    idle_guests::await_them(&roster, first as u32 + 1, &hidden, &operator.key_path(), connection)
+        .await;
     Ok(())
 }
 

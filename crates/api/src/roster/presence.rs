@@ -130,6 +130,27 @@ pub(super) async fn check_public(
     }
 }
 
+/// A node that leaves learns that its change is in force by calling a site that stays. If that is only
+/// one, [`check_public`] has not asked whether it can be called.
+pub(super) async fn check_way_out(
+    app: &App,
+    next: &Roster,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let (me, staying) = (app.handle.slot(), next.staying());
+    if staying.len() != 1
+        || next.keys(me) == app.handle.roster().keys(me)
+        || !present(app, &places(next, staying), end_of_calls(deadline)).await.is_empty()
+    {
+        return Ok(());
+    }
+    Err(super::conflict(format!(
+        "Roster {} was not taken: this node leaves, and cannot call the one site that stays, so it \
+         would never learn the outcome. Submit it at that site.",
+        next.number()
+    )))
+}
+
 /// The calls begin one after another, so that the first answer spares the rest.
 async fn is_any_called(app: &App, roster: &Roster, slots: &[NodeId], status: &Status) -> bool {
     let call = |at: usize| async move {
