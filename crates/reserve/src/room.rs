@@ -171,8 +171,7 @@ impl Room<'_> {
         let place = |period| book.pages.iter().position(|it| Some(&it.period) == period);
         let wild = first_wild(now, later);
         let sure = wild.filter(|it| **it / 2 > now || place(wild) < place(earlier.first()));
-        let past = earlier.first().filter(|it| now - **it >= Terms::PERIODS_DEFAULT.into());
-        let chosen = sure.or(past).or(wild).or(lone);
+        let chosen = sure.or(earlier.first()).or(wild).or(lone);
         chosen.map(|period| book.drop_period(*period)).is_some()
     }
 }

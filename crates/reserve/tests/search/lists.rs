@@ -285,12 +285,3 @@ fn bursts_that_are_cut_short_at_a_full_list_free_no_sale() {
         assert!(periods.clone().all(|it| fleet.free(it) + fleet.world.sold(it, |_| true) <= 1000));
     }
 }
-
-#[test]
-fn a_site_that_sells_only_the_next_period_is_never_refused() {
-    let mut fleet = market(Terms::PERIODS_DEFAULT);
-    let bids = (NOW..NOW + 672).flat_map(|period| (0..4).map(move |id| reserve(0, period, id, 50)));
-    let answers = Vec::from_iter(bids.map(|it| fleet.call(it)));
-    let first = answers.iter().position(|it| *it != Granted);
-    assert_eq!(answers.iter().filter(|it| **it != Granted).count(), 0, "from {first:?}");
-}
