@@ -26,8 +26,6 @@ pub struct Seen {
     /// A slot that is not here was not read.
     slots: BTreeMap<NodeId, Arc<Listing>>,
     liars: BTreeSet<NodeId>,
-    /// The first view that this process had under the roster.
-    pub first: Option<Arc<Seen>>,
     /// C7: a site that counts at its full rating counts for no more, whatever it lists.
     pub(crate) takes_operators_word: bool,
 }
@@ -40,7 +38,6 @@ impl Seen {
             round,
             slots: BTreeMap::new(),
             liars: BTreeSet::new(),
-            first: None,
             takes_operators_word: false,
         })
     }

@@ -91,7 +91,6 @@ impl<'a> Tally<'a> {
                 Cause::Ratings(earlier) => ratings.push(earlier),
             }
         }
-        let first = seen.first.as_ref().map(|it| Tally::of(it, pool, period));
         let count = |slot| {
             let (rating, claims) = (pool.terms.rating_of(slot), claims_of(slot));
             let full = ratings.iter().map(|it| it.rating_of(slot)).fold(rating, Amount::max);
@@ -102,8 +101,7 @@ impl<'a> Tally<'a> {
                 Some(_) => Basis::Listed,
             };
             // Listed claims count even if the operator has said that there are none.
-            let bound = first.as_ref().and_then(|it| it.count(slot)).map(Count::amount);
-            let ceiling = bound.map_or(pool.highest_rating(slot), |it| it.max(full));
+            let ceiling = pool.highest_rating(slot);
             let page = claims.or(seen.listed(slot)).and_then(|it| it.page(pool.number, period));
             let (base, claims) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
             let listed = Count { slot, basis, rating, ceiling, base, claims };

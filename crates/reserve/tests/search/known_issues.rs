@@ -40,18 +40,3 @@ fn a_liar_keeps_back_a_rating_that_was_lowered() {
     fleet.take(Steal(0, claims));
     assert_eq!(fleet.free(1), LIMIT - 1, "it keeps back more than its rating");
 }
-
-#[test]
-fn a_bound_list_frees_the_same_for_a_running_site_a_restarted_one_and_a_receipt() {
-    let claims = after_a_sale().body(0);
-    let mut fleet = Fleet::new(3, terms());
-    fleet.take(Change(Rating(1), Some(0)));
-    let at_change = fleet.world.view.seen();
-    fleet.take(Steal(0, claims));
-    let free = [Some(at_change), Some(fleet.world.view.seen()), None].map(|first| {
-        let mut seen = fleet.world.view.seen();
-        seen.first = first.map(Into::into);
-        stillframe_reserve::Tally::of(&seen, &seen.roster.pools().all()[0], 1).free()
-    });
-    assert_eq!(free, [LIMIT - 1; 3]);
-}
