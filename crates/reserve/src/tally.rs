@@ -104,10 +104,6 @@ impl<'a> Tally<'a> {
             let ceiling = pool.highest_rating(slot);
             let page = claims.or(seen.listed(slot)).and_then(|it| it.page(pool.number, period));
             let (base, claims) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
-            let has_lapsed = |it: &Claim| {
-                it.since().is_some_and(|since| crate::queue::age(since, seen.round) >= 50)
-            };
-            let claims = if claims.iter().all(has_lapsed) { &[] } else { claims };
             let listed = Count { slot, basis, rating, ceiling, base, claims };
             match basis {
                 Basis::Listed => listed,

@@ -328,13 +328,3 @@ fn a_sites_highest_rating_is_known_without_a_walk_through_the_doubts() {
     pool.doubts.clear();
     assert_eq!([0, 1].map(|slot| pool.highest_rating(slot)), [9, 2]);
 }
-
-#[test]
-fn a_sale_outlasts_a_death_just_after_its_answer() {
-    let mut fleet = Fleet::new(3, terms());
-    fleet.take(reserve(0, 1, 0, 6));
-    fleet.wave();
-    fleet.take(Die(0));
-    (0..100).for_each(|_| fleet.wave());
-    assert_eq!((fleet.world.sold(1, |_| true), fleet.free(1)), (6, LIMIT - 6));
-}
