@@ -191,15 +191,7 @@ impl Owner {
             return None;
         }
         let (seq, shown) = snapshot.newest(slot);
-        let (mut value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
-        // A takeover is marked in the slot, so that it hides no claims in the annex.
-        if self.hold == Hold::None
-            && roster.limits(slot).is_some()
-            && Body::of(&value).value.is_none()
-        {
-            value =
-                Body { value: Body::of(snapshot.body(slot)).value, ..Body::of(&value) }.encode();
-        }
+        let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
         let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
         let signature = keys.sign(Statement::Entry(&entry).topic(roster));
         (self.signed_seq, self.signed_update) = (entry.seq, update);
@@ -236,13 +228,6 @@ impl Owner {
             Some(seq) if is_from(self.first_floor, seq) => {
                 std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
                 tenure.effects.push_back(Effect::Displaced { seq, round: snapshot.round() });
-            }
-            Some(seq)
-                if tenure.is_light && self.hold == Hold::None && self.is_shown_in(snapshot) =>
-            {
-                return tenure
-                    .effects
-                    .push_back(Effect::Halt(Halt::Twin { slot: tenure.slot, seq }));
             }
             // C8: this entry has landed late, so the claims that wait may lack one of its own.
             Some(_) if tenure.is_light && tenure.floor.is_some() => self.newest.forget_claims(),

@@ -237,7 +237,6 @@ fn two_processes_that_run_in_turn_undo_nothing_of_each_others() {
 /// Process 0 holds the slot, and has claims on their way. Process 1 has started since, and may sign.
 fn overlapping() -> (State, Arc<Held>) {
     let mut state = State::new();
-    state.take(Step::Update(0)).unwrap();
     state.take(Step::Claim(0)).unwrap();
     let sent = state.send_claims(0, 7);
     state.show(1, true);
@@ -262,9 +261,6 @@ fn known_issue_two_copies_that_claim_in_step_erase_a_grant() {
     assert!(state.land(0, &first));
     let second = state.send_claims(0, 7);
     state.land(1, &hides_first);
-    if state.processes[1].is_none() {
-        return;
-    }
     let hides_second = state.send_claims(1, 8);
     assert!(state.land(0, &second));
     state.land(1, &hides_second);
@@ -281,17 +277,4 @@ fn a_light_site_rejoins_only_above_the_round_of_its_first_scan() {
         state.guest(0).is_past_earlier_lives()
     });
     assert_eq!(has_rejoined, [false, true]);
-}
-
-#[test]
-fn a_mark_undoes_no_acknowledged_value() {
-    let (mut state, first) = overlapping();
-    assert!(state.land(0, &first));
-    state.round += 1;
-    let mark = state.send_claims(1, 8);
-    state.guest(0).handle_update(99, vec![9].into(), None);
-    let value = state.guest(0).sign_update(NOW).unwrap();
-    assert!(state.land(0, &value));
-    state.land(1, &mark);
-    assert_eq!(Body::of(state.items[&LIGHT].value()).value, Some(&[9][..]));
 }
