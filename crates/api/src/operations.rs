@@ -151,18 +151,12 @@ pub(crate) async fn update(
     State(app): State<Arc<App>>,
     Params(query): Params<UpdateQuery>,
     mut demand: Demand,
-    uri: axum::http::Uri,
     upload: Upload,
-) -> Result<Response, Failure> {
-    use axum::response::{IntoResponse, Redirect};
-    if uri.query().is_none() {
-        let target = format!("?ticket={}", app.gate.tickets.issue().ticket);
-        return Ok(Redirect::temporary(&target).into_response());
-    }
+) -> Result<(Naming, Json<Ack>), Failure> {
     let UpdateQuery { timeout_ms, ticket, fence, stamp, keep } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
     let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
-    Ok((demand.naming(snapshot.round()), Json(ack)).into_response())
+    Ok((demand.naming(snapshot.round()), Json(ack)))
 }
 
 /// Read every slot at one instant
