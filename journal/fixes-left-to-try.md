@@ -14,12 +14,8 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 
 | Bug | A fix to try | Its cost |
 |---|---|---|
-| [Too early a `--free-from`](bugs/claims-rest-on-words.md) | Refuse a period below others' sales, or in the site's dropped span | It needs an override |
-| [A liar's old rating](bugs/claims-rest-on-words.md) | Bind the site's list at the change of the roster | |
-| [A late bare update](bugs/late-update-undoes-newer.md) | Answer with a 307 to a URL that has a ticket | curl needs `-L` |
 | [A placeholder as a host](bugs/totals-row-becomes-members.md) | Require `HOST:PORT` for every plain word | |
-| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a cell with no claims, and then read the other cell | A new format |
-| [An opening undoes a late entry](bugs/opening-undoes-late-entry.md) | Open in the annex, with a field for the writer's number | A new API |
+| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. A mark in the slot was tried, and failed | A new format |
 
 ## Fixes for disks and liars that have been built
 

@@ -1,6 +1,6 @@
 # Three wrong counts that no view can tell from right ones
 
-**Found by** reading. Each has an expected failure in `crates/reserve/tests/search/known_issues.rs`. The options below were weighed, and not built.
+**Found by** reading. Each has an expected failure in `crates/reserve/tests/search/known_issues.rs`. The options in the second table were weighed, and not built.
 
 A site that has just started has only the roster and a fresh view. So it counts alike in any two histories that end in the same roster and view.
 
@@ -18,3 +18,9 @@ A site that has just started has only the roster and a fresh view. So it counts 
 | Remember the claims of earlier views | A thief's give-back still looks like the owner's, and guests and new disks remember nothing |
 
 A wrong word can be made harmless from then on, by lowering the limit to 0 and raising it again from the right period. The manual now says so.
+
+## Binding a liar's list
+
+The commit "Try binding each site's list at the change that lowers its rating" counted a site for no more than its new rating, or what it had listed in the counter's first view under that roster.
+In `cargo test -p stillframe-reserve --test search a_bound_list`, a site that had seen the change then had 9 of 10 free, as it should. One that started later had 4, and so had a receipt's check, which has only one view.
+So the liar could have made a correct site's receipt fail, which is worse. The operator would have to sign the lists into a further change, and replacing the liar's key does as much today.

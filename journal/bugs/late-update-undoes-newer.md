@@ -37,3 +37,7 @@ This stays open (`late_update_replaces_newer_one`). A request that was held up h
 | Drop a request whose client has closed | The close can come after the request, and a proxy may never pass it on |
 | TCP's timestamps | A segment that is sent again has a new one |
 | Require a ticket | The plain `PUT` is part of the API |
+
+The commit "Try redirecting a bare update to a URL with a ticket" answered with a 307. At a real node, the README's `curl` then printed nothing, exited 0 and saved nothing, also with `-f`. Only `-L` worked, and Python's `urllib` raised an error.
+
+A client that closes its connection when it gives up was safe in every run: 30 at a paused node, 30 in which the request and the close came late together, and 4 in which its packets were dropped for a second. The server saw the close first.

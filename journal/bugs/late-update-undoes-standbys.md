@@ -22,7 +22,7 @@ Early tickets first lapsed even before the node had caught up, which failed a cl
 **Fix (R19).** A voter whose key a peer has met elsewhere signs nothing until it has caught up. If the slot then has an entry from after its disk's last vote, and the process is over 3 s old, its server begins a new run, and no waiting value is signed.
 A first try went by how long values had waited in the core. A model tester showed that a client's floor holds them in the server instead.
 
-**Test.** `early_update_replaces_standbys`.
+**Tests.** `early_update_replaces_standbys`, `early_command_replaces_standbys`.
 
 **Cost.** A reboot looks like another place. So such an update also fails if the machine's last entry was certified only after its last vote, or if it has lost its disk.
 
@@ -31,10 +31,10 @@ A first try went by how long values had waited in the core. A model tester showe
 A light site had neither sign, so it saw the same as after a plain start with no line, where the update must be saved.
 
 **Fix.** It notes each seq that it signs in `data/last-seq`, with no sync. If its first scan shows a value above that, it drops what waits, by the same code as a voter.
-A spare [waits 3 s](light-copies-lose-their-key.md) only if its own note is behind, so this holds at any age if the note must be whole, which is when this very file was written in this boot. Any other note counts only after 3 s, or every new spare would fail its first updates.
+As there, that holds only for a process that is over 3 s old, since a spare [waits so long](light-copies-lose-their-key.md) before it writes. At first it held at any age, and a model tester saw the first update fail after every return from a spare.
 
-**Tests.** `early_update_replaces_light_spares`, `only_a_note_that_must_be_whole_fails_the_updates_of_a_young_process`.
+**Tests.** `early_update_replaces_light_spares`, `a_site_waits_for_another_copy_unless_its_value_was_written_here`.
 
 **Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504.
 
-**Left.** A spare that need not wait, and saves within those 3 s. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
+**Left.** A light spare does not wait if the slot has never had a value. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.

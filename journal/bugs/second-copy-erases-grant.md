@@ -34,3 +34,6 @@ A call that times out between the two has been granted, as its repeat says.
 **Left.** Two copies that both reserve can hide each other's entries, if each entry is signed while the other copy's is on its way, twice running. Equal delays cannot do that.
 No number of entries or polls helps: a cell keeps only its highest seq, so each copy sees just what it would see alone on a slow line. Voters would have to refuse an entry that does not name the one before it, and they do not agree on which that is while cuts are live.
 `known_issue_two_copies_that_claim_in_step_erase_a_grant` shows it in the model.
+
+The commit "Try marking a light site's takeover in the cell that has no claims on their way" sent the first entry to the slot, where it hides nothing in the annex. The new copy then saw the claim, and stopped.
+But an entry there must repeat the value. In `cargo test -p stillframe-kernel --test model a_mark_undoes`, that undid an acknowledged update after just one crossing. A third cell for marks would not, but it changes every view's hash, and was not built.

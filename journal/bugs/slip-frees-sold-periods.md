@@ -6,7 +6,7 @@
 
 **Cause.** Only `restart` compared the operator's word with any claims.
 
-**Fix.** `submit` and `apply` first scan, with a proof. They refuse a word on a disaster that frees a listed sale. They refuse any word that is far below the median of the sites' last sales, leaving out the keys that it concerns. `submit --trust-free-from` overrules both, since those claims may be false.
+**Fix.** `submit` and `apply` first scan, with a proof. They refuse a word on a disaster that frees a listed sale. They refuse any word that is far below the last sales of over a third of the sites, leaving out the keys that it concerns. If only those have sold, their lowest period counts. A first version took the median, and a model tester got a slip past it with sites that had long stopped selling. `submit --trust-free-from` overrules both, since those claims may be false.
 
 **Tests.** `test_a_slip_in_the_first_free_period_is_refused`, `test_a_disaster_frees_nothing_that_it_may_have_lost`.
 

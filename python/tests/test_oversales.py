@@ -140,13 +140,21 @@ def test_a_retirement_frees_nothing_that_was_sold(market: Cluster, sites: Sites)
     assert sites[0].free("line", NOW + 2).free == LINE_KW
 
 
-@pytest.mark.parametrize("change", ["retire 3", "pool line --limit=2000", "pool line --site=3=1"])
+@pytest.mark.parametrize(
+    ("change", "others"),
+    [
+        ("retire 3", []),
+        ("retire 3", [1, NOW]),
+        ("pool line --limit=2000", [NOW, 900 * NOW]),
+        ("pool line --site=3=1", []),
+    ],
+)
 def test_a_slip_in_the_first_free_period_is_refused(
-    market: Cluster, sites: Sites, change: str, capfd: pytest.CaptureFixture[str]
+    market: Cluster, sites: Sites, change: str, others: list[int], capfd: pytest.CaptureFixture[str]
 ) -> None:
     sell_and_be_robbed(sites[3])
-    assert sites[1].reserve("line", NOW, 1)
-    assert sites[2].reserve("line", 900 * NOW, 1)
+    for site, period in zip(sites, others, strict=False):
+        assert site.reserve("line", period, 1)
     with pytest.raises(subprocess.CalledProcessError):
         market.change(0, *change.split(), "--free-from=0")
     assert f"has a claim on period {NOW}." in capfd.readouterr().err

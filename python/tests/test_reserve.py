@@ -168,6 +168,9 @@ def test_a_receipt_says_what_the_site_saw_and_outlasts_its_key(
 def test_the_operator_makes_and_changes_pools(market: Cluster, sites: Sites) -> None:
     market.change(0, "pool", "feeder", "--limit=50", "--site=1=30,2=40", "--periods=2")
     assert [bool(site.reserve("feeder", 1, 25)) for site in sites] == [False, True, True, False]
+    with pytest.raises(Refused) as outsider:
+        sites[0].give_back("feeder", 1, "bid")
+    assert outsider.value.code == "unknown_claim"
     assert sites[1].reserve("line", 1, SITE_KW)
     assert "--free-from" in run(market, "roster", "pool", "feeder", "--limit=70")[1]
     market.change(0, "pool", "feeder", "--limit=70", "--free-from=2")

@@ -216,3 +216,23 @@ async fn space_is_reclaimed() {
     cluster.start_all().await;
     assert!(cluster.scan(0).await == [value]);
 }
+
+#[tokio::test]
+async fn the_two_syncs_of_a_write_are_not_timed_as_one() {
+    const SYNC_SECONDS: f64 = 0.15;
+    let mut cluster = Cluster::init(1);
+    let began = std::time::Instant::now();
+    fs::write(cluster.dir.path().join("slow"), "").unwrap();
+    start_faulty(&mut cluster, 0);
+    cluster.start_all().await;
+    for _ in 0..20 {
+        cluster.update(0, "value").await;
+    }
+    let count = cluster.metric(0, "stillframe_disk_sync_seconds_count").await;
+    let timed = cluster.metric(0, "stillframe_disk_sync_seconds_sum").await;
+    let untimed = began.elapsed().as_secs_f64() - timed;
+    assert!(
+        count >= 20.0 && timed.min(untimed) >= count * SYNC_SECONDS,
+        "{count} {timed} {untimed}"
+    );
+}

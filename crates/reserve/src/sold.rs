@@ -34,11 +34,13 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
     }));
     let book = |slot| Some((slot, seen.claims(slot)?.0.get(&pool.number)?));
     let books = Vec::from_iter(pool.sites(seen.roster.slots()).filter_map(book));
-    // The middle one, so that neither a thief nor a wrong clock decides.
+    // A third have sold this far, so neither a wrong clock decides nor sites that have stopped selling.
     let others = books.iter().filter(|(slot, _)| !suspects.contains(*slot));
     let mut lasts = Vec::from_iter(others.flat_map(|(slot, book)| Some((last_in(book)?, *slot))));
     lasts.sort_unstable();
-    let usual = lasts.get(lasts.len().saturating_sub(1) / 2).copied();
+    let pages =
+        books.iter().flat_map(|(slot, book)| book.pages.iter().map(|it| (it.period, *slot)));
+    let usual = lasts.get((2 * lasts.len()).saturating_sub(1) / 3).copied().or(pages.min());
     words.into_iter().find_map(|(cause, freed)| {
         let concerned = books.iter().filter(|_| *cause == Cause::Disaster);
         let sales = concerned.flat_map(|(slot, book)| {

@@ -1,6 +1,7 @@
 """Cases in which a copy of a site's folder runs in its place."""
 
 import shutil
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.fleet import Site, on_lines, start, value
@@ -8,21 +9,29 @@ from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach
 
 
-def early_update(is_light: bool, peers_restart: bool = False) -> Verdict:
+def put(site: Site, text: str) -> int:
+    return site.call("PUT", "/v1/slot?timeout_ms=60000", text.encode())[0]
+
+
+def early_update(
+    is_light: bool,
+    peers_restart: bool = False,
+    update: Callable[[Site, str], int] = put,
+) -> Verdict:
     """Site 3 gets an update before it has ever caught up, and its standby then saves another."""
     *lines, spare = (Line(it) for it in range(5))
     sites = on_lines(lines[:3], light=lines[3:]) if is_light else on_lines(lines)
     original, standby = sites[3], Site(4, spare.host)
     start(sites)
     original.save(b"before")
+    update(original, "before")
     original.kill()
     shutil.copytree(original.dir, standby.dir)
     original.host.drop("ip daddr != 127.0.0.1")
     original.start()
     reach(original.status, "the original answers")
     with ThreadPoolExecutor() as threads:
-        path = "/v1/slot?timeout_ms=60000"
-        early = threads.submit(original.call, "PUT", path, b"early")
+        early = threads.submit(update, original, "early")
         if not CONTROL:
             standby.start()
             standby.save(b"later")
@@ -34,4 +43,4 @@ def early_update(is_light: bool, peers_restart: bool = False) -> Verdict:
         original.host.drop()
     shown = value(sites[0].view(), 3)
     is_wrong = shown != (b"early" if CONTROL else b"later")
-    return is_wrong, f"the update got {early.result()[0]}, and the slot has {shown!r}"
+    return is_wrong, f"the update got {early.result()}, and the slot has {shown!r}"

@@ -119,3 +119,23 @@ async fn a_node_that_cannot_scan_does_not_say_that_a_slot_is_lacking() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_wait_for_the_roster_counts_against_the_timeout() {
+    let mut node = Served::start(4).await;
+    let call = ask(node.address, "GET /v1/scan?slots=4&timeout_ms=8000", b"");
+    let driver = async {
+        let request = node.next_scan().await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        node.inbox.set_roster(crate::snapshots::roster(5));
+        node.inbox.scanned(request, after(&node.genesis, []));
+        std::future::pending().await
+    };
+    let (status, problem) = tokio::select! { it = call => it, never = driver => never };
+    // The message names the time that was left for the scan.
+    let message = problem["message"].as_str().unwrap();
+    assert!(
+        status == 504 && message.contains("finish in") && !message.contains("in 8s"),
+        "{message}"
+    );
+}

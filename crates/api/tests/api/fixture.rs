@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use stillframe_api::{Command, Inbox, ServeError, Settings, channel, serve};
 use stillframe_client::{Client, FloorKeeping, Slot, View};
-use stillframe_core::crypto::Digest;
+use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::{RequestId, Roster, Snapshot, Status};
@@ -53,6 +53,7 @@ impl Served {
     ) -> Self {
         let genesis = Snapshot::genesis(&roster);
         let (handle, inbox) = channel(slot, roster, || "up 1\n".into());
+        handle.set_secret_keys(SecretKeys::stand_in(slot, 0));
         let listener = TcpListener::bind(address).await.unwrap();
         let address = listener.local_addr().unwrap();
         let server = tokio::spawn(serve(listener, handle, settings));

@@ -15,7 +15,7 @@ use crate::fixture::{Served, healthy};
 use crate::snapshots::{after, in_second_roster, second_roster};
 
 /// What a slot holds once a desk's write is saved. The write begins with the number of a roster.
-fn saved(write: &[u8]) -> Bytes {
+pub fn saved(write: &[u8]) -> Bytes {
     Body { claims: &Body::of(write).claims[4..], ..Body::default() }.encode()
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stillframe_api::Command;
+use stillframe_api::{Command, Purpose};
 use stillframe_client::FloorKeeping;
 use stillframe_client::pools::Claim;
 use stillframe_core::crypto::SecretKeys;
@@ -12,6 +12,7 @@ use stillframe_core::roster::{GuestEdit, Limits};
 use stillframe_core::{Roster, Snapshot};
 
 use crate::fixture::{Served, healthy};
+use crate::patience::saved;
 use crate::snapshots::{after, in_second_roster, second_roster};
 
 /// Site 0's claims are garbled in the view, so that it answers a call with no write.
@@ -66,6 +67,17 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
     }
 }
 
+/// A site of a pool in which slot 4 is light.
+async fn beside_a_light_site(slot: u16) -> Served {
+    let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
+    let first =
+        Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
+    let change = first.propose(vec![Terms::new("line", 10, 6).into()]);
+    let roster = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
+    let address = ([127, 0, 0, 1], 0).into();
+    Served::of(slot, roster.into(), address, Default::default()).await
+}
+
 /// Whether the site in that slot tells of a grant, if only so many of its entries are saved. An `update`
 /// follows them, which was signed so many rounds after the last was shown.
 async fn is_granted_on(
@@ -74,13 +86,7 @@ async fn is_granted_on(
     update: Option<Round>,
     timeout_ms: u32,
 ) -> bool {
-    let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
-    let first =
-        Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
-    let change = first.propose(vec![Terms::new("line", 10, 6).into()]);
-    let roster = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
-    let address = ([127, 0, 0, 1], 0).into();
-    let mut node = Served::of(slot, roster.into(), address, Default::default()).await;
+    let mut node = beside_a_light_site(slot).await;
     let mut view = after(&node.genesis, []);
 
     let head = format!("POST /v1/reserve?timeout_ms={timeout_ms}");
@@ -131,4 +137,51 @@ async fn a_grant_takes_one_saved_entry_at_a_voter_and_two_at_a_light_site() {
 async fn an_update_serves_as_the_second_entry_if_it_was_signed_after_the_first_was_shown() {
     assert!(is_granted_on(4, 1, Some(1), 30_000).await);
     assert!(!is_granted_on(4, 1, Some(0), 500).await);
+}
+
+#[tokio::test]
+async fn a_repeat_gets_its_receipt_although_the_pool_has_filled_since_its_caller_left() {
+    let mut node = beside_a_light_site(4).await;
+    let (mut view, mut first) = (after(&node.genesis, []), None);
+    let claim = Claim { id: Some("bid".into()), ..Claim::new("line", 1, 6) };
+    let (client, is_granted) = (node.client.clone(), tokio::sync::Notify::new());
+    let has_left = tokio::sync::Notify::new();
+    let calls = async {
+        let body = br#"{"pool": "line", "period": 1, "amount": 6, "id": "bid"}"#;
+        let call =
+            crate::fixture::send(node.address, "POST /v1/reserve?timeout_ms=60000", body).await;
+        is_granted.notified().await;
+        drop(call);
+        has_left.notified().await;
+        client.reserve(&claim).await.unwrap()
+    };
+    let driver = async {
+        let (mut entries, mut second, mut credit) = (0, None, None);
+        loop {
+            match node.inbox.recv().await.unwrap() {
+                Command::Choose { request, purpose: Purpose::Credit, .. } => credit = Some(request),
+                Command::Choose { request, .. } => node.inbox.scanned(request, view.clone()),
+                // The site gives its credit up once nobody waits for the second entry.
+                Command::Cancel { request } if Some(request) == credit && second.is_some() => {
+                    let (request, marked) = second.take().unwrap();
+                    view = after(&view, [(0, first.clone().unwrap()), (4, marked)]);
+                    node.inbox.updated(request, view.round(), false, view.clone());
+                    has_left.notify_one();
+                }
+                Command::Update { request, value } if entries == 1 => {
+                    (entries, second) = (2, Some((request, saved(&value))));
+                    is_granted.notify_one();
+                }
+                Command::Update { request, value } => {
+                    let body = saved(&value);
+                    first.get_or_insert(body.clone());
+                    (view, entries) = (after(&view, [(4, body)]), entries + 1);
+                    node.inbox.updated(request, view.round(), false, view.clone());
+                }
+                _ => {}
+            }
+        }
+    };
+    let answer = tokio::select! { it = calls => it, never = driver => never };
+    assert!(answer.granted && answer.receipt.is_some(), "{answer:?}");
 }

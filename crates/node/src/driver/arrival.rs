@@ -19,19 +19,16 @@ pub struct Arrival {
     pub shown_seq: Seq,
     /// The waiting updates that set a value.
     values: BTreeSet<RequestId>,
-    /// Up to this age, the process takes a higher seq for one from before its start.
-    youth: Time,
 }
 
 impl Arrival {
-    /// For a disk whose last vote was in that round. A standby waits before it writes, so none can have
-    /// passed a young process.
+    /// For a disk whose last vote was in that round.
     pub fn after(voted: Round) -> Self {
-        Self::new(seq_of(voted), PROBATION)
+        Self::new(seq_of(voted))
     }
 
-    pub fn new(stored_seq: Seq, youth: Time) -> Self {
-        Self { stored_seq, shown_seq: 0, values: BTreeSet::new(), youth }
+    pub fn new(stored_seq: Seq) -> Self {
+        Self { stored_seq, shown_seq: 0, values: BTreeSet::new() }
     }
 
     pub fn note(&mut self, command: &Command) {
@@ -44,14 +41,10 @@ impl Arrival {
         }
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.shown_seq > self.stored_seq
-    }
-
     /// The updates to drop, if a standby may have written in the life of a process of that `age`. The
-    /// server may hold more.
+    /// server may hold more. A standby waits before it writes, so none can have passed a young process.
     pub fn overtaken(self, age: Time) -> Option<BTreeSet<RequestId>> {
-        (age > self.youth && self.is_behind()).then_some(self.values)
+        (age > PROBATION && self.shown_seq > self.stored_seq).then_some(self.values)
     }
 }
 

@@ -76,7 +76,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let role = if roster.limits(me).is_some() { "light site" } else { "observer" };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
-    let (last_seq, arrival) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
+    let (last_seq, noted) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
     let mut driver = Driver {
         core: Guest::new(roster, me, keys, random()),
         clock: Clock::start(),
@@ -93,7 +93,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         config,
         unsaved: None,
         last_seq,
-        start: arrival.map(Start::new),
+        start: noted.map(Start::new),
     };
     let (stop, stopped) = oneshot::channel();
     let serve = move || {

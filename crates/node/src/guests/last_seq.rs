@@ -7,18 +7,22 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use stillframe_config::Folder;
-use stillframe_core::Time;
 use stillframe_core::crypto::{Digest, encode, hash_of};
 use stillframe_core::lattice::Seq;
 
-use crate::driver::Arrival;
-use crate::transport::PROBATION;
+/// What an earlier process has noted.
+#[derive(Clone, Copy)]
+pub(super) struct Noted {
+    pub seq: Seq,
+    /// It ran in this very folder, and in this boot.
+    pub is_from_here: bool,
+}
 
 /// The file, with a name for it that no copy has and that ends with this boot. A folder may take none.
 pub(super) struct LastSeq(Option<(File, Digest)>);
 
 impl LastSeq {
-    pub fn open(folder: &Folder) -> (Self, Arrival) {
+    pub fn open(folder: &Folder) -> (Self, Noted) {
         let path = folder.data().join("last-seq");
         let open = || {
             fs::create_dir_all(folder.data()).ok()?;
@@ -30,9 +34,8 @@ impl LastSeq {
         let note = fs::read(&path).ok().and_then(|it| borsh::from_slice::<(Seq, Digest)>(&it).ok());
         let (seq, name) = note.unwrap_or_default();
         let opened = open();
-        // A new spare's note is always behind, and so may be one that a power cut has caught.
-        let is_whole = opened.as_ref().is_some_and(|it| it.1 == name);
-        (Self(opened), Arrival::new(seq, if is_whole { Time::ZERO } else { PROBATION }))
+        let is_from_here = opened.as_ref().is_some_and(|it| it.1 == name);
+        (Self(opened), Noted { seq, is_from_here })
     }
 
     pub fn set(&self, seq: Seq) {
@@ -43,20 +46,12 @@ impl LastSeq {
 }
 
 #[test]
-fn only_a_note_that_must_be_whole_fails_the_updates_of_a_young_process() {
+fn a_copied_note_is_known_to_be_from_elsewhere() {
     let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let [own, copy, empty] = dirs.each_ref().map(|it| Folder(it.path().into()));
     LastSeq::open(&own).0.set(10);
     fs::create_dir(copy.data()).unwrap();
     fs::copy(own.data().join("last-seq"), copy.data().join("last-seq")).unwrap();
-    let fails = |folder| {
-        [(10, 60), (12, 1), (12, 60)].map(|(shown_seq, seconds)| {
-            let mut arrival = LastSeq::open(folder).1;
-            arrival.shown_seq = shown_seq;
-            arrival.overtaken(Time::from_secs(seconds)).is_some()
-        })
-    };
-    assert_eq!(fails(&own), [false, true, true]);
-    assert_eq!(fails(&copy), [false, false, true]);
-    assert_eq!(fails(&empty), [true, false, true]);
+    let notes = [own, copy, empty].map(|it| LastSeq::open(&it).1);
+    assert_eq!(notes.map(|it| (it.seq, it.is_from_here)), [(10, true), (10, false), (0, false)]);
 }

@@ -4,10 +4,12 @@ use stillframe_api::Command;
 use stillframe_core::lattice::Seq;
 use stillframe_core::{RequestId, Time};
 
+use super::last_seq::Noted;
 use crate::driver::Arrival;
 use crate::transport::PROBATION;
 
 pub(super) struct Start {
+    noted: Noted,
     /// It lasts until the first scan.
     arrival: Option<Arrival>,
     pub updates: Vec<Command>,
@@ -16,8 +18,13 @@ pub(super) struct Start {
 }
 
 impl Start {
-    pub fn new(arrival: Arrival) -> Self {
-        Self { arrival: Some(arrival), updates: Vec::new(), ends_at: Time::MAX }
+    pub fn new(noted: Noted) -> Self {
+        Self {
+            noted,
+            arrival: Some(Arrival::new(noted.seq)),
+            updates: Vec::new(),
+            ends_at: Time::MAX,
+        }
     }
 
     /// Keeps an update, and returns any other command.
@@ -38,8 +45,9 @@ impl Start {
     pub fn handle_scan(&mut self, seq: Seq, age: Time) -> bool {
         let Some(mut arrival) = self.arrival.take() else { return false };
         arrival.shown_seq = seq;
-        // That copy may still run. It must have time to show itself, or both could sign one seq.
-        self.ends_at = if arrival.is_behind() { PROBATION } else { Time::ZERO };
+        let is_alone = seq == 0 || self.noted.is_from_here && seq <= self.noted.seq;
+        // Another copy may still run. It must have time to show itself, or both could sign one seq.
+        self.ends_at = if is_alone { Time::ZERO } else { PROBATION };
         arrival.overtaken(age).map(|values| self.drop_if(|it| values.contains(&it))).is_some()
     }
 
@@ -50,14 +58,19 @@ impl Start {
 }
 
 #[test]
-fn only_a_site_whose_slot_another_copy_has_written_waits_for_that_copy() {
-    for (shown, wait) in [(10, Time::ZERO), (12, PROBATION)] {
-        let mut start = Start::new(Arrival::new(10, PROBATION));
+fn a_site_waits_for_another_copy_unless_its_value_was_written_here() {
+    for (shown, is_from_here, wait) in [
+        (10, true, Time::ZERO),
+        (12, true, PROBATION),
+        (10, false, PROBATION),
+        (0, false, Time::ZERO),
+    ] {
+        let mut start = Start::new(Noted { seq: 10, is_from_here });
         for request in [1, 2] {
             assert!(start.sift(Command::Update { request, value: "v".into() }).is_none());
         }
         assert!(start.sift(Command::Cancel { request: 1 }).is_some());
-        assert!(!start.handle_scan(shown, Time::ZERO));
+        assert!(!start.handle_scan(shown, PROBATION / 2));
         assert_eq!((start.ends_at, start.updates.len()), (wait, 1));
     }
 }
