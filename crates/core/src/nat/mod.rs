@@ -352,7 +352,7 @@ impl Router {
         }
         let cx = &mut self.cx;
         (cx.now, cx.deadline) = (now, Time::MAX);
-        self.test.advance(cx);
+        self.test.advance(cx, !self.verdicts.0.is_empty());
         self.test.scout(cx, self.knocks.public());
         self.knocks.advance(cx, self.test.is_hidden());
         let verdicts = self.knocks.verdicts(cx);

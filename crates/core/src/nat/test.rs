@@ -102,7 +102,8 @@ impl Test {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// While the fleet `has_hidden` members, its margin rests on the public ones' ports, so their gaps grow only once.
+    pub fn advance(&mut self, cx: &mut Context, has_hidden: bool) {
         let takes = DIAL_TAKES.max(DIAL_TAKES_A_VOTER * cx.roster.voters().len() as u32);
         if let Some((began_at, promised_at)) = self.began_at.zip(self.promised_at)
             && cx.is_due(promised_at + takes)
@@ -121,7 +122,8 @@ impl Test {
             let peers = untold.iter().filter(|id| cx.roster.peers().contains(*id)).collect();
             cx.send_all(peers, Nat::Open(None));
         }
-        let gap = doubled(GAP_MIN, self.count * 3, GAP_MAX);
+        let count = if has_hidden && !self.is_hidden { self.count.min(1) } else { self.count };
+        let gap = doubled(GAP_MIN, count * 3, GAP_MAX);
         let is_in_doubt = self.is_in_doubt || self.promises == 0;
         let gap = if is_in_doubt { gap.min(GAP_IN_DOUBT) } else { gap };
         let gap = gap.max(takes * 3 / 2);
