@@ -163,6 +163,15 @@ pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
     for pool in roster.pools().all() {
         let Terms { name, limit, rating, ratings, periods } = &pool.terms;
         let was = earlier.and_then(|it| it.pools().named(name));
+        let added = earlier.map_or(0..0, |it| it.slots() as NodeId..roster.slots() as NodeId);
+        let light =
+            added.filter(|it| roster.limits(*it).is_some() && pool.terms.rating_of(*it) > 0);
+        if let count @ 1.. = light.count() {
+            text += &format!(
+                "Pool {name}: each of the {count} new light site(s) can keep back its rating, by \
+                 default {rating} of {limit}. `roster pool` sets that\n"
+            );
+        }
         if was == Some(pool) {
             continue;
         }

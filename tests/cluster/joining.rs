@@ -140,6 +140,8 @@ async fn a_site_that_waits_can_be_stopped_and_can_become_a_light_site() {
     cluster.submit(0, "roster.toml").unwrap();
     cluster.ready(node).await;
     cluster.update(node, "light").await;
+    let salvage = cluster.operate(&format!("roster salvage --node={}", cluster.url(node)));
+    assert_says(salvage.unwrap_err(), "ask a voter");
     cluster.process(node).signal(Signal::TERM);
     assert!(cluster.nodes[node].take().unwrap().exit().await.success());
 }
@@ -441,4 +443,13 @@ fn a_guests_key_does_not_become_the_operators() {
     cluster.operate(&format!("roster admit --light node-{node}/public.key")).unwrap();
     let signed = cluster.operate(&format!("roster operator --new-key=node-{node}/secret.key"));
     assert_says(signed.unwrap_err(), "has been in the roster");
+}
+
+#[test]
+fn admitting_a_light_site_says_how_much_of_a_pool_it_gets() {
+    let mut cluster = Cluster::init(1);
+    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    let node = cluster.new_site().0;
+    let said = cluster.operate(&format!("roster admit --light node-{node}/public.key"));
+    assert_says(said.unwrap(), "600 of 1000");
 }

@@ -116,6 +116,7 @@ pub(crate) async fn salvage(
     _: Params<NoQuery>,
     reader: Reader,
 ) -> Result<Response, Failure> {
+    app.handle.check_votes()?;
     let status = app.handle.status().await?.status;
     let gather = move || {
         let held = Some(status.salvage.needed()).filter(|it| !it.is_empty())?;

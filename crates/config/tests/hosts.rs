@@ -191,3 +191,9 @@ fn a_skipped_line_that_could_name_a_host_is_reported() {
     let list = parse("Fleet\nhost,region\n# our sites\n#b.example,south\na.example,north").unwrap();
     assert_eq!(list.skipped, [(1, "Fleet".to_owned()), (4, "b.example".to_owned())]);
 }
+
+#[test]
+fn an_accent_makes_one_region_however_it_is_encoded() {
+    let hosts = parse("host,region\na.example,Z\u{fc}rich\nb.example,Zu\u{308}rich").unwrap().hosts;
+    assert_eq!(hosts[0].region, hosts[1].region);
+}
