@@ -459,20 +459,32 @@ mod tests {
         }
     }
 
+    /// Whether a new reader outlasts a crowd from host 1 that comes just after it.
+    async fn is_spared(host: u8, trip_ms: u64) -> bool {
+        let (mut ledger, chunk) = (Ledger::default(), Item::Chunk(192 << 10));
+        let reader = ledger.admit(1024, [127, 0, 0, host].into(), &Arc::default()).unwrap();
+        ledger.note_round_trip(reader, Duration::from_millis(trip_ms));
+        ledger.show(reader, Rights::Write);
+        ledger.add(reader, chunk);
+        for _ in 0..300 {
+            tokio::time::advance(Duration::from_millis(1)).await;
+            (0..2).for_each(|_| _ = connect(&mut ledger, chunk));
+        }
+        assert!(ledger.held <= HELD_BYTES_MAX);
+        ledger.is_open(reader)
+    }
+
     #[tokio::test(start_paused = true)]
     async fn nor_one_in_its_first_round_trip() {
-        for (host, trip_ms) in [(1, 300), (2, 0)] {
-            let (mut ledger, chunk) = (Ledger::default(), Item::Chunk(192 << 10));
-            let reader = ledger.admit(1024, [127, 0, 0, host].into(), &Arc::default()).unwrap();
-            ledger.note_round_trip(reader, Duration::from_millis(trip_ms));
-            ledger.show(reader, Rights::Write);
-            ledger.add(reader, chunk);
-            for _ in 0..300 {
-                tokio::time::advance(Duration::from_millis(1)).await;
-                (0..2).for_each(|_| _ = connect(&mut ledger, chunk));
-            }
-            assert!(ledger.is_open(reader) && ledger.held <= HELD_BYTES_MAX, "from host {host}");
-        }
+        assert!(is_spared(1, 300).await, "from afar");
+        assert!(is_spared(2, 0).await, "from another host");
+    }
+
+    /// As behind a proxy, where all have one address and one distance.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the reader was closed")]
+    async fn known_issue_a_crowd_just_like_a_new_reader_has_it_closed() {
+        assert!(is_spared(1, 0).await, "the reader was closed");
     }
 
     #[tokio::test(start_paused = true)]

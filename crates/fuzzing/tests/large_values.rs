@@ -59,23 +59,38 @@ fn a_guest_holds_little_of_a_false_view() {
     assert!((4..10).contains(&held), "the guest holds {held} MiB");
 }
 
+/// What a node holds after so many rounds of the largest values, of which peers have had it keep the first half.
+fn mebibytes_with_pins(members: usize, rounds: NodeId) -> usize {
+    let mut world = World::new(Setup { measuring: true, grain: ms(5), ..Setup::new(members) });
+    world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES_MAX));
+    world.start_all();
+    for liar in 1..=rounds {
+        // A slow member has more recent views kept for it.
+        world.send(liar.into(), &[0], Message::Slow { millis: 2000 });
+        world.serve(&Vec::from_iter(0..members)).unwrap();
+        let want = Want::View { above: Height::default(), keep: liar <= rounds / 2 };
+        world.send(liar.into(), &[0], Message::Want { job: Digest::default(), want });
+        world.run_for(ms(20)).unwrap();
+    }
+    mebibytes_at(world, 0)
+}
+
 /// A view has 4 MiB. Eight pinned and eight recent ones would be kept, if only their number counted.
 #[test]
 fn pinned_and_recent_snapshots_have_a_cap_in_bytes() {
     let _turn = turn();
-    let mut world = World::new(Setup { measuring: true, grain: ms(5), ..Setup::new(64) });
-    world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES_MAX));
-    world.start_all();
-    for liar in 1..=16 {
-        // A slow member has more recent views kept for it.
-        world.send(liar, &[0], Message::Slow { millis: 2000 });
-        world.serve(&Vec::from_iter(0..64)).unwrap();
-        let want = Want::View { above: Height::default(), keep: liar <= 8 };
-        world.send(liar, &[0], Message::Want { job: Digest::default(), want });
-        world.run_for(ms(20)).unwrap();
-    }
-    let held = mebibytes_at(world, 0);
+    let held = mebibytes_with_pins(64, 16);
     assert!((28..=36).contains(&held), "the node holds {held} MiB");
+}
+
+/// These 199 stand for the liars among 600, where a calm node has 56 of its 128 MiB in use.
+#[test]
+#[should_panic(expected = "the liars' values take")]
+fn known_issue_the_largest_values_of_several_rounds_fill_memory() {
+    let _turn = turn();
+    let held = mebibytes_with_pins(199, 6);
+    println!("@@ {held} MiB");
+    assert!(held < 128 - 56, "the liars' values take {held} MiB");
 }
 
 /// No cut can take these entries, so no round frees them.

@@ -162,17 +162,18 @@ fn a_small_answer_does_not_wait_for_every_greedy_seats_large_one() {
     }
 }
 
-/// A view has 2 MiB. Each slow link takes 48 KiB in 0.9 s, and asks again whenever it is closed.
-#[test]
-fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish() {
+/// An ask for all slots, after one change.
+fn later_ask(errand: Errand) -> ToGateway {
+    let (slots, held, marked) = Default::default();
+    ToGateway::Ask(Ask { number: 1, roster: 1, errand, slots, held, marked }.into())
+}
+
+/// Its view has 2 MiB. The seeds of its light sites begin at 100.
+fn with_a_large_view() -> (Voter, Gateway) {
     let (mut voter, writers) = (Voter::new(), 100..1100);
     let limits = Limits { value_bytes: 2048, gap_ms: 600_000 };
     voter.change(admit(writers.clone(), Some(limits)));
     let mut gateway = voter.site.gateway(Waker::noop().clone());
-    let ask = |number, errand| {
-        let (slots, held, marked) = Default::default();
-        ToGateway::Ask(Ask { number, roster: 1, errand, slots, held, marked }.into())
-    };
     for some in Vec::from_iter((2..).zip(writers)).chunks(50) {
         let seq = seq_of(voter.site.status(voter.now).snapshot.round() + 1);
         for &(slot, seed) in some {
@@ -182,7 +183,7 @@ fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish
                 &voter,
                 &mut gateway,
                 seed,
-                ask(1, Errand::Publish(Tagged { entry, tags: vec![0] })),
+                later_ask(Errand::Publish(Tagged { entry, tags: vec![0] })),
             );
             turn(&voter, &mut gateway);
             gateway.handle_closed(seed as SeatId);
@@ -191,12 +192,20 @@ fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish
         let snapshot = voter.site.status(voter.now).snapshot;
         assert!(some.iter().all(|(slot, _)| snapshot.view.seq(*slot) == seq));
     }
+    (voter, gateway)
+}
 
-    let watch = || ask(1, Errand::Watch(Default::default()));
-    OBSERVERS.for_each(|seed| seat(&voter, &mut gateway, seed, watch()));
+/// For a minute, a quick link asks for that view every 5 s. The `others` take what they were sent every so many
+/// hundredths of a second, and ask again whenever they are closed. Returns how many of those finish.
+fn serve_a_quick_link_beside(others: std::ops::Range<usize>, gap: usize) -> usize {
+    let (mut voter, mut gateway) = with_a_large_view();
+    let watch = || later_ask(Errand::Watch(Default::default()));
     let (mut unread, mut finished) = (Vec::new(), Vec::new());
     for tick in 1..=6000 {
         voter.now += Duration::from_millis(10);
+        if tick == 999 {
+            others.clone().for_each(|seed| seat(&voter, &mut gateway, seed, watch()));
+        }
         if tick % 500 == 0 {
             let views = finished.iter().filter(|it| **it == LIGHT).count();
             assert_eq!(views, tick / 500 - 1, "the quick link has waited for 5 s");
@@ -222,5 +231,16 @@ fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish
             }
         }
     }
-    assert!(finished.iter().filter(|it| **it != LIGHT).count() >= 8, "{finished:?}");
+    finished.iter().filter(|it| **it != LIGHT).count()
+}
+
+#[test]
+fn slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish() {
+    assert!(serve_a_quick_link_beside(100..160, 90) >= 8);
+}
+
+#[test]
+#[should_panic(expected = "the quick link has waited")]
+fn known_issue_greedy_guests_make_a_large_scan_time_out() {
+    serve_a_quick_link_beside(100..160, 1);
 }
