@@ -43,35 +43,8 @@ impl Entrance {
     /// Keeps the kernel's queue short, which takes far less than to hear a connection.
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> Infallible {
         let mut lines = JoinSet::new();
-        let (socket, mut is_filtered) = (socket2::SockRef::from(listener), false);
         loop {
-            let (waiting, longest) = {
-                let lobby = self.lobby();
-                (lobby.len(), lobby.longest())
-            };
-            if is_filtered && waiting < self.waiting_max / 8 {
-                is_filtered = socket.detach_filter().is_err();
-            } else if let (false, true, Some(IpAddr::V4(crowd))) =
-                (is_filtered, waiting > self.waiting_max / 4, longest)
-            {
-                // Drops the crowd's SYNs.
-                let code = [
-                    (0x30, 0, 0, 13),
-                    (0x45, 0, 3, 2),
-                    (0x20, 0, 0, 0xfff0_000c),
-                    (0x15, 0, 1, crowd.to_bits()),
-                    (6, 0, 0, 0),
-                    (6, 0, 0, u32::MAX),
-                ];
-                let code = code.map(|(op, yes, no, k)| socket2::SockFilter::new(op, yes, no, k));
-                socket.attach_filter(&code).expect("the filter is sound");
-                is_filtered = true;
-            }
-            let accepted = tokio::select! {
-                accepted = listener.accept() => accepted,
-                () = self.left_lobby.notified(), if is_filtered => continue,
-            };
-            match accepted {
+            match listener.accept().await {
                 Ok((stream, address)) => {
                     let source = source_of(address.ip());
                     if self.lobby().push(source, stream) {

@@ -36,10 +36,6 @@ impl<T> Lobby<T> {
             && self.lines.remove(&source).is_some()
     }
 
-    pub fn longest(&self) -> Option<IpAddr> {
-        self.lines.iter().max_by_key(|(_, line)| line.len()).map(|(source, _)| *source)
-    }
-
     /// Takes the newest connection of the source that has most, of those that `may_lose` one. No
     /// source loses its only one.
     pub fn shed(&mut self, may_lose: impl Fn(IpAddr) -> bool) -> Option<T> {

@@ -152,21 +152,3 @@ fn known_issue_seals_from_an_outage_hold_a_round_open() {
     assert!(shown >= 4, "the liar had no stock");
     assert!(took <= ms(5000), "an operation took {took:?}");
 }
-
-#[test]
-fn times_of_a_stock_from_an_outage() {
-    for (trip, early) in [(150, 0), (300, 0), (500, 0), (150, 2000), (300, 4000)] {
-        let mut script = fleet(4, ms(trip));
-        script.urge(LIAR, 100);
-        let (mut script, correct) = besiege(script, "leapfrog");
-        script.block(Verdict::Drop, |from, to, _| ![from, to].contains(&LIAR));
-        signal(&mut script, 5);
-        script.wait(ms(trip * 270));
-        signal(&mut script, 2 * trip as usize);
-        script.wait(ms(early));
-        script.unblock();
-        script.wait(ms(300));
-        let took = time(&mut script, &correct, ms(10), |_, _| {});
-        println!("@@ {trip} ms, shown from {early} ms before the healing: {took:?}");
-    }
-}
