@@ -15,6 +15,7 @@ use crate::connection::{Port, converse};
 use crate::lobby::Lobby;
 use crate::queues::SendQueues;
 use crate::server::Capacity;
+use crate::sieve::Sieve;
 use crate::socket::Socket;
 use crate::turns::Turns;
 
@@ -42,11 +43,20 @@ impl Entrance {
 
     /// Keeps the kernel's queue short, which takes far less than to hear a connection.
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> Infallible {
-        let mut lines = JoinSet::new();
+        let (mut lines, mut sieve, mut newcomer) = (JoinSet::new(), Sieve::default(), None);
         loop {
-            match listener.accept().await {
+            sieve.adjust(listener, newcomer.take(), |source| self.lobby().length_of(source));
+            while self.lobby().len() >= self.waiting_max.max(1) && !self.shed() {
+                self.left_lobby.notified().await;
+            }
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted,
+                () = self.left_lobby.notified(), if sieve.is_on() => continue,
+            };
+            match accepted {
                 Ok((stream, address)) => {
                     let source = source_of(address.ip());
+                    newcomer = Some(source);
                     if self.lobby().push(source, stream) {
                         while lines.try_join_next().is_some() {}
                         lines.spawn(self.clone().serve_line(source));
@@ -56,9 +66,6 @@ impl Entrance {
                     tracing::warn!(%error, "cannot accept a client");
                     tokio::time::sleep(Duration::from_millis(250)).await;
                 }
-            }
-            while self.lobby().len() >= self.waiting_max && !self.shed() {
-                self.left_lobby.notified().await;
             }
         }
     }

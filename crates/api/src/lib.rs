@@ -39,6 +39,7 @@ mod sent;
 mod server;
 mod settings;
 mod shown;
+mod sieve;
 mod socket;
 mod stamp;
 mod status;

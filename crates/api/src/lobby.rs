@@ -19,6 +19,10 @@ impl<T> Lobby<T> {
         self.count
     }
 
+    pub fn length_of(&self, source: IpAddr) -> usize {
+        self.lines.get(&source).map_or(0, VecDeque::len)
+    }
+
     /// Whether that begins a line, which lasts until [`Lobby::end_if_empty`].
     pub fn push(&mut self, source: IpAddr, connection: T) -> bool {
         let is_new = !self.lines.contains_key(&source);
