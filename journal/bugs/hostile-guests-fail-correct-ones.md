@@ -9,13 +9,25 @@ Of a correct light site's and observer's calls, 11 of 25 timed out.
 | The processor ran out before the budgets did. The whole thread then rested, which delayed all alike at every step | No budget grows while the thread rests |
 | Each message waited for a piece from every flooding connection | Connections that never pause queue as one |
 
-**Test.** `a_small_answer_does_not_wait_for_every_greedy_seats_large_one` covers the first two. Only the script showed the third.
+**Test.** `a_small_answer_does_not_wait_for_every_greedy_seats_large_one` fails without the first fix, and `no_budget_grows_while_the_gateway_rests` without the second. Only the script showed the third.
 
 **Cost.** About 40 bytes at a gateway for each guest that it has served.
 
 **Failed attempts.** The first two fixes alone, with no head start, still failed 8 of 29 calls. With the same order for polls and entries, a flood's polls took three to eight times the messages. The cause was not traced.
 
-**Left.** Slow readers can hold all of the 32 MiB for answers, so a scan of over 32 KiB can still time out. Hostile guests that pace themselves look like busy correct ones, and each gets an equal share.
+## Slow readers
+
+Slow readers could hold all of the 32 MiB for answers. Among 40 real voters with views of 2.5 MiB, twelve such observers made scans of over 32 KiB time out.
+
+**Fix.** After each second of waiting for a link, the gateway reckons whether it needs over four more. Such links may hold 24 MiB, and one that turns out slow when that is full is closed. So the earlier ones finish, and 8 MiB stay free for quick links.
+That alone still failed a scan as the attack began, since the readers were found out only 8 MiB at a time. But answers share their values with the snapshot. So those of quick links now count only for the values that have since been replaced, and all are tried at once.
+
+**Test.** `slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish` fails without either part.
+
+**Cost.** In a crowd of correct guests on thin lines, the later ones lose a second's bytes and ask again. The gateway compares each new snapshot with the last.
+
+**Still open.** Hostile guests that read quickly do just what busy correct ones do, so each gets an equal share of the 16 MB a second, and enough of them leave too little for any large scan.
+Sixty do so for a view of 2 MiB (`known_issue_greedy_guests_make_a_large_scan_time_out`).
 
 ## After an outage
 
@@ -26,3 +38,5 @@ Four voters with 2,400 light sites were killed, and started 3 s later, on af85d4
 | 0 to 15 | 3,839 of 5,188 |
 | 15 to 30 | 1,090 of 6,616 |
 | 30 to 60 | 0 of 10,215, and every site served |
+
+On 33e5f958, with no idle core, 1,402 of 6,417 calls failed in the first 15 s, and none of 14,451 in the next 45. Every site served.

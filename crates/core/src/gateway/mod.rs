@@ -118,10 +118,13 @@ impl Seat {
         self.held_bytes() - self.asked_bytes()
     }
 
-    /// All that it holds, unless that is a large answer which the link is taking quickly.
+    /// Whether it has a large answer, and its link has not turned out slow.
+    fn is_quick(&self) -> bool {
+        self.uptake.slow_since.is_none() && self.answer_bytes() > SMALL_BYTES_MAX
+    }
+
     fn lingering_bytes(&self) -> usize {
-        let is_quick = self.uptake.slow_since.is_none() && self.answer_bytes() > SMALL_BYTES_MAX;
-        if is_quick { self.asked_bytes() } else { self.held_bytes() }
+        if self.is_quick() { self.asked_bytes() } else { self.held_bytes() }
     }
 }
 
@@ -366,9 +369,21 @@ impl Gateway {
         self.seats.values().map(Seat::lingering_bytes).sum()
     }
 
+    /// The part of the quick links' answers that takes no memory: they keep only the values that have been replaced since
+    /// the oldest began.
+    fn shared_bytes(&self, stock: &Stock) -> usize {
+        let quick = self.seats.values().filter(|seat| seat.is_quick());
+        let loans = quick
+            .flat_map(|seat| seat.tasks.iter().flatten())
+            .flat_map(|it| it.borrowed_bytes(stock));
+        let (borrowed, replaced) = loans.fold((0, 0), |all, it| (all.0 + it.0, it.1.max(all.1)));
+        borrowed.saturating_sub(replaced)
+    }
+
     /// How much more the answers that are sent from this budget may hold.
-    fn room(&self, ration: Ration) -> usize {
-        let room = (HELD_BYTES_MAX + self.lingering_excess).saturating_sub(self.held_bytes());
+    fn room(&self, ration: Ration, stock: &Stock) -> usize {
+        let uncounted = self.lingering_excess + self.shared_bytes(stock);
+        let room = (HELD_BYTES_MAX + uncounted).saturating_sub(self.held_bytes());
         let Ration::BytesForRetired = ration else { return room };
         let retired = self.seats.values().filter(|seat| seat.is_retired);
         let held = retired.map(|seat| seat.answer_bytes()).sum();
@@ -431,7 +446,7 @@ impl Gateway {
             return false;
         }
         line.sort_unstable();
-        let (mut room, mut has_acted) = (self.room(ration), false);
+        let (mut room, mut has_acted) = (self.room(ration, stock), false);
         for &(rank, id, guest) in &line {
             let (budget, refilled_at) = &mut self.budgets[ration as usize];
             if budget.ready_at(Budget::SAVED) > now {

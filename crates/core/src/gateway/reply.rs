@@ -23,13 +23,29 @@ pub(super) struct Stock {
     pub later: Option<(Arc<Roster>, Certificate)>,
     /// A view's slots go in messages of about this size.
     pub piece_bytes: usize,
+    /// The bytes of all values that later snapshots have replaced, since the gateway became busy.
+    pub turnover: usize,
     /// The snapshot's, once a path has been needed.
     tree: Option<ViewTree>,
+}
+
+/// At least the bytes that `old` does not share with `new`.
+fn replaced_bytes(old: &Arc<Snapshot>, new: &Arc<Snapshot>) -> usize {
+    if Arc::ptr_eq(old, new) {
+        return 0;
+    }
+    let values = old.values.iter().enumerate();
+    let gone =
+        values.filter(|(at, it)| new.values.get(*at).is_none_or(|new| new.as_ptr() != it.as_ptr()));
+    gone.map(|(_, it)| it.len()).sum()
 }
 
 impl Stock {
     pub fn after(last: Option<Self>, witness: &Witness, marks: Marks) -> Self {
         let snapshot = witness.snapshot();
+        let turnover = last
+            .as_ref()
+            .map_or(0, |it| it.turnover.wrapping_add(replaced_bytes(&it.snapshot, &snapshot)));
         let tree = last.filter(|it| Arc::ptr_eq(&it.snapshot, &snapshot)).and_then(|it| it.tree);
         Self {
             roster: witness.roster().clone(),
@@ -37,13 +53,22 @@ impl Stock {
             marks,
             later: None,
             piece_bytes: SLOTS_BYTES,
+            turnover,
             tree,
         }
     }
 
     /// For the slots of an older snapshot.
     pub fn of(roster: Arc<Roster>, snapshot: Arc<Snapshot>, piece_bytes: usize) -> Self {
-        Self { roster, snapshot, marks: Marks::default(), later: None, piece_bytes, tree: None }
+        Self {
+            roster,
+            snapshot,
+            marks: Marks::default(),
+            later: None,
+            piece_bytes,
+            turnover: 0,
+            tree: None,
+        }
     }
 
     /// Whether a quorum of this roster has certified the snapshot.

@@ -8,12 +8,14 @@ use super::{GuestPoll, GuestReport};
 use crate::grid::Grid;
 use crate::lattice::{Height, Round, Seq, seq_of};
 use crate::members::Members;
-use crate::message::guest::{Ask, Errand, Tagged, ToGuest};
+use crate::message::guest::{Ask, Errand, Shown, Tagged, ToGuest};
 use crate::message::{Nonce, Request, Tags};
-use crate::{NodeId, Time};
+use crate::{NodeId, Time, VALUE_BYTES_MAX};
 
 /// An answer up to this size is made even while memory is short.
 pub(super) const SMALL_BYTES_MAX: usize = 32 << 10;
+/// A view that waits to be sent shares its values with the snapshot, and takes this much for each slot besides.
+const SHOWN_BYTES: usize = 2 * size_of::<Shown>();
 /// An entry that its owner sends again is spread again after this long.
 const SPREAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
@@ -36,6 +38,8 @@ pub(super) struct Task {
     is_large: bool,
     outbox: VecDeque<(ToGuest, usize)>,
     outbox_bytes: usize,
+    /// If the outbox has a view: [`Stock::turnover`] when that was made, and the memory that it takes for itself.
+    loan: Option<(usize, usize)>,
 }
 
 impl Task {
@@ -64,6 +68,7 @@ impl Task {
             is_large: false,
             outbox,
             outbox_bytes,
+            loan: None,
         }
     }
 
@@ -79,6 +84,12 @@ impl Task {
 
     pub fn held_bytes(&self) -> usize {
         self.ask_bytes + self.outbox_bytes
+    }
+
+    /// How much of what it holds was a snapshot's anyway, and how many bytes have been replaced since that snapshot.
+    pub fn borrowed_bytes(&self, stock: &Stock) -> Option<(usize, usize)> {
+        let (turnover, own) = self.loan?;
+        Some((self.outbox_bytes.checked_sub(own)?, stock.turnover.wrapping_sub(turnover)))
     }
 
     pub fn nonce(&self) -> Option<Nonce> {
@@ -191,7 +202,7 @@ impl Task {
             return 0;
         }
         if self.ask.roster < stock.newest().number() && has_room {
-            self.has_shown_roster = true;
+            (self.has_shown_roster, self.loan) = (true, None);
             self.queue(stock.news_since(self.ask.roster));
             return 0;
         }
@@ -213,7 +224,10 @@ impl Task {
         if has_room || !self.is_large {
             let parts = Vec::from_iter(std::mem::take(&mut self.reports).into_values().flatten());
             let number = self.ask.number;
+            // The driver copies what it is sending.
+            let own = slots * SHOWN_BYTES + view.first().map_or(0, length_of) + 2 * VALUE_BYTES_MAX;
             self.queue((!parts.is_empty()).then_some(ToGuest::Tags { number, parts }));
+            self.loan = Some((stock.turnover, self.outbox_bytes + own));
             self.queue(view);
             self.shown = Some(height);
         }

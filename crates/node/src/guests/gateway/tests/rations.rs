@@ -162,6 +162,21 @@ fn a_small_answer_does_not_wait_for_every_greedy_seats_large_one() {
     }
 }
 
+/// It works for one second of a hundred, and has saved up for another.
+#[test]
+fn no_budget_grows_while_the_gateway_rests() {
+    let (mut voter, step, mut sent) = (Voter::new(), Duration::from_millis(100), 0);
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    OBSERVERS.for_each(|seed| seat(&voter, &mut gateway, seed, watch(0)));
+    for number in 1..=1000 {
+        voter.now += step;
+        gateway.handle_rest(voter.now, step * 99 / 100);
+        OBSERVERS.for_each(|seed| gateway.handle_message(seed as SeatId, watch(number), 40));
+        sent += turn(&voter, &mut gateway).values().sum::<usize>();
+    }
+    assert!((10_000_000..40_000_000).contains(&sent), "{sent} bytes");
+}
+
 /// An ask for all slots, after one change.
 fn later_ask(errand: Errand) -> ToGateway {
     let (slots, held, marked) = Default::default();
@@ -211,7 +226,7 @@ fn serve_a_quick_link_beside(others: std::ops::Range<usize>, gap: usize) -> usiz
             assert_eq!(views, tick / 500 - 1, "the quick link has waited for 5 s");
             seat(&voter, &mut gateway, LIGHT, watch());
         }
-        let is_read = |it: &mut (SeatId, _)| tick % 90 == 0 || it.0 == LIGHT as SeatId;
+        let is_read = |it: &mut (SeatId, _)| tick % gap == 0 || it.0 == LIGHT as SeatId;
         for (id, bytes) in unread.extract_if(.., is_read) {
             gateway.handle_sent(voter.now, id, bytes);
         }
