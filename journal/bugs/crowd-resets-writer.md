@@ -15,6 +15,8 @@ It closes one of the kind that holds most. Among answers that is the one most ov
 what a connection has held lately, and a fresh crowd has held nothing yet. With the measure of lateness, none of 21,000 was.
 
 **A new connection** had no pause to go by, so a distant reader in its first round trip looked just like the crowd. A model found that in the code.
-The ledger now begins with the round trip that the kernel measured in the handshake, and closes connections first from addresses that hold much. The test is `nor_one_in_its_first_round_trip`.
+The ledger now begins with the round trip that the kernel measured in the handshake, and closes connections first from addresses that hold much. The test is `nor_one_in_its_first_round_trip`, which fails without either rule.
 
 **Left.** A crowd that has the reader's rights, address and distance cannot be told from it in that first round trip. Behind a proxy, all have the same address and distance.
+`known_issue_a_crowd_just_like_a_new_reader_has_it_closed` shows what the two rules leave. Until the reader's first acknowledgment the node has seen the same of both, and the crowd chooses where among them the reader comes.
+So no choice of whom to close can spare it. A node that closed none would have to keep it waiting behind the crowd.

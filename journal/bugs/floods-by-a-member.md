@@ -19,5 +19,6 @@ A peer's bundles and offers are read at twice the waves' rate at most, which is 
 
 **Left.** The limit is for each peer, so many liars can still fill a link, as any host can that ignores TCP. [floods](../floods.md) says why a tighter or a shared one hurts correct relays first.
 
-**An attempt to show harm.** Two of seven real nodes flooded the rest with polls, shares and entries, in three runs of `stillframe-chaos`. No operation failed, and the longest took 0.3 s. That was on loopback, which they cannot fill, so there is no test.
+**An attempt to show harm.** Two of seven real nodes flooded the rest with polls, shares and entries, in three runs of `stillframe-chaos`. No operation failed, and the longest took 0.3 s. That was on loopback, which they cannot fill.
 No node can keep its link from being filled, since a packet has used the link before the node sees who sent it. That needs a filter at the provider's end.
+`flood_fills_a_voters_link` tries the best that a node could do. The victim's own firewall drops all of the flooder's packets, and its calls still time out on a link of 1 Mbit/s.

@@ -7,3 +7,5 @@
 **Tests.** `guest_needs_dns_for_its_next_voter` in `tests/open`, and `a_voter_that_was_never_dialled_is_reached_without_dns`.
 
 **Cost.** One lookup for each named voter, at each start and change.
+
+`a_voter_that_was_never_dialled_is_reached_without_dns` fails when the early lookups are taken out.

@@ -19,3 +19,5 @@ That grace [jammed other clients](abandoned-scans-jam-guest.md).
 
 **Cost.** A long view still shares the line with one rival, since a thin line looks just like a liar that drips. Among four voters, the scan above now takes 17 s and 56 s.
 Among seven on 64 kbit/s it took 66 to 103 s, and two runs among 7 and 13 had not ended after 100 s. Most updates timed out meanwhile.
+
+Each of the four tests on a full link in `lying_gateways.rs` fails when its own rule is taken out.

@@ -74,6 +74,7 @@ A cutter that hears of a spent voter now cuts bare after 24 steps in a fleet of 
 
 ## Still open
 
-The cap is for each round, and a seal is kept for four. The transport's buffers are as before. One cure was worked through and not built:
+The cap is for each round, and a seal is kept for four. When 199 members write the largest values in every round, a node's core holds 76 MiB, which with a calm node's 56 is over the 128
+(`known_issue_the_largest_values_of_several_rounds_fill_memory`). Correct sites may write just the same, so voters cannot refuse it. The transport's buffers are as before, and were not run. One cure was worked through and not built:
 
 - **Dropping the values that a higher or a rival entry has passed.** A renewal needs a seal's whole batch (R9), so that changes the kernel's rules.

@@ -20,3 +20,17 @@ That is **still open** (`known_issue_seals_from_an_outage_hold_a_round_open`). A
 It is no cure from 13 members on, where four liars can use all the vouches. Ten fault tests also have one liar stand for many, and no longer reached their cases. They would need larger fleets first.
 
 **Ways not taken.** Waiting before a seal is joined, or between votes: a liar that knows the wait needs fewer seals. Limiting how many seals each peer may bring: correct voters must pass the liar's on.
+
+## An arbiter, which was taken out
+
+Once a voter had joined two seals after voting, the members took terms of two steps as **arbiter**. All sent it their seals, and it then showed them to all. Nobody joined a seal that neither the arbiter nor f+1 peers had shown.
+The commit is "Try an arbiter for split rounds, and a filter of a crowd's SYNs". These are the longest operations among four, from `ARBITER_STEPS=1 scripts/test times_of_a_stock`, in seconds.
+
+| Round trip | No arbiter | All agree on it | Each takes another member for it |
+|---|---|---|---|
+| 150 ms | 7.2 | 2.9 | 4.2 |
+| 300 ms | 14.6 | 6.2 | 9.0 |
+| 500 ms | 24.6 | 11.0 | 15.2 |
+
+So it more than halves the wait, but is no cure from 300 ms on. Terms of four or six steps were no better. `one_liar_leaves_220_seals_in_most_locks` also failed, since its voters no longer joined the liar's seals.
+Members share no clock, and a liar chooses when each begins to count. No lie was aimed at that, and it could make a round longer than before. A cure on these lines needs terms that a quorum agrees on, and so a new message.

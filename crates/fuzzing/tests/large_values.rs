@@ -60,16 +60,16 @@ fn a_guest_holds_little_of_a_false_view() {
 }
 
 /// What a node holds after so many rounds of the largest values, of which peers have had it keep the first half.
-fn mebibytes_with_pins(members: usize, rounds: NodeId) -> usize {
+fn mebibytes_with_pins(members: usize, rounds: usize) -> usize {
     let mut world = World::new(Setup { measuring: true, grain: ms(5), ..Setup::new(members) });
     world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES_MAX));
     world.start_all();
     for liar in 1..=rounds {
         // A slow member has more recent views kept for it.
-        world.send(liar.into(), &[0], Message::Slow { millis: 2000 });
+        world.send(liar, &[0], Message::Slow { millis: 2000 });
         world.serve(&Vec::from_iter(0..members)).unwrap();
         let want = Want::View { above: Height::default(), keep: liar <= rounds / 2 };
-        world.send(liar.into(), &[0], Message::Want { job: Digest::default(), want });
+        world.send(liar, &[0], Message::Want { job: Digest::default(), want });
         world.run_for(ms(20)).unwrap();
     }
     mebibytes_at(world, 0)
@@ -89,7 +89,6 @@ fn pinned_and_recent_snapshots_have_a_cap_in_bytes() {
 fn known_issue_the_largest_values_of_several_rounds_fill_memory() {
     let _turn = turn();
     let held = mebibytes_with_pins(199, 6);
-    println!("@@ {held} MiB");
     assert!(held < 128 - 56, "the liars' values take {held} MiB");
 }
 
