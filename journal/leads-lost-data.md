@@ -13,3 +13,4 @@ Model testers listed these from reading.
 | A woken original says that it served an ended roster, though it answered nothing | True in both of the first runs. Its standby's entry is the same proof as an earlier life's, and the runbook names both causes |
 | A running node misses that `data/` was deleted, or its log written over | Gone, in one run of each. No update was acknowledged |
 | A voter whose folder is briefly read-only keeps an old `roster.toml` | Gone, in one run. It saves the file once it can |
+| Convicted light sites count among the excused voters, and so slow every poll | They do count, by the code. But among 16 simulated voters with two paused, scan p99 was 1.7 ms with 30 convicted, and 1.8 with one. Nothing was changed |

@@ -8,33 +8,34 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
-use crate::anchor::label;
 use crate::format::{Header, Recovered};
 
 /// That of the log which this process writes.
 #[derive(Default)]
 pub(crate) struct Tally(Option<(PathBuf, Option<File>)>);
 
+/// Anyone may make a file there, but no one can guess this name before the file exists. So it counts
+/// whoever owns it, as after a node has been given to another user.
 pub(crate) fn path_of(header: &Header) -> PathBuf {
-    format!("/dev/shm/stillframe-log-{}", label(header)).into()
+    static BOOT: LazyLock<Vec<u8>> =
+        LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+    let name = blake3::hash(&[b"tally", &header.salt[..], &BOOT].concat());
+    format!("/dev/shm/stillframe-log-{}", &name.to_hex()[..32]).into()
 }
 
-/// Anyone may make a file there, so only this user's counts.
-fn length_of(path: &Path) -> Option<u64> {
-    let found = path.symlink_metadata().ok()?;
-    (found.is_file() && found.uid() == rustix::process::geteuid().as_raw()).then_some(found.len())
-}
-
+/// It writes through no link, and to no other user's file.
 fn open(path: &Path) -> Option<File> {
-    let is_new = length_of(path).is_none();
-    File::options().write(true).create_new(is_new).mode(0o600).open(path).ok()
+    let user = rustix::process::geteuid().as_raw();
+    let is_own = path.symlink_metadata().is_ok_and(|it| it.is_file() && it.uid() == user);
+    File::options().write(true).create_new(!is_own).mode(0o600).open(path).ok()
 }
 
 impl Tally {
     /// Whether more of `found` has been synced since this machine booted.
     pub fn is_past(found: &Recovered) -> bool {
-        length_of(&path_of(&found.header)) > Some(found.end as u64)
+        path_of(&found.header).symlink_metadata().is_ok_and(|it| it.len() > found.end as u64)
     }
 
     /// Notes that the log with that header is synced up to `end`, in place of this process's last log.

@@ -39,6 +39,14 @@ impl Member {
         is_fresh
     }
 
+    /// [`Member::flush`] fails at the alert, which a hand-over may have raised already.
+    fn flush_despite_alert(&mut self) {
+        for _ in 0..2 {
+            self.take_effects().inspect_err(|it| assert!(it.starts_with("H12"), "{it}")).ok();
+            self.sync();
+        }
+    }
+
     fn sign(&mut self, value: u8) -> Option<Entry> {
         self.kernel.handle_update(value.into(), vec![value].into());
         self.kernel.sign_update(world::NOW).map(|held| *held.entry())
@@ -123,6 +131,10 @@ fn the_owner_of_a_lost_update_finds_out_whatever_the_slot_holds_instead() {
         let lost = view_of(&[member.sign(1).unwrap()]);
         member.adopt(ballot_for(5, &lost, None), &lost);
         member.enter(&entrance);
+        match entrance {
+            Entrance::HandOver(_) => member.flush_despite_alert(),
+            Entrance::Certificate(_) => member.flush(),
+        }
         let view = view_with(&Vec::from_iter(seq.map(|seq| entry(OWNER, seq, 9))));
         member.adopt(ballot(1, &view), &view);
         assert_eq!(member.kernel.served_past_end(), Some(0), "{seq:?}");
@@ -210,4 +222,15 @@ fn known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service() {
     let view = view_with(&[entry(1, seq_of(round(1)), 9)]);
     member.adopt(ballot(9, &view), &view);
     assert_eq!(member.kernel.served_past_end(), Some(0), "H12: it raised no alert");
+}
+
+#[test]
+fn a_lost_view_shows_after_a_hand_over_and_a_restart_too() {
+    let (mut member, lost) = (Member::voting(OWNER, 4), view_of(&[entry(1, 14, 1)]));
+    member.adopt(ballot_for(5, &lost, None), &lost);
+    member.enter(&entrance());
+    member.flush_despite_alert();
+    let (mut member, view) = (member.restart_on(member.disk.clone()), view_with(&[]));
+    member.adopt(ballot(9, &view), &view);
+    assert_eq!(member.kernel.served_past_end(), Some(0));
 }
