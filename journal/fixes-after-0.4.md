@@ -28,11 +28,7 @@ Model testers read most of the changed tests, and what they found weaker was res
 
 ## Fixes that have no test of their own
 
-- A repeat's receipt, after a timeout between a light site's two entries.
-- An early update from `stillframe update`, which its floor held back. A tester's script holds.
 - The shorter wait for a deaf sponsor.
-- A wait for the roster counts against a call's timeout.
-- The node's side of `stillframe_disk_sync_seconds`.
 
 ## Leads, from reading only
 
@@ -41,4 +37,3 @@ Model testers read most of the changed tests, and what they found weaker was res
 - A second run of `apply` waits only for the last step's sites.
 - An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
 - A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.
-- A bid that is then refused can still merge claims that have no ids. A site that is never idle never clears its shelf.

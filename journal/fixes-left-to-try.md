@@ -17,6 +17,8 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 | [A placeholder as a host](bugs/totals-row-becomes-members.md) | Require `HOST:PORT` for every plain word | |
 | [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. A mark in the slot was tried, and failed | A new format |
 
+Checks for [too early a `--free-from`](bugs/slip-frees-sold-periods.md) and [an opening's late entry](bugs/opening-undoes-late-entry.md) have been built since, and leave less of each. The fixes for [a liar's old rating](bugs/claims-rest-on-words.md#binding-a-liars-list) and [a late bare update](bugs/late-update-undoes-newer.md#an-update-with-no-ticket) were tried, and failed.
+
 ## Fixes for disks and liars that have been built
 
 | Bug | The fix | Result |

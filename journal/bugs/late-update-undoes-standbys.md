@@ -37,4 +37,4 @@ As there, that holds only for a process that is over 3 s old, since a spare [wai
 
 **Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504.
 
-**Left.** A light spare does not wait if the slot has never had a value. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
+**Left.** A light spare does not wait if the slot has never had a value. One that already runs can write unnoticed in the round after the first scan. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.

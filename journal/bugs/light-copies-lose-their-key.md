@@ -6,7 +6,7 @@
 
 **Cause.** The copy signed two rounds after its first scan, and took the original's entries until then for late ones.
 
-**Fix.** If its first scan shows a value above [the seq that its folder has noted](late-update-undoes-standbys.md#at-a-light-site), or any value if that note is a copy or from an earlier boot, a light site signs nothing until it is 3 s old, like a voter that has moved. The poll before its first entry then shows a copy that still writes, and it stops.
+**Fix.** If its first scan shows a value above [the seq that its folder has noted](late-update-undoes-standbys.md#at-a-light-site), or any value if that note is a copy or from an earlier boot, a light site signs nothing for 3 s, like a voter that has moved. Counting those from its start let a copy with a late line through, as another model tester found. The poll before its first entry then shows a copy that still writes, and it stops.
 
 **Test.** `a_site_waits_for_another_copy_unless_its_value_was_written_here`.
 

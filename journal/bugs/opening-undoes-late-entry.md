@@ -12,10 +12,10 @@
 
 On real processes, the network held a light site's entry through the next process's catching up, and it landed just before the opening's.
 
-**Fix.** Before that scan, a light site saves a barrier, which is an entry in its annex that carries its claims on. Gateways and cutters drop every lower entry from then on.
+**Fix.** Before that scan, a light site saves a barrier, which is an entry in its annex that carries its claims on. Gateways and cutters drop every lower entry from then on. Only an opening that a first scan allows saves one: a model tester had a refused opening stop a running copy (`a_light_site_writes_nothing_for_an_opening_that_it_refuses`).
 
 **Tests.** `opening_replaces_late_entry`, `a_barrier_changes_no_claims`. The first had waited for scans to show the late entry, which they now never do, so it waits until the gateway has it. It still fails without the fix.
 
-**Cost.** One more entry and poll for a process's first such opening. They count as the first of its takeover, and so use none of its rate.
+**Cost.** One more entry and two polls for a process's first such opening. The entry counts as the first of its takeover, and so uses none of its rate.
 
 **Left.** A cut that had the entry before the barrier landed stays live for two more rounds, and a lying cutter can make one later. An opening in the annex alone would not end that: the entry could land after the program's next scan, and its first step would replace it just the same.

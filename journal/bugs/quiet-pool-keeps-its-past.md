@@ -10,7 +10,7 @@
 
 Two more model testers then broke a pair of rules, for idle and for older books. A day that was its pool's only period went at noon, and pools that count in their own units, or from 0, were never compared.
 
-**Fix.** One rule: the book whose lowest period ends first gives way, if that is before the largest book begins. `extent.rs` converts between pools by the usual units, from seconds to days.
+**Fix.** One rule: the book whose lowest period ends first gives way, if that is before the largest book begins. `extent.rs` converts between pools by the usual units, from seconds to days. At first it allowed an error of 15%, and a model tester saw it take 96 for 100, so that open days went first (`dates_weeks_and_months_that_are_open_outlast_past_shorter_periods`).
 
 **Tests.** `a_quiet_pools_past_leaves_before_a_busy_pools_open_periods`, `past_hours_leave_before_open_quarters_if_pools_count_in_their_own_units_or_from_0`
 

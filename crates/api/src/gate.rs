@@ -228,11 +228,21 @@ impl Gate {
         if !is_plain || replaces || self.within(rank, &newest).is_err() {
             let before = stamp.take().map(|(stamp, stamps)| (stamp, stamps.reached()));
             if replaces {
-                self.outlast_earlier_entries().await?;
+                self.handle.own_round().await?;
             }
+            let lacks_barrier = self.handle.is_guest() && !self.barrier.initialized();
             // The node may know less than its client, or more than still holds.
-            let fresh = self.certified_scan().await?;
+            let mut fresh = self.certified_scan().await?;
             self.within(rank, &fresh)?;
+            // An earlier process's last entry may still be on its way to a gateway that knows nothing of
+            // this one. A barrier shuts it out. That stops any running copy, so no stale opening saves one.
+            let is_current = rank.stamp.is_some_and(|it| it.writer == self.seq_in(&fresh));
+            if replaces && is_current && lacks_barrier {
+                let save =
+                    async || self.handle.write(Body::barrier()).await?.answer().await.map(drop);
+                self.barrier.get_or_try_init(save).await?;
+                fresh = self.certified_scan().await?;
+            }
             if let Some((own, reached)) = before {
                 if replaces && own.writer < self.seq_in(&fresh) && !self.queued().await.has_value()
                 {
@@ -248,17 +258,6 @@ impl Gate {
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
-    }
-
-    /// Waits until an earlier process's last entry has landed, or is shut out. A light site's may still be
-    /// on its way to a gateway that knows nothing of this process.
-    async fn outlast_earlier_entries(&self) -> Result<(), Stopped> {
-        self.handle.own_round().await?;
-        if self.handle.is_guest() {
-            let save = async || self.handle.write(Body::barrier()).await?.answer().await.map(drop);
-            self.barrier.get_or_try_init(save).await?;
-        }
-        Ok(())
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,

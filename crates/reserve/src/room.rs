@@ -287,6 +287,20 @@ mod tests {
     }
 
     #[test]
+    fn dates_weeks_and_months_that_are_open_outlast_past_shorter_periods() {
+        for (long, count, first, step) in [
+            (20_270_111, 2, 2_027_010_900, 1),
+            (2976, 2, 2976 * 7 - 118, 1),
+            (1_798_761_600, 1, 1_799_971_200, 3600),
+        ] {
+            let mut claims = Claims::default();
+            (0..count).for_each(|it| grant(&mut claims, 1, long + it));
+            (0..120).for_each(|it| grant(&mut claims, 0, first + step * it));
+            assert!(claims.has_dropped(0, first) && !claims.has_dropped(1, long), "{long}");
+        }
+    }
+
+    #[test]
     fn past_hours_leave_before_open_quarters_if_pools_count_in_their_own_units_or_from_0() {
         for (now, unit) in [(2_000_000, 4), (200, 1)] {
             let mut claims = Claims::default();

@@ -143,7 +143,8 @@ fn check_word(roster: &Roster, all: &Salvage, word: &FreeFrom) -> Result<()> {
             bail!(
                 "nothing was changed: --free-from {pool}={period} is too early, for slot {} has a \
                  claim on period {last}. Give a later one. If that claim is false, leave the flag \
-                 out, and run `stillframe roster settle` once the fleet serves",
+                 out, and run `stillframe roster settle` and `submit --trust-free-from` once \
+                 the fleet serves",
                 roster.title(slot)
             );
         }

@@ -68,7 +68,7 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
 }
 
 /// A site of a pool in which slot 4 is light.
-async fn beside_a_light_site(slot: u16) -> Served {
+pub async fn beside_a_light_site(slot: u16) -> Served {
     let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
     let first =
         Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;

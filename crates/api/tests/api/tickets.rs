@@ -147,3 +147,21 @@ async fn an_opening_keeps_an_earlier_processes_entry_that_landed_after_its_scan(
     let ((status, _), queued) = drive(&mut node, &mut 3, opening).await;
     assert_eq!((status, queued.len()), (409, 0));
 }
+
+#[tokio::test]
+async fn a_light_site_writes_nothing_for_an_opening_that_it_refuses() {
+    let mut node = crate::reservations::beside_a_light_site(4).await;
+    let view = crate::snapshots::after(&node.genesis, [(4, "a copy's".into())]);
+    node.inbox.rejoined(view.round());
+    let opening = ask(node.address, "PUT /v1/slot?stamp=0.0&keep=true&timeout_ms=60000", b"");
+    let driver = async {
+        loop {
+            match node.inbox.recv().await.unwrap() {
+                Command::Choose { request, .. } => node.inbox.scanned(request, view.clone()),
+                other => panic!("{other:?}"),
+            }
+        }
+    };
+    let (_, problem) = tokio::select! { it = opening => it, never = driver => never };
+    assert_eq!(problem["error"], "writer_forgotten");
+}

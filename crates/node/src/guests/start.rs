@@ -47,7 +47,7 @@ impl Start {
         arrival.shown_seq = seq;
         let is_alone = seq == 0 || self.noted.is_from_here && seq <= self.noted.seq;
         // Another copy may still run. It must have time to show itself, or both could sign one seq.
-        self.ends_at = if is_alone { Time::ZERO } else { PROBATION };
+        self.ends_at = if is_alone { Time::ZERO } else { age + PROBATION };
         arrival.overtaken(age).map(|values| self.drop_if(|it| values.contains(&it))).is_some()
     }
 
@@ -61,8 +61,8 @@ impl Start {
 fn a_site_waits_for_another_copy_unless_its_value_was_written_here() {
     for (shown, is_from_here, wait) in [
         (10, true, Time::ZERO),
-        (12, true, PROBATION),
-        (10, false, PROBATION),
+        (12, true, 2 * PROBATION),
+        (10, false, 2 * PROBATION),
         (0, false, Time::ZERO),
     ] {
         let mut start = Start::new(Noted { seq: 10, is_from_here });
@@ -70,7 +70,7 @@ fn a_site_waits_for_another_copy_unless_its_value_was_written_here() {
             assert!(start.sift(Command::Update { request, value: "v".into() }).is_none());
         }
         assert!(start.sift(Command::Cancel { request: 1 }).is_some());
-        assert!(!start.handle_scan(shown, PROBATION / 2));
+        assert!(!start.handle_scan(shown, PROBATION));
         assert_eq!((start.ends_at, start.updates.len()), (wait, 1));
     }
 }
