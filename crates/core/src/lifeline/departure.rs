@@ -18,9 +18,6 @@ pub(crate) struct Signs {
     pub certified: Round,
     /// Its bundles come rounds late, or its polls or pings get no answer in time.
     pub is_clogged: bool,
-    /// Its pings queue, no quorum answers its polls, and the best certificate lacks its vote. Behind a deep queue it
-    /// may keep up with all the rounds that it sees, though those are seconds old.
-    pub is_in_the_past: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
     /// Its quickest round trip.
@@ -82,13 +79,12 @@ impl Departure {
         let is_fed = now < self.fed_at + STARVED_FOR;
         // Behind a standing queue, old views still come, but the node does not catch up.
         let is_queued = is_fed && signs.trip > self.trip + LOOK_EVERY / 2 && certified > held + 1;
-        let is_queued = is_queued || signs.is_in_the_past;
         self.wait.take_if(|it| held >= it.certified && !is_queued);
         // Even the thinnest link brings something. What it missed in an outage says nothing of the mended one.
         self.wait.take_if(|_| now > self.heard_at + STARVED_FOR + late_by);
         let Some(wait) = &mut self.wait else {
             let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
-            self.wait = (certified > held || signs.is_in_the_past).then_some(wait);
+            self.wait = (certified > held).then_some(wait);
             return None;
         };
         // A full processor makes looks late, which no link can.
@@ -133,7 +129,6 @@ mod tests {
                 held: 0,
                 certified: 1 + at / round_ms,
                 is_clogged,
-                is_in_the_past: false,
                 has_joined: true,
                 trip: Duration::ZERO,
             };

@@ -96,9 +96,7 @@ impl Node {
             let patience = if self.board.notices().quorum_heard_at.is_some() { 2 } else { 4 };
             let within = STARVED_FOR * patience + self.base.pace.trips.least * 2;
             let best = self.views.best(&self.base).clone();
-            let is_unanswered = self.board.notices().are_pings_late && lacks_quorum;
             let signs = Signs {
-                is_in_the_past: is_unanswered && !best.votes.signers.contains(self.base.cx.me),
                 held: self.base.kernel.snapshot().round(),
                 certified: best.ballot.round,
                 has_joined: self.base.kernel.standing() == Standing::Voting,
