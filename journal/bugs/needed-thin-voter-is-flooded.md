@@ -45,3 +45,5 @@ Rationing answers by the round's age, with no pings, took 21 to 28 s.
 **Tests.** `repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum`. `known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin` has what is left: repeats still queue for about 3 s, and the round that they have split is slow to end.
 
 **Cost.** Six more pings a second in a busy bare quorum. On near links, a message that is lost several times is repeated up to 250 ms later.
+
+A hidden voter, or one with a peer that says that it is slow, does not go by its pings. It finds its pace only as slowly as before.

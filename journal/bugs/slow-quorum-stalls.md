@@ -20,3 +20,5 @@
 **Dropped.** The table was measured with that ping after four pongs. With four or five, `where_every_hop_is_slow_a_member_that_no_relay_reaches_costs_the_rest_little` fails, at 29% against 25; it is at 24.6% without the ping, so chance decides it. Passing over slow row mates at all times kept a member of a far region at a lossy source, since only a mate's answer counted against that. Only leaving out slow peers' pongs missed some runs. Going by eight different peers took up to 10 s to find a slow link. Asking every hub of such a block: each passed the poll on to an absent one, since the scanner did not know the block's beat. Asking the holder first for whole views too made a region fetch from one peer.
 
 **Tried again.** Seeds 24 to 119 of `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips` had no update of over 5 s, so this has no expected failure. Nothing was done to fix it.
+
+Nor had seeds 120 to 419, whose longest call took 4.3 s. A draft of [another fix](needed-thin-voter-is-flooded.md) took slow peers' pongs for a sign of a full link, and then seven of them took 5.0 to 8.4 s. The test caught that.

@@ -37,3 +37,18 @@ A node that came back because a quorum needed it left again at once, since an ol
 
 **Open.** When a quorum needs such a node, it is back and voting within seconds. The stand-ins' recaps then filled its link, which [has since been fixed](needed-thin-voter-is-flooded.md).
 A node at 3 Mbit/s among 600 may still get its polls answered, and then skips the waves and does not go away.
+
+## Attempts on the first calls (open)
+
+Behind a deep queue, a voter with small values keeps up with all the rounds that it sees, though those are seconds old. So it left only after 6.5 s, with both of its queues full.
+The figures are the longest call in simulated seconds, over four seeds, as one link of 16 shrinks to 130 kbit/s with a queue of 5 s.
+
+| Change | 20 updates of 2 KiB a second | 2 of 300 bytes |
+|---|---|---|
+| None | 11.5 to 12.0 | 14.3 to 16.6 |
+| Quicker pings while it is behind | 11.5 to 12.0 | 14.3 to 16.6 |
+| That, and it spares its uplink while they are late | 11.5 | 13.4 to 16.2 |
+| It leaves when pings and polls go unanswered, and rounds end without its vote | 11.5 to 12.0 | 9.2 to 13.5 |
+| All those, and half the patience | 12.2 to 13.0 | 7.3 to 10.2 |
+
+None met the timeout, and with the last two a voter that is only mute would leave too. None was kept.

@@ -358,3 +358,23 @@ fn an_idle_guest_hears_from_its_gateway_that_this_has_been_retired() {
     world.run_for(ms(3000)).unwrap();
     assert_eq!(guests(&world).visitors[0].roster.number(), 1);
 }
+
+/// A scanner that has no voter to spare asks thoroughly, for every straggler's answer.
+#[test]
+fn convicted_light_sites_are_not_counted_as_missing_voters() {
+    let guest_lies = vec![GuestLie::Equivocate; 10];
+    let crowd = Crowd { light: 10, per_second: 5.0, guest_lies, ..Crowd::default() };
+    let mut world = fleet(Setup::new(16), crowd);
+    world.clients.loads.iter_mut().for_each(|load| load.scans_per_second = 20.0);
+    world.start_all();
+    world.run_for(ms(8000)).unwrap();
+    assert!(world.status(0).unwrap().equivocations.len() > 5);
+    world.transport.log = Some(Vec::new());
+    world.run_for(ms(1000)).unwrap();
+    let polls = world.transport.log.iter().flatten().filter_map(|it| match &it.message {
+        Message::Read(Read::Poll(it)) if it.request.guest.is_none() => Some(it.request.thorough),
+        _ => None,
+    });
+    let (thorough, plain): (Vec<_>, Vec<_>) = polls.partition(|it| *it);
+    assert!(thorough.len() < plain.len(), "{} and {}", thorough.len(), plain.len());
+}

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use stillframe_core::message::{Lane, Lifeline};
@@ -155,17 +156,32 @@ fn a_call_shortens_its_wait_for_a_sponsor_that_has_gone_deaf_in_mid_view() {
     assert!(next(&mut world, 2000, asks).is_some_and(|it| it != sponsor));
 }
 
+/// How long its first update and scan take.
+fn first_wait_after_a_restart(seed: u64, bits_per_second: u64) -> Duration {
+    let mut world = fleet(seed);
+    world.crash(THIN);
+    world.set_link_rate(THIN, Some(bits_per_second));
+    world.run_for(ms(2000)).unwrap();
+    world.start(THIN);
+    let (calls, started_at) = ([world.update(THIN), world.scan(THIN)], world.now());
+    let are_done = |world: &World| calls.iter().all(|it| world.clients.answer(*it).is_some());
+    assert!(world.run_until(ms(30_000), are_done).unwrap(), "seed {seed} never serves");
+    world.now() - started_at
+}
+
 /// Its log has only shards of the values, so it needs a whole view, which never gets past the rounds' messages.
 #[test]
 fn one_that_restarts_on_its_thin_link_leaves_the_rounds_and_serves() {
     (0..8).into_par_iter().for_each(|seed| {
-        let mut world = fleet(seed);
-        world.crash(THIN);
-        world.set_link_rate(THIN, Some(400_000));
-        world.run_for(ms(2000)).unwrap();
-        world.start(THIN);
-        let calls = [world.update(THIN), world.scan(THIN)];
-        let are_done = |world: &World| calls.iter().all(|it| world.clients.answer(*it).is_some());
-        assert!(world.run_until(ms(15_000), are_done).unwrap(), "seed {seed}");
+        let wait = first_wait_after_a_restart(seed, 400_000);
+        assert!(wait < ms(15_000), "seed {seed}: {wait:?}");
     });
+}
+
+#[test]
+#[should_panic(expected = "its first calls took")]
+fn known_issue_first_calls_time_out_after_a_restart_on_a_thin_link() {
+    assert!(first_wait_after_a_restart(0, 100_000_000) < ms(5000), "the control is late");
+    let wait = first_wait_after_a_restart(0, 250_000);
+    assert!(wait < ms(5000), "its first calls took {wait:?}");
 }

@@ -77,7 +77,9 @@ impl Node {
                 Members::default()
             };
             let unfit = [&gone, peers.said_slow(), self.base.hidden(), &peers.convicted()];
-            notices.excused = Some(unfit.iter().flat_map(|members| members.iter()).collect());
+            // Light sites can be convicted too, and a quorum loses nothing by that.
+            let unfit = unfit.iter().flat_map(|members| members.iter());
+            notices.excused = Some(unfit.filter(|id| roster.voters().contains(*id)).collect());
             // Those that it had missed before that are still gone, or one lost answer would bring back f dead members.
             let is_still = |id: &NodeId| is_known || peers.absent.contains(*id);
             let unheard = absent.iter().filter(is_still).collect();
