@@ -53,8 +53,7 @@ class Floors:
         if cluster != self.seqs[0]:
             self.seqs = cluster, {}
         before = self.known.get(cluster, 0)
-        # A fleet cannot have gone through so many rosters.
-        if round_ <= before or round_ >> _ROUND_BITS > 16_383:
+        if round_ <= before:
             return
         self.known = _highest([(cluster, round_), *self.known.items()])
         if self._folder:
