@@ -466,7 +466,7 @@ impl Session {
         }
         let life = self.link.uptime.get_or_insert_default().life_since(since_ms)?;
         self.outputs.extend((life == Life::Hidden).then(|| Output::Repeat(name.into())));
-        Some(if life == Life::Unbroken { Verdict::News } else { Verdict::Earlier })
+        Some(if life == Life::Restarted { Verdict::Earlier } else { Verdict::News })
     }
 
     fn remember_news(&mut self, name: &str, payload: Fingerprint) {
