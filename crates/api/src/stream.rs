@@ -148,12 +148,7 @@ impl Reader {
                 }
                 Ok(Err(_stopped)) => None,
                 Err(_quiet) if is_behind(&newest.borrow()) => None,
-                Err(_quiet) => {
-                    // A node that is cut off ends the watch, since its last view may be stale.
-                    let none = crate::chosen::none();
-                    timeout(HEARTBEAT_GAP, member.0.scan_of(&none)).await.ok()?.ok()?;
-                    Some((None, (member, newest, due, sent)))
-                }
+                Err(_quiet) => Some((None, (member, newest, due, sent))),
             }
         };
         let mut last = None::<(String, Held, Charge)>;
