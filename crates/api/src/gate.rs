@@ -383,7 +383,7 @@ impl<'a> Admitted<'a> {
         // A late opening may have been given up on. An update that only an overtaken step has
         // passed can neither follow that step nor give way to an older value.
         let cannot_give_way = match &stamp {
-            Some((stamp, _)) => stamp.opens() && !keeps,
+            Some((stamp, _)) => stamp.opens(),
             None => position > queued.highest,
         };
         let is_stale = cannot_give_way && position < queued.highest_stamped;
