@@ -1,7 +1,11 @@
 """Writes a site's slot until another program takes over. docs/api.md describes stamps."""
 
 import itertools
+import os
+import uuid
 from collections import deque
+from contextlib import suppress
+from pathlib import Path
 
 import stillframe
 
@@ -20,6 +24,32 @@ class Replaced(Exception):
     """Another program has opened the slot and written to it."""
 
 
+class LastWriter:
+    """A file that names the last program to write at a node, which forgets that at a restart.
+
+    Without it, only the slot's value tells of a successor.
+    """
+
+    def __init__(self, url: str) -> None:
+        state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+        self._path = Path(state, "stillframe/writers", uuid.uuid5(uuid.NAMESPACE_URL, url).hex)
+        self._name = uuid.uuid4().bytes
+        self._was_named = False
+
+    def is_another(self) -> bool:
+        with suppress(OSError):
+            return self._was_named and self._path.read_bytes() not in (self._name, b"")
+        return False
+
+    def note(self) -> None:
+        if not self._was_named or self.is_another():
+            self._was_named = False
+            with suppress(OSError):
+                self._path.parent.mkdir(parents=True, exist_ok=True)
+                self._path.write_bytes(self._name)
+                self._was_named = True
+
+
 class Writer:
     """Until `open` is called, its updates have no stamp, and nothing shuts them out."""
 
@@ -33,11 +63,14 @@ class Writer:
         """The hashes of values that the slot has held before."""
         self._opening_seconds = OPENING_SECONDS
         self._has_written = False
+        self._last = LastWriter(node.url)
         self._restarted: int | None = None
 
     async def open(self, value: bytes) -> None:
         """Takes the slot over. No update may be under way."""
         slot = (await self.node.status()).slot
+        if self._last.is_another():
+            raise Replaced("another program writes this slot")
         if self._has_written and self._number is not None:
             await self._ask_for_successor(value)
         seq = await self._look(slot)
@@ -64,6 +97,8 @@ class Writer:
         await self._send(value, None if self._number is None else (self._number, step))
         self._sent = {later: it for later, it in self._sent.items() if later >= step}
         self._has_written = True
+        if self._number is not None:
+            self._last.note()
 
     async def _ask_for_successor(self, value: bytes) -> None:
         """A successor's values may equal this program's, so only the node can tell of it."""

@@ -48,3 +48,5 @@ Model testers broke the bridge a third time, and its seeded model had found none
 | Which topics a connection surveys | Each, at least once | Only those that were retained, so the others kept old dates |
 
 **Drafts were wrong** in two ways, each of which set a topic back in under one seed in a thousand. A retained payload whose verdict waited was forgotten when a live message came. And an uptime that a backlog had dropped passed for a broker that gives none.
+
+**On Mosquitto,** three random runs of 150 topics left ten that were wrong with no error. The nine that were printed had each had an unretained message, and then a clearing during an outage. The broker retains nothing before or after that, so no survey can see it.

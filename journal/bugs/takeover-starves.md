@@ -25,4 +25,4 @@ A step that waits in the gap now gives up its turn (`steps_that_wait_in_the_gap_
 **A client whose scan and ticket took over 2 s** still never got in. The gap now doubles, up to 32 s, for each refused opening that began after the last was refused
 (`the_gap_doubles_for_an_opening_that_has_come_again_too_late`). A client that keeps giving up holds the writer up for that long.
 
-**Dropped,** on paper: taking an opening with `keep` whatever its ticket. It changes no value, but a late one would shut out a program that does not open again.
+**Left.** A late opening holds the writer up (`late_opening_holds_up_the_writer`). The commit "Try to take an opening with keep whatever its ticket" needed no gap. In that test the writer's next step then got 409 `fenced` in place of one timeout, so a program that had given up shut out the one that runs. It was reverted.

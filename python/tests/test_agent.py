@@ -153,10 +153,15 @@ async def test_an_agent_stops_only_for_a_successor_that_writes(cluster: Cluster)
             await open_again(old)
 
 
-async def test_an_agent_stops_for_a_successor_with_equal_values(cluster: Cluster) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_an_agent_stops_for_a_successor_with_equal_values(
+    cluster: Cluster, restarts: bool
+) -> None:
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
         old = await writing(node, b"at rest")
         await writing(node, b"at rest")
+        if restarts:
+            await asyncio.to_thread(restart, cluster, False)
         with pytest.raises(Replaced):
             await open_again(old)
 
@@ -217,13 +222,18 @@ async def test_a_restored_value_that_is_signed_again_is_no_successors(cluster: C
         await open_again(new)
 
 
-@pytest.mark.xfail(raises=Replaced, strict=True, reason="docs/limits.md lists it")
+APART = pytest.mark.xfail(raises=Replaced, strict=True, reason="docs/limits.md lists it")
+
+
+@pytest.mark.parametrize("are_apart", [False, pytest.param(True, marks=APART)])
 async def test_an_agent_that_slept_through_its_replacement_and_a_disaster_loses(
-    cluster: Cluster,
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, are_apart: bool
 ) -> None:
     async with AsyncClient(cluster.urls[0], timeout=PATIENCE) as node:
         old = await writing(node, b"old")
         saved = await node.scan(proof=True)
+        if are_apart:
+            monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another user's"))
         new = await writing(node, b"new")
         await asyncio.to_thread(cluster.restart, saved)
         await node.scan()

@@ -331,7 +331,7 @@ def test_tls_and_a_password_are_checked(site: Site, tmp_path: Path) -> None:
     assert "--password-file" in site.said()
     assert start("two words", "other.pem").wait(PATIENCE) == 1
     assert "--broker-ca-file" in site.said()
-    start("\ufefftwo words\r\n", "ca.pem")
+    start("\ufefftwo words\r\n  \n", "ca.pem")
     site.connect()
     site.publish("x/b", b"1")
     site.topics_with("x/b")

@@ -60,6 +60,23 @@ fn verify_json(cluster: &Cluster, view: &serde_json::Value) -> Result<String, St
 }
 
 #[tokio::test]
+async fn a_proof_verifies_in_whatever_order_the_node_took_up_its_evidence() {
+    let mut cluster = Cluster::init(7);
+    let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
+    let lines = [6, 5].map(|liar| {
+        let keys = keys::read_secret(&Folder::of(cluster.dir.path(), liar).secret_key()).unwrap();
+        let sign =
+            |value: &'static str| Published::sign(&roster, &keys, liar as u16, 6, value.into());
+        hex::encode(encode(&Equivocation(sign("a").signed_entry(), sign("b").signed_entry())))
+    });
+    fs::write(cluster.folder(0).join("data/evidence"), lines.join("\n")).unwrap();
+    cluster.start_all().await;
+    let view = cluster.client(0).with_proofs(true).scan().await.unwrap();
+    assert_eq!(marked(&view), [5, 6]);
+    verify(&cluster, &view).unwrap();
+}
+
+#[tokio::test]
 async fn the_mark_outlasts_restarts_a_blackout_and_a_lost_disk() {
     let mut cluster = with_a_proven_liar().await;
     for stopped in [0..1, 1..2, 2..3, 3..4, 0..4] {

@@ -342,7 +342,9 @@ impl Inbox {
     }
 
     /// Replaces the proofs of equivocation, whose slots are marked in every view from now on.
-    pub fn set_evidence(&self, evidence: Vec<Equivocation>) {
+    pub fn set_evidence(&self, mut evidence: Vec<Equivocation>) {
+        // `verify` expects them in the order of the slots.
+        evidence.sort_by_key(|proof| proof.0.entry.slot);
         self.newest.send_modify(|newest| newest.evidence = evidence);
     }
 

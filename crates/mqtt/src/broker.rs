@@ -108,6 +108,9 @@ impl Broker {
                     Output::TooLarge(topic, bytes) => mailbox.report_left_out(&topic, bytes, None),
                     Output::Doubt(topic) => mailbox.report_doubt(&topic),
                     Output::Repeat(topic) => mailbox.report_repeat(&topic),
+                    Output::Silent => note!(
+                        "No message has come yet. If one should have, check --topic, and that the broker lets this user read it."
+                    ),
                     Output::Unlisted => mailbox.report_unlisted(),
                     Output::Unfollowed(topic) => mailbox.report_unfollowed(&topic),
                 }
@@ -146,9 +149,11 @@ impl Broker {
         hello.keep_alive = SILENCE_MAX.as_secs() as u16;
         if let Some(username) = &self.username {
             let file = self.password_file.as_deref().map(read).transpose()?.unwrap_or_default();
-            // Heeds a byte-order mark. Spaces may be part of a password.
+            // Heeds a byte-order mark. Spaces may be part of a password, but blank lines after it are not.
             let text = encoding_rs::UTF_8.decode(&file).0;
-            hello.set_login(username, text.trim_end_matches(['\r', '\n']));
+            let (start, blanks) = text.split_at(text.trim_end().len());
+            let spaces = blanks.split(['\r', '\n']).next().unwrap_or_default();
+            hello.set_login(username, [start, spaces].concat());
         }
         let authorities = self.broker_ca_file.as_deref().map(read).transpose()?;
         ensure!(has_tls || authorities.is_none(), "--broker must be mqtts:// to use a certificate");

@@ -62,6 +62,8 @@ pub(crate) enum Output {
     Repeat(String),
     /// Topics may be missing, and their names are not known.
     Unlisted,
+    /// A connection's first tick has brought no message. Mosquitto grants a filter that it forbids, and sends nothing.
+    Silent,
 }
 
 #[derive(Default)]
@@ -133,6 +135,7 @@ struct Link {
     uptime: Option<Uptime>,
     has_had_oversized: bool,
     has_listed: bool,
+    has_ticked: bool,
     /// A connection makes a note on [`ALL`] once, after a tick. Its first survey may be too close to the
     /// broker's start for an uptime to tell which came first.
     needs_date: bool,
@@ -277,6 +280,11 @@ impl Session {
         link.due.extend(rested.into_iter().filter_map(|(name, is_due)| is_due.then_some(name)));
         if link.uptime.as_ref().is_some_and(Uptime::is_unanswered) {
             self.outputs.push(link.subscribe(&[uptime::TOPIC.into()]));
+        }
+        if !std::mem::replace(&mut link.has_ticked, true)
+            && !self.topics.values().any(|it| it.is_heard)
+        {
+            self.outputs.push(Output::Silent);
         }
         link.needs_date = !link.is_dated;
         link.backlog.tick();

@@ -59,6 +59,7 @@ class AsyncClient:
         values_ahead: bool = True,
     ) -> None:
         self._transport = Transport(url, token, token_file, ca_file, save_floors)
+        self.url = url
         self.timeout = timeout
         self._order = Order()
         self._fetch = Scans(self._transport, values_ahead).fetch

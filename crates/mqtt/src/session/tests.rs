@@ -368,3 +368,15 @@ fn a_cleared_topic_is_followed_through_a_cut_long_after_the_broker_has_restarted
     world.settle();
     assert_eq!(world.shown("mode"), "alarm");
 }
+
+#[test]
+fn a_connection_that_brings_no_message_says_so_once() {
+    for (payloads, expected) in [(&[][..], 1), (&["on"], 0)] {
+        let mut world = World::connected();
+        payloads.iter().for_each(|it| world.publish("mode", it, false));
+        world.drain();
+        (0..2).for_each(|_| world.session.tick(world.now_ms));
+        let notes = world.session.outputs.iter().filter(|it| matches!(it, Output::Silent));
+        assert_eq!(notes.count(), expected);
+    }
+}
