@@ -29,7 +29,7 @@ def case() -> Verdict:
     died_at = time.monotonic()
     kill(dead)
     # A call that was under way then began at most one timeout earlier.
-    failures = load.failures(left, after=-6, seconds=22)
+    failures = load.failures(left, after=-6, seconds=27)
     failed = [it for it in failures if it.ended > died_at]
     need_running(left)
     return bool(failed), f"{len(failed)} calls failed after the deaths"

@@ -52,8 +52,12 @@ class Load:
         """Waits, and returns the failed calls at these sites that began at least `after` seconds from now."""
         since = time.monotonic() + after
         time.sleep(after + seconds)
-        calls = reach(
-            lambda: [it for it in self.calls if it.began >= since and it.site in sites],
-            "a call ends",
+
+        def judged() -> list[Call]:
+            return [it for it in self.calls if it.began >= since and it.site in sites]
+
+        reach(
+            lambda: {it.site for it in judged()} >= set(sites),
+            "a call ends at every site",
         )
-        return [it for it in calls if it.has_failed]
+        return [it for it in judged() if it.has_failed]

@@ -143,6 +143,7 @@ impl<P: Machine> Driver<P> {
         self.reporter.report(now, &status, margin, self.store.busy_for());
         self.surveys.own = self.surveys.gauges.read(now, &status, self.store.take_write_time());
         self.requests.inbox.note_health(self.config.me, Time::ZERO, 0, self.surveys.own);
+        self.orders.push(Order::SetRoundTrip(status.round_trip));
         self.orders.push(Order::ReportVersions(status.unheard));
     }
 

@@ -9,7 +9,7 @@ use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
-use stillframe_core::{Message, NodeId};
+use stillframe_core::{Message, NodeId, Time};
 
 use crate::post::Parcel;
 
@@ -39,6 +39,7 @@ pub enum Order {
         is_new_process: bool,
     },
     CallBack(NodeId, Lane),
+    SetRoundTrip(Time),
     SetTidings(Box<Tidings>),
     /// Says which of these unheard members speak another wire version.
     ReportVersions(Vec<NodeId>),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Interest, Token};
+use socket2::SockRef;
 use stillframe_core::NodeId;
 use stillframe_core::handover::Note;
 use stillframe_core::message::Lane;
@@ -15,7 +16,7 @@ use super::callbacks::Dial;
 use super::hello::Hello;
 use super::link::LinkId;
 use super::queue::Queue;
-use super::stream::Stream;
+use super::stream::{Stream, UNACKNOWLEDGED_MAX};
 use super::twins::Card;
 use super::{Connection, Fault, Sink, Stage, Transport};
 
@@ -199,6 +200,9 @@ impl Transport {
         let tls = &self.directory.tls;
         let session = if dialled_for.is_some() { tls.dial()? } else { tls.accept()? };
         let mut stream = Stream::new(socket, session, self.now)?;
+        if self.exchange_time() > UNACKNOWLEDGED_MAX {
+            SockRef::from(&stream.socket).set_tcp_user_timeout(Some(self.exchange_time()))?;
+        }
         let entry = self.connections.vacant_entry();
         let (key, interest) = (entry.key(), Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut stream.socket, Token(key), interest)?;

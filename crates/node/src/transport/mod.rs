@@ -181,6 +181,8 @@ pub struct Transport {
     /// Members whose addresses [`Transport::take_addresses`] has yet to give.
     relocated: Vec<NodeId>,
     other_versions: BTreeMap<NodeId, u16>,
+    /// A typical round trip, by the core's pings. A very long one stretches the times that a connection is given.
+    pub round_trip: Duration,
     complaints: Complaints,
     /// Those that anybody can provoke, who could otherwise crowd out the ones about members.
     strangers_complaints: Complaints,
@@ -243,6 +245,7 @@ impl Transport {
             crowding: Vec::new(),
             relocated: (0..config.roster.peer_slots() as NodeId).collect(),
             other_versions: BTreeMap::new(),
+            round_trip: Duration::ZERO,
             complaints: Complaints::default(),
             strangers_complaints: Complaints::default(),
             metrics,

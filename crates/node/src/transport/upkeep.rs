@@ -30,7 +30,12 @@ const UNSENT_TIME_MAX: Duration = Duration::from_secs(3);
 const TIMEOUTS_MAX: u8 = 3;
 
 impl Connection {
-    fn overdue(&self, now: Instant, first_try: Option<Duration>) -> Option<Fault> {
+    fn overdue(
+        &self,
+        now: Instant,
+        first_try: Option<Duration>,
+        exchange: Duration,
+    ) -> Option<Fault> {
         let timed_out = |what| Fault::Io(io::Error::new(io::ErrorKind::TimedOut, what));
         if let Stage::Open(_) = self.stage {
             let active = self.used.max(self.heard.unwrap_or(self.began));
@@ -40,11 +45,11 @@ impl Connection {
         if self.dialled_for.is_some() && self.stream.has_input() {
             return None;
         }
-        if !self.stream.writable && now - self.began > CONNECT_TIME_MAX {
+        if !self.stream.writable && now - self.began > CONNECT_TIME_MAX.max(exchange) {
             return Some(timed_out("it does not answer"));
         }
         let first_try = first_try.filter(|_| matches!(self.stage, Stage::Handshake));
-        let most = first_try.unwrap_or(OPENING_TIME_MAX);
+        let most = first_try.unwrap_or(OPENING_TIME_MAX.max(exchange * FIRST_TRY_ROUND_TRIPS));
         // A visit that is cut off must begin its part again, so it may go on while that arrives.
         let since = self.heard.filter(|_| self.stage == Stage::Visit).unwrap_or(self.began);
         (now - since > most).then(|| timed_out("the handshake timed out"))
@@ -60,6 +65,12 @@ impl Transport {
                 self.links[id].connecting_took = self.now - *began;
             }
         }
+    }
+
+    /// The least time to allow any one question and its answer. The core counts no round trip as over 2 s, so this
+    /// has room for the longest that polls can bear.
+    pub(super) fn exchange_time(&self) -> Duration {
+        self.round_trip * 3
     }
 
     fn first_try_time(&self, id: LinkId) -> Duration {
@@ -95,7 +106,8 @@ impl Transport {
                 }
                 let id = connection.dialled_for;
                 let id = id.filter(|id| self.has_other_address(*id, connection.remote.ip()));
-                Some((key, connection.overdue(now, id.map(|id| self.first_try_time(id)))?))
+                let first_try = id.map(|id| self.first_try_time(id));
+                Some((key, connection.overdue(now, first_try, self.exchange_time())?))
             })
             .collect();
         overdue.into_iter().for_each(|(key, fault)| self.close(key, fault));

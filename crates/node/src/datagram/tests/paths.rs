@@ -152,7 +152,9 @@ fn a_full_line_still_gets_copies_of_what_it_never_carries() {
     for (bytes, carried) in [(1000, 548), (10, 0)] {
         let mut net = Net::settled(2);
         net.ends[0].endpoint.silence().set_crowded(1, true, false);
-        net.loses = Box::new(move |datagram| datagram.from == 0 && datagram.bytes.len() > carried);
+        net.loses = Box::new(move |datagram| {
+            (carried > 0 || datagram.from == 0) && datagram.bytes.len() > carried
+        });
         let mut turn = |_| {
             net.send(1, 0, b"back");
             (net.send(0, 1, &vec![0; bytes]), stream(&mut net, 500)).0
