@@ -12,7 +12,7 @@
 use std::fs::{self, File, FileTimes, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,9 +38,13 @@ impl Anchor {
     /// About what a file system writes to make the file durable: its block, and six more as measured on ext4.
     pub(crate) const WEAR_BYTES: u64 = 7 * BLOCK_BYTES as u64;
 
+    pub(crate) fn path(folder: &Path, header: &Header) -> PathBuf {
+        folder.join(name(header))
+    }
+
     /// Makes the anchor of a new log. The caller must sync `folder`.
     pub(crate) fn create(folder: &Path, header: &Header) -> io::Result<Self> {
-        let mut file = File::create_new(folder.join(name(header)))?;
+        let mut file = File::create_new(Self::path(folder, header))?;
         if birth::time(&file.metadata()?).is_none()
             && let Some(generation) = birth::generation(&file)
         {
@@ -65,7 +69,7 @@ impl Anchor {
 
     /// Whether `folder` has the very file that was made for the log with that header.
     pub(crate) fn is_in(&self, folder: &Path, header: &Header) -> bool {
-        let path = folder.join(name(header));
+        let path = Self::path(folder, header);
         fs::metadata(&path).is_ok_and(|file| self.is_same(&Self::of(file)))
             && generations(&path).is_none_or(|(noted, found)| noted == found)
     }

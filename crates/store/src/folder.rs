@@ -203,6 +203,12 @@ impl Locked {
         is_copy: bool,
     ) -> io::Result<Tail> {
         let header = Header { identity, salt: random() };
+        let anchor = Anchor::path(&self.path, &header);
+        // A node on a full disk is started again and again, and must not leave a file each time.
+        self.write_next(header, records, is_copy).inspect_err(|_| _ = fs::remove_file(anchor))
+    }
+
+    fn write_next(&mut self, header: Header, records: &[&[u8]], is_copy: bool) -> io::Result<Tail> {
         let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
         if !is_copy {
             self.receipt.create()?;

@@ -216,3 +216,15 @@ fn a_log_that_is_moved_away_and_back_is_no_copy() {
     shell(&top, "sleep 2; mv data/log data/receipt .; mv log receipt data");
     assert!(!was_copy(&top.path().join("data")));
 }
+
+#[test]
+fn a_checkpoint_that_fails_leaves_no_anchor_behind() {
+    let (top, _) = backed_up();
+    let data = top.path().join("data");
+    shell(&top, "rm -f data/log.next; mkdir data/log.next");
+    for _ in 0..3 {
+        assert!(open(&data, IDENTITY).unwrap().0.commit(true, &[b"lost"]).is_err());
+    }
+    assert_eq!(crate::anchor::Anchor::labels(&data).count(), 1);
+    assert!(!was_copy(&data));
+}
