@@ -49,3 +49,17 @@ impl Tally {
         }
     }
 }
+
+#[test]
+fn a_tally_counts_whoever_owns_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let identity = crate::format::Identity { cluster: Default::default(), member: [1; 32] };
+    let locked = crate::Locked::take(folder.path()).unwrap();
+    let mut log = crate::Log::create(locked, identity, &[b"old"]).unwrap();
+    let old = crate::format::recover(&fs::read(folder.path().join("log")).unwrap()).unwrap();
+    assert!(!Tally::is_past(&old));
+    log.commit(false, &[b"new"]).unwrap();
+    // Only root can give a file away.
+    std::os::unix::fs::chown(path_of(&old.header), Some(1), None).ok();
+    assert!(Tally::is_past(&old));
+}
