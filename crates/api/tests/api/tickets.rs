@@ -151,13 +151,19 @@ async fn an_opening_keeps_an_earlier_processes_entry_that_landed_after_its_scan(
 #[tokio::test]
 async fn a_light_site_writes_nothing_for_an_opening_that_it_refuses() {
     let mut node = crate::reservations::beside_a_light_site(4).await;
-    let view = crate::snapshots::after(&node.genesis, [(4, "a copy's".into())]);
+    let mut view = crate::snapshots::after(&node.genesis, []);
     node.inbox.rejoined(view.round());
-    let opening = ask(node.address, "PUT /v1/slot?stamp=0.0&keep=true&timeout_ms=60000", b"");
+    let opening = async {
+        ask(node.address, "GET /v1/scan?slots=4&timeout_ms=60000", b"").await;
+        ask(node.address, "PUT /v1/slot?stamp=0.0&keep=true&timeout_ms=60000", b"").await
+    };
     let driver = async {
         loop {
             match node.inbox.recv().await.unwrap() {
-                Command::Choose { request, .. } => node.inbox.scanned(request, view.clone()),
+                Command::Choose { request, .. } => {
+                    node.inbox.scanned(request, view.clone());
+                    view = crate::snapshots::after(&view, [(4, "a copy's".into())]);
+                }
                 other => panic!("{other:?}"),
             }
         }
