@@ -82,7 +82,7 @@ impl Greeter {
 
     /// Whether a peer has met this key in another place.
     pub fn has_rival(&self) -> bool {
-        self.0.lock().twins.has_rival() | true
+        self.0.lock().twins.has_rival()
     }
 
     /// Fails if this process must give way to another.
