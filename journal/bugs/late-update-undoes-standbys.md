@@ -31,10 +31,12 @@ A first try went by how long values had waited in the core. A model tester showe
 A light site had neither sign, so it saw the same as after a plain start with no line, where the update must be saved.
 
 **Fix.** It notes each seq that it signs in `data/last-seq`, with no sync. If its first scan shows a value above that, it drops what waits, by the same code as a voter.
-As there, that holds only for a process that is over 3 s old, since a spare [waits so long](light-copies-lose-their-key.md) before it writes. At first it held at any age, and a model tester saw the first update fail after every return from a spare.
+That holds at any age if this very file was written in this boot. Any other note counts only after 3 s, or every new spare would fail its first updates. Sparing all young processes was tried, and a model tester had a running spare's update undone.
 
-**Tests.** `early_update_replaces_light_spares`, `a_site_waits_for_another_copy_unless_its_value_was_written_here`.
+**Tests.** `early_update_replaces_light_spares`, `only_a_note_that_must_be_whole_fails_the_updates_of_a_young_process`.
 
-**Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504.
+**Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504. After a return from a spare, so does any that comes before the first scan.
 
 **Left.** A light spare does not wait if the slot has never had a value. One that already runs can write unnoticed in the round after the first scan. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
+
+The commit "Try taking every voter's key to have been elsewhere" went by the disk alone. `.ci/checks/open -k unmet` then held. But its control, with the voter's `data/` deleted and no standby, lost the waiting update, which is saved today. Lost disks are far commoner.

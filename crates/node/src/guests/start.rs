@@ -48,6 +48,8 @@ impl Start {
         let is_alone = seq == 0 || self.noted.is_from_here && seq <= self.noted.seq;
         // Another copy may still run. It must have time to show itself, or both could sign one seq.
         self.ends_at = if is_alone { Time::ZERO } else { age + PROBATION };
+        // A value above a whole note is a spare's, and one that was running already does not wait.
+        let age = if self.noted.is_from_here { Time::MAX } else { age };
         arrival.overtaken(age).map(|values| self.drop_if(|it| values.contains(&it))).is_some()
     }
 
@@ -70,7 +72,19 @@ fn a_site_waits_for_another_copy_unless_its_value_was_written_here() {
             assert!(start.sift(Command::Update { request, value: "v".into() }).is_none());
         }
         assert!(start.sift(Command::Cancel { request: 1 }).is_some());
-        assert!(!start.handle_scan(shown, PROBATION));
-        assert_eq!((start.ends_at, start.updates.len()), (wait, 1));
+        assert_eq!(start.handle_scan(shown, PROBATION), shown > 10);
+        assert_eq!((start.ends_at, start.updates.len()), (wait, usize::from(shown <= 10)));
     }
+}
+
+#[test]
+fn only_a_note_that_must_be_whole_fails_the_updates_of_a_young_process() {
+    let fails = |is_from_here| {
+        [(10, 60), (12, 1), (12, 60)].map(|(shown, seconds)| {
+            let mut start = Start::new(Noted { seq: 10, is_from_here });
+            start.sift(Command::Update { request: 1, value: "v".into() });
+            start.handle_scan(shown, Time::from_secs(seconds)) && start.updates.is_empty()
+        })
+    };
+    assert_eq!([true, false].map(fails), [[false, true, true], [false, false, true]]);
 }
