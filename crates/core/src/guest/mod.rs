@@ -40,7 +40,7 @@ const UPDATES: usize = 1;
 const WATCHES: usize = 2;
 
 /// With no client, a guest polls this often, to keep its way through NAT open and to follow rosters.
-const IDLE_POLL_EVERY: Duration = Duration::from_secs(10);
+const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
 /// With no link either, no gateway can tell it of a change, so it polls sooner.
 const UNLINKED_POLL_EVERY: Duration = Duration::from_secs(5);
 /// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
