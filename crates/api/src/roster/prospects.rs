@@ -122,7 +122,7 @@ fn lack(
     if running < needed && is_pair {
         Some("a pair needs both its sites, and one is not running or cannot be reached. One that has \
              run `join` starts within 20 s from now: submit again then, or see its log".into())
-    } else if running < needed + usize::from(next.faults() > 0) {
+    } else if running < needed {
         Some(format!(
             "it takes {needed} of the members that stay, and {running} of them are running"
         ))

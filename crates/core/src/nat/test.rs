@@ -110,9 +110,7 @@ impl Test {
         {
             let dials = self.dialled_at.values().filter(|at| **at + JUST_DIALLED >= began_at);
             let lately = self.dialled_at.values().filter(|at| **at + GAP_IN_DOUBT * 2 >= cx.now);
-            let is_hidden = self.promises > cx.roster.faults()
-                && dials.count() * 2 < self.promises
-                && lately.count() < DIALLERS_ENOUGH;
+            let is_hidden = dials.count() * 2 < self.promises && lately.count() < DIALLERS_ENOUGH;
             if std::mem::replace(&mut self.is_hidden, is_hidden) != is_hidden {
                 self.count = 0;
             }
