@@ -20,3 +20,8 @@ Now both commands date the notes in `operator.signed` as changes come into force
 A third model tester stranded a light site in two more ways. Voters behind NAT counted as staying, though no guest can dial them, and a move never caused the wait.
 The commands now count only the voters that the node takes for public, and wait after the loss of any of those, by retirement, a new key or a move. `move_of_public_voter_spares_no_guest` tests both.
 So in a fleet with guests and at most f+1 public voters, each change that takes one of those away lasts 75 s.
+
+## A try at the guest, which lost
+
+Idle guests polled every 10 s, and the commands did not wait. `dead_gateway_strands_idle_guest` failed in three runs of three, as did a tester's `apply` that replaced all public voters in 8 s. Only four moves that took 28 s held.
+Any gap loses to a faster operator, and this one has six times the idle polls. It was undone.

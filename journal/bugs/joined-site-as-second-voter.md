@@ -14,3 +14,6 @@ it had rebooted since `join`, its `data/` was empty, its client port was taken, 
 **Tests.** `a_site_that_waits_becomes_the_second_voter`, `a_site_that_waits_and_could_not_vote_does_not_become_the_second_voter`, `a_site_with_the_file_of_a_larger_fleet_becomes_the_second_voter`.
 
 **Cost.** A waiting site may knock only every 20 s. `apply` waits for that, and a plain `submit` may need repeating. If that change is withdrawn, the site needs the resulting file.
+
+A third tester withdrew such a change, and added the site again. It still ran the withdrawn roster, but its key answered, so the fleet went down.
+The node now reads the partner's hello, whose history must agree with the new roster, and forgets a call at each change (`a_site_that_runs_a_withdrawn_roster_does_not_become_the_second_voter`).

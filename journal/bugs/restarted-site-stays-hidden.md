@@ -12,7 +12,7 @@
 
 **Cost.** One small message to each member after a start.
 
-**Left.** Two errors of the same count remain. Neither was attempted in code.
+**Left.** Two errors of the same count remain. Each has an expected failure in `crates/sim/tests/nat/neighbours.rs`.
 
-- Faulty testers that promise to dial, and do not, look just like a closed port. To need f+1 promises would leave a hidden site counted as public [wherever f or fewer are](captured-fleet.md), which errs on the worse side.
-- Sites on one private network count as public. Whether that is too hopeful depends on who can dial whom in the whole fleet, which no node knows. To count only the relays that a node can dial itself would give a margin of 0 at the one outsider of a sound fleet.
+- Faulty testers that promise to dial, and do not, look just like a closed port. To need f+1 promises would leave a hidden site counted as public [wherever f or fewer are](captured-fleet.md), which errs on the worse side. Built and run, that cured the expected failure, and failed 10 of the other 54 tests of NAT, such as `two_public_sites_carry_eleven_hidden_ones_and_the_margin_says_so`. It was undone.
+- Sites on one private network count as public. Counting only outsiders' dials was [built, and stalled fleets](one-path.md). Whether that is too hopeful depends on who can dial whom in the whole fleet, which no node knows. To count only the relays that a node can dial itself would give a margin of 0 at the one outsider of a sound fleet.

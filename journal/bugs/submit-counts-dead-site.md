@@ -14,3 +14,5 @@
 
 **What is left.** No check can see a later death. The new site and the dead one are then two faults where f is one, and the fleet serves again once either runs.
 Asking for a spare voter would forbid every move, new key and addition in a fleet of four. `death_after_submit_leaves_no_quorum` shows it.
+
+That was then built: the running voters that stay had to be one more than a quorum. In that script, four healthy sites then did not take a fifth in 120 s of tries. It was undone.

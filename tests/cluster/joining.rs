@@ -453,3 +453,22 @@ fn admitting_a_light_site_says_how_much_of_a_pool_it_gets() {
     let said = cluster.operate(&format!("roster admit --light node-{node}/public.key"));
     assert_says(said.unwrap(), "600 of 1000");
 }
+
+#[tokio::test]
+async fn a_site_that_runs_a_withdrawn_roster_does_not_become_the_second_voter() {
+    let mut cluster = named_cluster_of(1).await;
+    let new = cluster.visit();
+    let add = |cluster: &Cluster, host| {
+        let address = format!("--address={host}:{}", cluster.ports.peer(new));
+        cluster.operate(&format!("roster add --key=node-1/public.key {address}")).unwrap();
+    };
+    add(&cluster, "localhost");
+    cluster.copy("roster.toml", "node-1/roster.toml");
+    cluster.start(new);
+    cluster.process(0).logs("its key is not in this node's roster").await;
+    cluster.operate(&format!("roster withdraw --node={}", cluster.url(0))).unwrap();
+    add(&cluster, "127.0.0.1");
+    let submitted = cluster.operate(&format!("roster submit --node={}", cluster.url(0)));
+    assert_says(submitted.unwrap_err(), "a pair needs both");
+    cluster.update(0, "it still serves").await;
+}

@@ -9,7 +9,7 @@ use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
 use stillframe_core::message::Health;
 use stillframe_core::roster::{Challenge, Member};
-use stillframe_core::{NodeId, Time};
+use stillframe_core::{NodeId, Roster, Time};
 
 use super::{Handle, Inbox};
 use crate::clock::since_boot;
@@ -23,7 +23,7 @@ pub(crate) struct Word {
     pub health: Health,
 }
 
-type Probe = dyn Fn(Member) -> BoxFuture<'static, bool> + Send;
+type Probe = dyn Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + Send;
 
 #[derive(Clone, Default)]
 pub(super) struct Surveys(Arc<Mutex<State>>);
@@ -57,8 +57,11 @@ impl Inbox {
         self.newest.borrow().snapshot.round()
     }
 
-    /// `probe` says whether a site's key answers a call at its address.
-    pub fn set_probe(&self, probe: impl Fn(Member) -> BoxFuture<'static, bool> + Send + 'static) {
+    /// `probe` says whether a site's key answers a call at its address, with a history that agrees with any given roster's.
+    pub fn set_probe(
+        &self,
+        probe: impl Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + Send + 'static,
+    ) {
         self.surveys.state().probe = Some(Box::new(probe));
     }
 
@@ -89,8 +92,8 @@ impl Inbox {
 
 impl Handle {
     /// Whether the site's key answers a call at its address. It has no timeout of its own.
-    pub(crate) async fn reaches(&self, site: Member) -> bool {
-        let call = self.0.surveys.state().probe.as_ref().map(|probe| probe(site));
+    pub(crate) async fn reaches(&self, site: Member, roster: Option<Arc<Roster>>) -> bool {
+        let call = self.0.surveys.state().probe.as_ref().map(|probe| probe(site, roster));
         let Some(call) = call else { return false };
         call.await
     }

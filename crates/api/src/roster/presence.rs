@@ -86,13 +86,13 @@ fn places(roster: &Roster, slots: &Members) -> Vec<(NodeId, Member)> {
 /// The slots whose key answers a call at one of their `places`.
 async fn present(app: &App, places: &[(NodeId, Member)], deadline: Instant) -> Members {
     let calls =
-        places.iter().map(|(_, site)| timeout_at(deadline, app.handle.reaches(site.clone())));
+        places.iter().map(|(_, site)| timeout_at(deadline, app.handle.reaches(site.clone(), None)));
     let answers = join_all(Vec::from_iter(calls)).await;
     places.iter().zip(answers).filter(|(_, answer)| *answer == Ok(true)).map(|it| it.0.0).collect()
 }
 
 /// The other checks need time too.
-fn end_of_calls(deadline: Instant) -> Instant {
+pub(super) fn end_of_calls(deadline: Instant) -> Instant {
     let now = Instant::now();
     now + deadline.saturating_duration_since(now) / 2
 }
@@ -158,7 +158,9 @@ async fn is_any_called(app: &App, roster: &Roster, slots: &[NodeId], status: &St
         match slots[at] == status.slot {
             true => is_called_back(app, status).await,
             false => {
-                app.handle.reaches(roster.listing().members[usize::from(slots[at])].clone()).await
+                app.handle
+                    .reaches(roster.listing().members[usize::from(slots[at])].clone(), None)
+                    .await
             }
         }
     };

@@ -12,6 +12,7 @@ use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::presence::end_of_calls;
 use crate::app::App;
 use crate::clock::since_boot;
 use crate::failure::Failure;
@@ -32,7 +33,7 @@ pub(super) async fn await_quorum(
     let (began, asked_at) = (Instant::now(), since_boot());
     let (last_look_at, precedence) = (deadline.min(began + STATUS_LAG), app.handle.precedence());
     loop {
-        let has_partner = meets_partner(app, next, last_look_at).await;
+        let has_partner = meets_partner(app, next, end_of_calls(deadline)).await;
         let (status, snapshot) =
             (app.status().await?, app.handle.newest().borrow().snapshot.clone());
         // After a blackout a node votes some seconds before it is ready (R17).
@@ -91,8 +92,9 @@ async fn meets_partner(app: &App, next: &Arc<Roster>, deadline: Instant) -> bool
     let Some(slot) = partner.filter(|_| next.voters().len() == 2) else { return false };
     let member = &next.listing().members[usize::from(slot)];
     app.handle.invitation().make(member.keys.signing, next.clone());
-    app.handle.was_called_by(&member.keys.signing)
-        || timeout_at(deadline, app.handle.reaches(member.clone())).await == Ok(true)
+    app.handle.was_called_by(&member.keys.signing) && app.handle.is_call_current()
+        || timeout_at(deadline, app.handle.reaches(member.clone(), Some(next.clone()))).await
+            == Ok(true)
 }
 
 /// Why `next` could not serve, or could not after a restart of one site.
@@ -121,7 +123,8 @@ fn lack(
 
     if running < needed && is_pair {
         Some("a pair needs both its sites, and one is not running or cannot be reached. One that has \
-             run `join` starts within 20 s from now: submit again then, or see its log".into())
+             run `join` starts within 20 s from now: submit again then, or see its log. One that \
+             has a withdrawn roster needs this roster.toml, and a restart".into())
     } else if running < needed {
         Some(format!(
             "it takes {needed} of the members that stay, and {running} of them are running"

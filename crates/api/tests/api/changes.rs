@@ -90,9 +90,9 @@ async fn a_moved_site_passes_for_hidden_only_if_it_has_left_its_old_address() {
     let (third, mut node) = (second.follow(&[change]).unwrap(), Served::start(4).await);
     node.inbox.set_roster(second);
     node.inbox.set_hidden([2, 3].into_iter().collect());
-    node.inbox.set_probe(|site| Box::pin(async move { !site.address.starts_with("new") }));
+    node.inbox.set_probe(|site, _| Box::pin(async move { !site.address.starts_with("new") }));
     let refusal = node.refusal_of_last(&third, &[], LONG).await.unwrap();
     assert!(refusal.contains("slot 3 takes no call"), "{refusal}");
-    node.inbox.set_probe(|_| Box::pin(async { false }));
+    node.inbox.set_probe(|_, _| Box::pin(async { false }));
     assert_eq!(node.refusal_of_last(&third, &[], LONG).await, None);
 }
