@@ -190,6 +190,17 @@ async fn a_thousand_large_answers_at_once_all_reach_one_client() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_newcomer_does_not_wait_behind_a_crowd_from_another_address() {
+    assert_newcomer_is_prompt(2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "came first")]
+async fn known_issue_a_newcomer_waits_behind_a_crowd_from_its_own_address() {
+    assert_newcomer_is_prompt(1).await;
+}
+
+/// The crowd is at host 1.
+async fn assert_newcomer_is_prompt(host: u8) {
     use std::io::Write;
 
     use socket2::{Domain, Socket, Type};
@@ -203,7 +214,7 @@ async fn a_newcomer_does_not_wait_behind_a_crowd_from_another_address() {
             socket.connect(&node.address.into()).unwrap();
             socket
         };
-        let (mut crowd, mut newcomer) = (Vec::from_iter((0..CROWD).map(|_| dial(1))), dial(2));
+        let (mut crowd, mut newcomer) = (Vec::from_iter((0..CROWD).map(|_| dial(1))), dial(host));
         if is_admitted {
             assert_eq!(crate::fixture::ask(node.address, "GET /healthz", b"").await.0, 200);
         }
