@@ -17,9 +17,9 @@ FLOOD = """
 import socket, sys, time
 line = socket.socket(type=socket.SOCK_DGRAM)
 while True:
-    for size in [1200] * 20 + [300, 100, 20] * 4:
+    for size in 1200, 1200, 300, 100, 20, 20:
         line.sendto(bytes(size), (sys.argv[1], int(sys.argv[2])))
-    time.sleep(0.01)
+    time.sleep(0.001)
 """
 
 
