@@ -64,10 +64,6 @@ impl Departure {
     pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
-        let haste = std::env::var("HASTE").unwrap_or_default();
-        if haste == "late" && signs.has_joined && late_by > LOOK_EVERY / 2 {
-            return Some(Cause::Processor);
-        }
         if certified != self.newest.0 {
             // One round in all this time does not show that the rest can do without this node.
             let was_stalled =
@@ -115,9 +111,6 @@ impl Departure {
         let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
         let is_brisk = self.newest.1 == now && lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
         let is_busy = wait.idle < lasted * 7 / 8;
-        if haste == "behind" && signs.has_joined && is_busy {
-            return Some(Cause::Processor);
-        }
         // A link that is only a little too thin is slow to clog, and meanwhile brings ever older values.
         let cause = if is_busy { Some(Cause::Processor) } else { is_fed.then_some(Cause::Backlog) };
         cause.filter(|_| signs.has_joined && is_lasting && is_brisk)
