@@ -19,4 +19,4 @@ Model testers left these untried. Each was run once, on real processes unless it
 | A port scanner hides `cannot reach member` | Real, and [fixed](bugs/strangers-hide-a-dead-member.md) |
 | An idle guest takes a replaced operator's key | Held: it refused the old key 2 s after the change, since gateways now tell guests at once |
 | A borrowed pass has a writer's rank when connections are shed | A pass now [opens one request](bugs/pass-outlives-member.md), and a second use was refused. So a false site gets that rank for only a few connections |
-| A voter whose updates all end too late often says that it is ready | Real, and [fixed](bugs/ready-while-timing-out.md#work-that-always-ends-too-late) |
+| A voter whose updates all end too late often says that it is ready | Real, and [fixed](bugs/ready-while-timing-out.md#work-that-always-ends-too-late) where they take effect over 5 s apart |

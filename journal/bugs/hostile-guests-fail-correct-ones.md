@@ -20,7 +20,7 @@ Of a correct light site's and observer's calls, 11 of 25 timed out.
 Slow readers could hold all of the 32 MiB for answers. Among 40 real voters with views of 2.5 MiB, twelve such observers made scans of over 32 KiB time out.
 
 **Fix.** After each second of waiting for a link, the gateway reckons whether it needs over four more. Such links may hold 24 MiB, and one that turns out slow when that is full is closed. So the earlier ones finish, and 8 MiB stay free for quick links.
-That alone still failed a scan as the attack began, since the readers were found out only 8 MiB at a time. But answers share their values with the snapshot. So those of quick links now count only for the values that have since been replaced, and all are tried at once.
+That alone still failed a scan as the attack began, since the readers were found out only 8 MiB at a time. But answers share their values with the snapshot. So those of quick links now count only for the values that have since been replaced, and all are tried at once. The longest such scan then took 0.2 s.
 
 **Test.** `slow_readers_keep_no_quick_one_from_a_large_view_and_the_first_of_them_finish` fails without either part.
 
@@ -28,6 +28,7 @@ That alone still failed a scan as the attack began, since the readers were found
 
 **Still open.** Hostile guests that read quickly do just what busy correct ones do, so each gets an equal share of the 16 MB a second, and enough of them leave too little for any large scan.
 Sixty do so for a view of 2 MiB (`known_issue_greedy_guests_make_a_large_scan_time_out`).
+With 500 hostile observers and strangers, no call failed at a load average of 130 on 32 cores. At 270 to 340 about a third did, small ones too, both before and after the fix for slow readers. That was not traced.
 
 ## After an outage
 

@@ -23,5 +23,17 @@ A model ran `stillframe-sim measure --work 1 --lie mixed --lie-late` with a few 
 | 64 | 32 times | 5.0 | 0.4 | 4.2 |
 | 64 | 48 times | 5.5 | 0.3 | 5.2 |
 
-So the timeouts at starved machines can be shown (`known_issue_starved_members_time_out_among_liars`). Starvation causes them, and liars add up to a fifth. No fix was tried apart from those for starved machines.
+So the timeouts at starved machines can be shown (`known_issue_starved_members_time_out_among_liars`). Starvation causes them, and liars add up to a fifth.
 No member that had its processor fell behind, here or in the seeds of [the mutating liar](../mutating-liar.md), so the first sighting still has no cause and no test.
+
+## Leaving the rounds sooner
+
+A starved voter leaves the rounds only after 2 s behind. "Try having a starved voter leave the rounds sooner" has it go at once. These are the longest updates at the starved members, with that test's flags and one seed.
+
+| It leaves | Work takes 48 times as long | 96 times |
+|---|---|---|
+| As before | 5.0 s | None finished |
+| At the first busy look while behind | 2.5 s | None finished |
+| At the first look that is 125 ms late | 1.5 s | None finished |
+
+So haste moves the limit, and the test still fails. It was taken out. Either rule would also send away a voter that had merely been paused, and the fault tests were not run with them.

@@ -29,14 +29,15 @@ def case() -> Verdict:
     victim, address = correct[0], lines[0].address
     liar.kill()
     lines[0].limit(1000)
-    victim.host.drop(f"ip saddr {lines[3].address}")
+    rule = f"type filter hook input priority 0; ip saddr {lines[3].address} drop;"
+    victim.host.filter(f"table ip wall {{ chain arrived {{ {rule} }}; }}")
     victim.save(b"without the liar")
-    load = Load([victim])
+    load = Load(correct)
     if load.failures([victim], after=0, seconds=3):
         raise MissedRace("calls failed with no flood")
     program = sys.executable, "-c", FLOOD, address, victim.peer_port
     flood = None if CONTROL else spawn("flood", *liar.host.enter, *program)
-    failed = load.failures([victim], after=1, seconds=8)
+    failed = load.failures([victim], after=0, seconds=12)
     need(flood is None or flood.poll() is None, "the flood still runs")
     need_running(correct)
     return bool(failed), f"{len(failed)} calls failed at the flooded voter"

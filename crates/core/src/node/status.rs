@@ -97,7 +97,8 @@ impl Node {
         let (kernel, snapshot) = (&self.base.kernel, self.base.kernel.snapshot());
         let updates = (kernel.waiting_bytes().is_some(), snapshot.view.seq(self.base.cx.me));
         let views = (self.views.lag(&self.base) > 0, snapshot.round());
-        let is_able = is_in_touch && self.can_vote(now);
+        // A very slow disk hangs on and off, which must not begin the count anew.
+        let is_able = is_in_touch && kernel.saved_standing() == Standing::Voting;
         self.vitals.note_work(now, is_able, [updates, notices.scans, views]);
     }
 
