@@ -15,8 +15,9 @@ from harness.steps import CONTROL, MissedRace, Verdict, need, spawn
 
 FLOOD = """
 import socket, sys, time
-line = socket.socket(type=socket.SOCK_DGRAM)
 while True:
+    # On one machine, a single socket would wait for the link's queue.
+    line = socket.socket(type=socket.SOCK_DGRAM)
     for size in 1200, 1200, 300, 100, 20, 20:
         line.sendto(bytes(size), (sys.argv[1], int(sys.argv[2])))
     time.sleep(0.001)
