@@ -62,6 +62,7 @@ def test_the_known_issues_name_just_the_expected_failures() -> None:
     expected = {name for name, state in STATES.items() if state != "fixed"}
     for file in [
         *REPO.glob("crates/*/tests/**/*.rs"),
+        *REPO.glob("crates/*/src/**/*.rs"),
         *REPO.glob("tests/cluster/*.rs"),
     ]:
         for name in re.findall(
