@@ -35,7 +35,7 @@ const FURTHER_HUBS_COST: Duration = SPARE_POLL_EVERY.checked_div(2).expect("two 
 const SPARE_SAVED: Duration = Duration::from_secs(6);
 /// Asking the voters directly is charged this for each of them, so that a whole fleet may do it at once.
 const DIRECT_ASK_COSTS: Duration = Duration::from_millis(8);
-/// While polls stall for want of voters, it is charged this many times as much.
+/// While polls stall, it is charged this many times as much.
 const STALLED_COSTS: u32 = 16;
 /// In a larger fleet, a node that has just started asks hubs only once in this time for each voter.
 const PATIENT_FROM_VOTERS: usize = 100;
@@ -63,8 +63,6 @@ pub(super) struct Scanner {
     is_strained: bool,
     /// How long its polls have gone unserved, beyond what further hubs would need to mend that.
     stalled_for: Duration,
-    /// They stall, and no quorum has lately answered even different ones. So the cause is more than lost datagrams.
-    lacks_voters: bool,
     /// The snapshot's round, and when that was first seen.
     newest: (Round, Time),
     census_at: Time,
@@ -95,7 +93,6 @@ impl Scanner {
             strain: Strain::default(),
             is_strained: false,
             stalled_for: Duration::ZERO,
-            lacks_voters: false,
             newest: Default::default(),
             census_at: Time::ZERO,
             is_unsettled: false,
@@ -223,9 +220,6 @@ impl Scanner {
             // While rounds end briskly, a quorum has time to spare, and its answers were only lost.
             let since = since.fold(cx.now, Time::min).max(self.newest.1);
             self.stalled_for = cx.now.saturating_sub(since + patience);
-            let is_recent = |at: &&Time| cx.now < **at + HEDGE_AFTER_MAX * 2;
-            self.lacks_voters = !self.stalled_for.is_zero()
-                && notices.heard_at.iter().flatten().filter(is_recent).count() < cx.roster.quorum();
             if notices.is_fleet_starting {
                 return;
             }
@@ -485,7 +479,7 @@ impl Scanner {
 
     /// Is its own hub for the poll that serves the most scans, if the budget allows.
     fn ask_directly(&mut self, cx: &Context) {
-        let cost = direct_cost(cx) * if self.lacks_voters { STALLED_COSTS } else { 1 };
+        let cost = direct_cost(cx) * if self.stalled_for.is_zero() { 1 } else { STALLED_COSTS };
         if let Some(newest) = self.polls.iter().rfind(|poll| self.is_awaited(poll))
             && !cx.grid.is_flat()
             && self.direct.try_spend(cx.now, cost, Budget::SAVED)
