@@ -24,3 +24,21 @@ No call succeeded in the 12 s that were watched.
 | 100 voters on 1 Mbit/s, which stand for a fleet that is all cellular | 2 before the fix, and 6 in a draft of it |
 
 The first three finish hardly a round while the overload lasts. The simulator gives clients' threads a strict priority over the rounds, which a real kernel does not.
+
+## Recaps that had piled up
+
+Once the load had fallen, starved voters spent seconds on thousands of shares and seals, in answer to every recap that had queued. A node whose processor is full now answers a peer's recaps only once in the time that a quorum then takes, or a second at most.
+
+These are the seconds from the fall until no call fails, for seeds 0 to 3, with the flags of `surges.rs`.
+
+| Fleet | Overload | Before | After | Dropping three recaps of four at random (not kept) |
+|---|---|---|---|---|
+| The bare quorum of 62 | 15 s | 2, 4, 6, 4 | 1, 3, 5, 1 | 2, 4, 7, 1 |
+| | 30 s | 7, 12 or more, 10, 1 | 3, 9, 1, 1 | |
+| 40 at `--work 20` | 15 s | 5, 3, 3, 8 | 4, 3, 2, 5 | 2, 11, 12 or more, 8 |
+| | 30 s | 3, 5, 3, 12 or more | 3, 7, 4, 3 | |
+| 40 at five times the full rates | 15 s | 6, 6, 6, 6 | 6, 6, 6, 5 | 6, 6, 6, 6 |
+
+**Test.** `a_longer_overload_leaves_a_bare_quorum_no_longer_backlog`.
+
+**Cost.** A full node's lost answer is made up for up to a second later.
