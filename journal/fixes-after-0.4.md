@@ -33,7 +33,6 @@ Model testers read most of the changed tests, and what they found weaker was res
 ## Leads, from reading only
 
 - In a host list, `Err:502` may become a host and a port, and a heading of `# host,port` may turn ports into regions.
-- Liars' slow echoes may add 4 s to every way's patience in `nat/ways.rs`.
 - A second run of `apply` waits only for the last step's sites.
 - An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
 - A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.

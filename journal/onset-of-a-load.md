@@ -150,3 +150,20 @@ Three runs of `scripts/bench/crowded PROGRAM 600` on 6fa80557, built without lin
 | 1 | 1,309 of 27,178 operations failed | 2,101 of 150,882 failed | 0.62 / 2.1 | 37 s |
 | 2 | 0.73 / 3.6 | 15 / 12 | 0.57 / 2.7 | 37 s |
 | 3 | 0.53 / 2.8 | 14 / 12 | 0.62 / 2.1 | 38 s |
+
+## Calls that failed with no fault
+
+[Two runs of the fleet](fleet-runs-of-0.4.md) failed 31 and 804 calls as their loads began, first or only at a few machines. The simulator shows that pattern only when some machines are short of processor time.
+The runs are `measure --fleet --warm-up 0s --timeout 5s`, one seed each. The other machines' voters failed no call.
+
+| Further flags | At the starved machines |
+|---|---|
+| `--telemetry --start-speedup 8`, with 600 voters | There are none. No call fails, and the longest takes 1.0 s |
+| `-n 120 --telemetry --starved 10,30 --starved-by 4` | Under 1% of updates fail |
+| The same with `--starved-by 8` | Most calls fail |
+| `-n 120 --light 1880 --starved 10,30 --starved-by 4` | Most calls fail |
+
+In the last, the busiest driver waited for a core 97% of the time. That suggests the real runs' cause, and does not prove it.
+
+**An attempt.** A voter with a full processor [answered fewer questions](bugs/overload-outlasts-its-load.md#two-attempts-that-helped-and-are-not-in-the-product). The second row then failed no call.
+In the last, the median update took 3.5 s, but over a tenth still failed. It is not in the product.

@@ -22,3 +22,20 @@ and 0.9 to 2.0 s where the dead are hidden sites.
 **Limit.** With one in seven lost on each of two hops, one round of twelve took 6 s. From one in five, datagrams go [by TCP too](lossy-udp.md).
 
 **Another failed attempt.** At one in seven, 2 rounds of 24 took over 5 s. With the reminders' gap doubled after twelve in place of four, none did. But at one in six, 2 of 12 then did, where none had. That is no clear gain, so it was not kept. `known_issue_very_lossy_links_stall_a_bare_quorum` shows the bug.
+
+## The fix for overload made it far worse
+
+At one in seven, 0.4.0's twelve rounds of operations took 1.5 to 3.7 s. After [scanners began to hold back in a stall](overload-outlasts-its-load.md), 95 of 96 took over 5 s, and the median 12 s.
+Counts of messages showed that the fleet's rounds still ended. It was the polls that waited, since each needs all 27 answers.
+
+**Fix.** Polls count as stalled only while no round ends. Sixteen rounds of operations then took 2.2 to 4.1 s.
+
+**Test.** `links_that_lose_one_in_seven_leave_a_bare_quorum_its_polls`.
+
+| Failed attempt | Result |
+|---|---|
+| Reminders begin afresh whenever a share comes | A median of 12.1 s, against 12.4 |
+| Each is sent twice | 12.2 s |
+| They always name the cut | 12.1 s |
+| They carry the seals | 11.3 s |
+| With the fix, direct asks also stay cheap while a quorum has lately answered | 1.9 to 3.7 s, but a bare quorum needed 5.6 s on average to recover from an overload, against 4.5 |

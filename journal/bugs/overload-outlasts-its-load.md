@@ -25,9 +25,9 @@ No call succeeded in the 12 s that were watched.
 
 The first three finish hardly a round while the overload lasts. The simulator gives clients' threads a strict priority over the rounds, which a real kernel does not.
 
-## Recaps that had piled up
+## Two attempts that helped, and are not in the product
 
-Once the load had fallen, starved voters spent seconds on thousands of shares and seals, in answer to every recap that had queued. A node whose processor is full now answers a peer's recaps only once in the time that a quorum then takes, or a second at most.
+Once the load had fallen, starved voters spent seconds on thousands of shares and seals, in answer to every recap that had queued. In the first attempt, a node whose processor is full answered a peer's recaps only once in the time that a quorum then takes, or a second at most.
 
 These are the seconds from the fall until no call fails, for seeds 0 to 3, with the flags of `surges.rs`.
 
@@ -39,6 +39,23 @@ These are the seconds from the fall until no call fails, for seeds 0 to 3, with 
 | | 30 s | 3, 5, 3, 12 or more | 3, 7, 4, 3 | |
 | 40 at five times the full rates | 15 s | 6, 6, 6, 6 | 6, 6, 6, 5 | 6, 6, 6, 6 |
 
-**Test.** `a_longer_overload_leaves_a_bare_quorum_no_longer_backlog`.
+The second also gave such a node the small ration of answers to polls that one on a full link has. With both, and seeds 0 to 7 after 30 s, the bare quorum needed 11, 0, 0, 0, 3, 0, 2 and 1 s,
+and the fleet at `--work 20` needed 12 or more, 4, 5, 5, 2, 3, 4 and 4. The bare quorum had reached round 5 to 13 when the load fell, against 4 to 8 with the first attempt alone.
 
-**Cost.** A full node's lost answer is made up for up to a second later.
+So one seed in eight still misses 5 s. The pair was also run through only 105 of the 749 tests that it could affect, all of which passed, and so was taken out again.
+It is the commit "Have a full node answer fewer recaps and questions", and is the first thing to try next.
+
+`known_issue_a_heavy_overload_outlasts_its_load` shows the bug.
+
+## Cellular fleets are no worse than in 0.4.0
+
+The fleet on 1 Mbit/s above is no measure of recovery: with `--telemetry`, over a tenth of its updates never finish even under the light load alone. These compare 0.4.0 with 99da5453.
+
+| `stillframe-sim measure` | 0.4.0 | 99da5453 |
+|---|---|---|
+| `-n 600 --cellular 100% --telemetry --span 4s`, one seed: update p50 / longest, ms | 1,534 / 3,240 | 1,609 / 3,285 |
+| The same: scan p50 / longest | 421 / 825 | 421 / 1,136 |
+| `-n 100 --cellular 100%`, after 15 s of the full rates: seconds to recover, four seeds | 0 | 0 |
+| The same on 2 Mbit/s, with round trips of 160 ms and telemetry | 0 | 0 |
+
+Among 600 no call took 5 s, and the busiest link carried under a third of its rate. There is about one round a second, since each step takes a round trip of 200 ms.

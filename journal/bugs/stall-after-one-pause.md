@@ -9,3 +9,6 @@
 | A full UDP buffer loses cuts and shares during the pause | Not tried with real processes. The simulator's seeds mix pauses with loss, and now fail at 5 s |
 
 **Test.** `a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order`. It passed with no change, so it is a guard and shows no bug.
+
+**Later tries,** with real nodes on a busy machine. Each wrote 2 KB and scanned, with pauses of 0.5 s. Five times, 20 of 40 were stopped for 10 s. Of the 7,391 calls that began in the 12 s after those pauses, none failed, and none took over 0.8 s.
+No UDP buffer overflowed, so the third lead stays untried. With 4 of 13 stopped five times, [no call failed](lateness-makes-work.md) at the others meanwhile, nor anywhere afterwards.

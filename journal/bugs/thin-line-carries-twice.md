@@ -54,3 +54,5 @@ With no limit, a line that loses 60% of UDP, or a fifth of everything, failed no
 **Failed attempts.** Sparing a crowded path the copies of large messages too failed 3 of 114 at 6 KB, and 8 of 78 at 1.6 KB. With no copies at all, 10 of 78 failed there. Copies after six unanswered calls, whatever had been heard, failed 16 of 109 at 6 KB.
 
 **Left.** So the 2 to 15% that still fail are not the copies' doing. Tracers are a quarter of all messages on such a line, and polls nearly half.
+
+`shared_thin_line_fails_updates` shows what is left.
