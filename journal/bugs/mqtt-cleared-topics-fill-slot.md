@@ -11,3 +11,5 @@
 **Test.** `cleared_topics_make_room_for_new_ones`.
 
 **Cost.** In a full slot, a reader may find a cleared topic absent instead of empty.
+
+**A bug of this fix,** found by a model tester. After a power cut, a withdrawn offer came back from the broker's old file with no error, since a topic that the slot lacked took any payload. One that the diary has ever known as empty is now judged as if it were still there, cleared. The seeded model drops such topics at restarts.

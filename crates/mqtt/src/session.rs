@@ -171,7 +171,8 @@ impl Session {
         if self.memory.of(name).last_seen_ms(payload) < Some(at_ms) {
             // Notes are missing. Unless this message has replaced theirs, the broker may retain any.
             if !message.is_retained {
-                self.memory.note(name, Event::News, ANY, at_ms);
+                let before = if message.predates_marks { EMPTY } else { ANY };
+                self.memory.note(name, Event::News, before, at_ms);
             }
             self.memory.note(name, Event::News, payload, at_ms);
         }
@@ -446,7 +447,9 @@ impl Session {
     /// There is no verdict while it waits for the opening, or for the uptime.
     fn judge(&mut self, name: &str, payload: Fingerprint, may_be_missed: bool) -> Option<Verdict> {
         let (topic, retained) = (&self.topics[name], self.memory.of(name));
-        let verdict = match (topic.shown, retained.judge(payload, may_be_missed)) {
+        // A cleared topic may have left the slot to make room.
+        let shown = topic.shown.or(retained.last_seen_ms(EMPTY).map(|_| EMPTY));
+        let verdict = match (shown, retained.judge(payload, may_be_missed)) {
             (None, _) if payload == EMPTY => Verdict::Known,
             (None, _) => Verdict::News,
             (Some(shown), _) if shown == payload => Verdict::Known,
@@ -461,7 +464,7 @@ impl Session {
         if verdict == Verdict::News && !self.is_open && (is_repeat || payload == EMPTY) {
             return None;
         }
-        if verdict != Verdict::News || !is_repeat || topic.is_surveyed || topic.shown.is_none() {
+        if verdict != Verdict::News || !is_repeat || topic.is_surveyed || shown.is_none() {
             return Some(verdict);
         }
         // A device or a crash has brought an earlier payload back. A clock that has gone back cannot tell which.

@@ -32,7 +32,13 @@ pub(crate) fn encode_now(topics: &Topics, connected: bool) -> Vec<u8> {
 
 /// Any other program's value has no topics.
 pub(crate) fn decode(bytes: &[u8]) -> Topics {
-    serde_json::from_slice(bytes).map(|value: Value<Topics>| value.topics).unwrap_or_default()
+    let Ok(mut value) = serde_json::from_slice::<Value<Topics>>(bytes) else {
+        return Topics::new();
+    };
+    // Only 0.4.0 put no space after a value that was connected.
+    let predates_marks = value.connected && !bytes.ends_with(b" ");
+    value.topics.values_mut().for_each(|it| it.predates_marks = predates_marks);
+    value.topics
 }
 
 /// What a value takes besides its topics.
@@ -50,6 +56,8 @@ pub(crate) struct Message {
     base64: Option<String>,
     /// The broker retains the messages of its topic. A later run that finds none then knows that it was cleared.
     pub is_retained: bool,
+    /// It is from 0.4.0, which did not say that. So any retained message replaces it, as it did there.
+    pub predates_marks: bool,
 }
 
 /// The time of a message that `is_retained` comes after its payload. That takes no room in a full slot.

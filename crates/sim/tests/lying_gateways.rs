@@ -320,8 +320,8 @@ fn a_view_that_is_asked_for_after_it_was_given_up_gets_longer() {
 }
 
 #[test]
-fn no_view_gets_longer_while_another_scan_waits_behind_it() {
-    assert_eq!(ends_of_abandoned_views(true), [ms(7000), ms(20_100)]);
+fn a_view_gets_little_longer_while_another_scan_waits_behind_it() {
+    assert_eq!(ends_of_abandoned_views(true), [ms(7000), ms(23_000)]);
 }
 
 /// The first gateways lie: each sends a true view in under a second, with no tags, again and again. A correct one takes 4 s.

@@ -418,7 +418,7 @@ impl Guest {
     /// Stops a poll's view once no client has wanted its slots for a while. A client that asks again at once
     /// keeps it coming, so that a view which takes longer than one call is not begun again from nothing.
     /// Each further view gets eight times as long, so a client that pauses between its calls is served too.
-    /// But a client that waits for the next poll comes before one that may never return.
+    /// But that client may never return, so only a short pause may hold up one that waits for the next poll.
     fn give_up_poll(&mut self, now: Time) {
         let Some(job) = &mut self.jobs[SCANS] else { return };
         let both = self.kernel.chosen_by_scans().zip(self.kernel.chosen_by_watches());
@@ -429,8 +429,8 @@ impl Guest {
         job.unwanted_since = (!is_wanted).then(|| job.unwanted_since.unwrap_or(now));
         let since = job.unwanted_since.filter(|_| job.is_receiving());
         let is_in_the_way = self.kernel.has_scans() || self.kernel.has_watches();
-        let grace =
-            WAIT_MAX * if is_in_the_way { 1 } else { 8_u32.saturating_pow(self.given_up.1) };
+        let most = if is_in_the_way { 4 } else { u32::MAX };
+        let grace = WAIT_MAX * 8_u32.saturating_pow(self.given_up.1).min(most);
         if since.is_some_and(|since| self.is_due(now, since + grace))
             && let Some(job) = self.finish(now, SCANS, None)
         {

@@ -43,7 +43,9 @@ impl Truth {
     fn judge_rest(&mut self, world: &World, topic: &str) -> Result<(), Breach> {
         let (shown, held) = (world.shown(topic), world.retained.get(topic).map_or("", |it| it));
         let suspects = std::mem::replace(&mut self.suspects, [held.into()].into());
-        let is_calm = std::mem::replace(&mut self.is_calm, shown == held);
+        // The bridge cannot ask about a topic whose name has left the slot.
+        let is_right = shown == held && world.slot.contains_key(topic);
+        let is_calm = std::mem::replace(&mut self.is_calm, is_right);
         if shown == held || held.is_empty() && self.unretained.as_deref() == Some(shown) {
             return Ok(());
         }
@@ -85,6 +87,8 @@ fn run(seed: u64, mut world: World) -> Result<(), Breach> {
                     world.slot = slot;
                     world.doubts.extend(doubts);
                 }
+                // A full slot gives up its cleared topics.
+                world.slot.retain(|_, it| kind == 2 || !it.is_empty());
                 world.restart_bridge();
             }
             4 => world.flood(),

@@ -380,3 +380,17 @@ fn a_connection_that_brings_no_message_says_so_once() {
         assert_eq!(notes.count(), expected);
     }
 }
+
+#[test]
+fn a_value_from_before_the_marks_follows_the_broker_and_is_not_emptied() {
+    let saved = crate::value::decode(
+        br#"{"at_ms":9,"connected":true,"topics":{
+            "offer":{"at_ms":8,"text":"500 kW"},"mode":{"at_ms":8,"text":"idle"}}}"#,
+    );
+    let mut world = World { slot: saved.clone(), ..World::default() };
+    world.publish("offer", "0 kW", true);
+    world.restart_from(&saved);
+    world.open(saved);
+    world.settle();
+    assert_eq!((world.shown("offer"), world.shown("mode")), ("0 kW", "idle"));
+}
