@@ -394,3 +394,15 @@ fn a_value_from_before_the_marks_follows_the_broker_and_is_not_emptied() {
     world.settle();
     assert_eq!((world.shown("offer"), world.shown("mode")), ("0 kW", "idle"));
 }
+
+#[test]
+#[should_panic = "it stays"]
+fn known_issue_a_message_that_is_cleared_before_its_survey_stays() {
+    let mut world = World::connected();
+    world.publish("offer", "40 kW", true);
+    world.bridge_reads();
+    world.cut();
+    world.publish("offer", "", true);
+    world.settle();
+    assert_eq!(world.shown("offer"), "", "it stays");
+}
