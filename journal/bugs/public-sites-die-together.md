@@ -81,4 +81,7 @@ The longest real scan fell from 3.6–4.0 s to 2.6–2.7. No call failed in any 
 
 **Cost.** The runs took 7% more processor time. Their median update before the deaths took 450, 500 and 317 ms, against 284, 276 and 329. Three runs cannot show whether the fix causes that. Service with one public site left is as it was.
 
-Two later runs of that test, at a load average of over 300 on 32 cores, never had all sites ready. So they show nothing, and no further fix has been tried.
+Two later runs of that test, at a load average of over 300 on 32 cores, never had all sites ready. So they show nothing.
+
+**A failed attempt.** When four public members were silent together, the router gave them all up after half of its patience. In `relays_that_fall_silent_together_are_missed_well_within_the_timeout`,
+the mean longest wait fell only from 2.91 to 2.79 s. That would not save a full machine's calls, so it was not kept.
