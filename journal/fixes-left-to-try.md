@@ -7,17 +7,23 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 - No restart can bring back an update that no disk holds.
 - [Some words of an operator cannot be checked](bugs/words-that-nothing-can-check.md), nor [a thief's give-back](bugs/claims-rest-on-words.md).
 - [A proof of 0.2.0 names no roster](bugs/votes-bind-only-a-number.md), and [a repeat's receipt of 0.4.0 can look like a liar's](bugs/self-granted-receipt.md).
-- What is left of [restart-passes-over-a-site](bugs/restart-passes-over-a-site.md) and [late-update-undoes-standbys](bugs/late-update-undoes-standbys.md).
+- What is left of [restart-passes-over-a-site](bugs/restart-passes-over-a-site.md) and, but for one case below, of [late-update-undoes-standbys](bugs/late-update-undoes-standbys.md).
 - [A disk image cannot be told from the disk](bugs/earlier-roster-serves.md).
 
-## Fixes that the arguments overlook
+## Fixes that have not been built
 
 | Bug | A fix to try | Its cost |
 |---|---|---|
-| [A placeholder as a host](bugs/totals-row-becomes-members.md) | Require `HOST:PORT` for every plain word | |
 | [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. A mark in the slot was tried, and failed | A new format |
+| [An effect without its cause](bugs/restart-hides-known-loss.md) | A void, or another mark, in a slot whose update is known to be lost | A void erases the earlier value |
+| [A guest's mark](bugs/guest-takes-mark-back.md) | Ask a quorum for marks at each start | It misses a proof that only a liar has shown |
+| [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Keep each hand-over's view | It only narrows the bug |
+| [A light spare's slot that never had a value](bugs/late-update-undoes-standbys.md) | Wait there too | A slower first start |
+| [A false floor](bugs/false-floor.md) | Check a certificate | |
+| A watch at a node that is cut off | End it, and have the clients connect again | |
+| [An opening's late entry](bugs/opening-undoes-late-entry.md) | None is known, but only one has been argued against | |
 
-Checks for [too early a `--free-from`](bugs/slip-frees-sold-periods.md) and [an opening's late entry](bugs/opening-undoes-late-entry.md) have been built since, and leave less of each. The fixes for [a liar's old rating](bugs/claims-rest-on-words.md#binding-a-liars-list) and [a late bare update](bugs/late-update-undoes-newer.md#an-update-with-no-ticket) were tried, and failed.
+Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--free-from`](bugs/slip-frees-sold-periods.md) and [an opening's late entry](bugs/opening-undoes-late-entry.md) have been built since, and leave less of each. The fixes for [a liar's old rating](bugs/claims-rest-on-words.md#binding-a-liars-list) and [a late bare update](bugs/late-update-undoes-newer.md#an-update-with-no-ticket) were tried, and failed.
 
 ## Fixes for disks and liars that have been built
 
@@ -33,5 +39,3 @@ Checks for [too early a `--free-from`](bugs/slip-frees-sold-periods.md) and [an 
 | [A site that `begin` refused](bugs/restart-passes-over-a-site.md) | It signs its value again | Failed: it revives what was given up |
 | [A pause that no clock counts](bugs/forgotten-vote.md) | Poll before each acknowledgment | Failed: thin voters time out |
 | [A liar's own entries](bugs/liars-own-entries.md) | Check every signature, and count certified entries | Failed: scan p99 is four times as long, and correct sites are refused |
-
-Two ideas have not been built. A restart could make a slot void if it knows its update to be lost. A guest could ask a quorum for marks at each start.

@@ -32,15 +32,20 @@ def case() -> Verdict:
         held = voters[0].save(b"lost %d " % count * 100)["seq"]
     old = guest.view()
     guest.process.send_signal(signal.SIGSTOP)
-    stop(voters)
-    for site in voters:
-        shutil.rmtree(site.dir / "data")
-        must("cp", "-a", "backup", "data", cwd=site.dir)
-        must(PROGRAM, "trust-copy", "--dir", site.dir)
-    start(voters)
-    seq = 0
-    while seq < held + CONTROL:
-        seq = voters[0].save(b"kept %d " % seq * 100)["seq"]
+    # An update may skip the seq, so the voters are set back until one has it.
+    for _ in range(6):
+        stop(voters)
+        for site in voters:
+            shutil.rmtree(site.dir / "data")
+            must("cp", "-a", "backup", "data", cwd=site.dir)
+            must(PROGRAM, "trust-copy", "--dir", site.dir)
+        start(voters)
+        seq = 0
+        while seq < held + CONTROL:
+            seq = voters[0].save(b"kept %d " % seq * 100)["seq"]
+        if seq == held or CONTROL:
+            break
+    need(seq == held or CONTROL, "the voters use the seq again")
     for count in range(60):
         voters[1].save(b"%d" % count)
     new = voters[0].view()
