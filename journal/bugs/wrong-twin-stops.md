@@ -17,4 +17,4 @@ Beside 0.4.0, both can still exit if the original needs longer than that for its
 A second took any time with no fresh view for an absence. A model tester showed that a copy then took the slot of a healthy original, after the fleet had lacked a quorum.
 
 That left out a voter that was cut off. A model tester restarted its standby, which thus forgot that it had signed, and both exited in 12 tries of 12.
-Now a process that hears no peer at all counts as absent too (`restarted_standby_stops_with_original`). So after all its peers were down, a copy that writes at once can still take its place.
+Now a process that misses a quorum of its peers, or all, counts as absent too (`restarted_standby_stops_with_original`). A first try needed all, and another tester cut off two sites together. So after that many peers were down, a copy that writes at once can still take its place.

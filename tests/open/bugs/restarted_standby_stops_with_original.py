@@ -1,6 +1,6 @@
 """Of two processes with one key, one goes on.
 
-Steps: a voter loses its line. Its standby saves a value, and is restarted. The line returns before the standby's next write.
+Steps: two voters of seven are cut off together. The standby of one saves a value, and is restarted. The cut heals before the standby's next write.
 Got: the standby gives way to the older process, which stops at the standby's entry.
 Control: the standby is not restarted.
 """
@@ -12,13 +12,17 @@ from harness.network import MIDDLE, Line
 from harness.steps import CONTROL, Verdict, reach, within
 
 CUT = """table ip cut {
-    chain through { type filter hook forward priority 0; iifname "line3" drop; oifname "line3" drop; }
+    chain through {
+        type filter hook forward priority 0
+        iifname { "line2", "line3" } oifname != { "line2", "line3" } drop
+        oifname { "line2", "line3" } iifname != { "line2", "line3" } drop
+    }
 }"""
 
 
 def case() -> Verdict:
-    lines = [Line(it) for it in range(5)]
-    original, standby = start(on_lines(lines[:4]))[3], Site(4, lines[4].host)
+    lines = [Line(it) for it in range(8)]
+    original, standby = start(on_lines(lines[:7]))[3], Site(7, lines[7].host)
     original.save(b"before")
     shutil.copytree(original.dir, standby.dir, ignore=shutil.ignore_patterns("data"))
     MIDDLE.filter(CUT)

@@ -91,7 +91,8 @@ impl<'a, P: Machine> Bulk<'a, P> {
             Order::ReportVersions(unheard) => {
                 let other_versions = transport.other_versions(&unheard);
                 delivery.with(|driver| {
-                    if unheard.len() + 1 == driver.config.roster.peers().len() {
+                    let roster = &driver.config.roster;
+                    if unheard.len() >= roster.quorum().min(roster.peers().len() - 1) {
                         driver.greeter.note_cut_off();
                     }
                     driver.reporter.set_other_versions(other_versions.len());

@@ -75,7 +75,7 @@ impl Greeter {
         self.0.lock().twins.note_fresh(ago);
     }
 
-    /// It hears none of its peers.
+    /// A quorum of its peers are unheard, or all.
     pub fn note_cut_off(&self) {
         self.0.lock().twins.note_cut_off();
     }

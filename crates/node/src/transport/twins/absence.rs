@@ -25,7 +25,7 @@ impl Absence {
         self.ran_at = Some(now);
     }
 
-    /// It hears no peer. A stale view alone is no absence, since then no standby can write either.
+    /// Those that it does not hear could serve without it. A stale view alone is no absence, since then no standby can write either.
     pub fn note_cut_off(&mut self, now: Time) {
         // Before its first fresh view, no entry can stop it.
         self.woke_at = self.ran_at.and(Some(now));
