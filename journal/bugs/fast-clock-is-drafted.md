@@ -9,7 +9,7 @@ That rule also forbids it to ask the voters itself, and allows one hub for each 
 
 **Fix.** It only leaves half a second between its asks, and only while its link is full.
 
-**Tests.** `drafted_voters_with_racing_clocks_finish_their_operations`, and four of the seeds in `the_seeds_that_found_stalls_pass`.
+**Tests.** `drafted_voters_with_racing_clocks_finish_their_operations`, and five of the seeds in `the_seeds_that_found_stalls_pass`.
 
 **Failed attempts.** With no draft for grown round trips the seeds pass, but a link that is really thin stalls the fleet for good. Answering all questions while drafted cured one seed of four, and answering its own as a hub cured none.
 

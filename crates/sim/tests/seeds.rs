@@ -222,7 +222,7 @@ fn the_seeds_that_found_stalls_pass() {
     of(&[114_621, 117_409]).for_each(|plan| _ = passes(&Plan { lies: None, ..plan }));
     of(&[2256, 21584, 69574, 686_513]).for_each(|plan| _ = passes(&plan));
     of(&[88629, 521_393, 563_998, 585_325]).for_each(|plan| _ = passes(&plan));
-    of(&[12344, 25025, 32537, 34373, 34829, 45062]).for_each(|plan| _ = passes(&plan));
+    of(&[12344, 25025, 25397, 32537, 34373, 34829, 45062]).for_each(|plan| _ = passes(&plan));
     of(&[15357]).for_each(|plan| {
         assert!(passes(&Plan { lies: "hide".parse().ok(), ..plan }).world.told.count() > 0);
     });
