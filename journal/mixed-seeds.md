@@ -54,3 +54,13 @@ Each ran on the code of its hour, and later changes to the core give the seeds o
 | `--changes` | 0 to 4,999 | 0.47 | None |
 | `--rivals` | 0 to 6,499 | 0.28 | None |
 | `--mixed` | 0 to 1,249 | 1.25 | [Five are late](bugs/late-mixed-seeds.md) |
+| Plain | 35,000 to 50,999 | | 45062 as `absent`, and 48689 as those seven |
+| `--mixed`, on a draft of those fixes | 0 to 999 | | 271, 622, 673, 735 and 918 were late |
+| `--guests`, on that draft | 4,000 to 5,999 | | None |
+| `--changes`, on later drafts | 4,000 to 4,999, and 9,000 to 9,999 | | None |
+| `--rivals`, on a later draft | 9,000 to 9,999 | | None |
+| Plain, on that draft | 51,000 to 53,999 | | None |
+| Plain, with all the fixes | 54,000 to 60,999 | | None |
+| `--mixed`, with all the fixes | 0 to 999 | | None |
+
+Every seed that is named in this table passes with all the fixes. No one commit has had 100,000 plain seeds, or 10,000 of any other kind.
