@@ -10,7 +10,7 @@ Model testers left these untried. Another ran them on real processes, but for th
 | `roster admit --light` gives each key a pool's whole rating, and does not say so | Real. The plan now says so (`admitting_a_light_site_says_how_much_of_a_pool_it_gets`). The rating stays, since a pool's default is for every site |
 | A heading of `# host,port` turns ports into regions | Refused already. With no heading at all it was real, and is now refused. `ports_under_no_heading_become_no_regions` |
 | `Err:502` in a host list becomes a host and a port | Refused already. `err:502` and `Fehler:502` pass, but no spreadsheet is known to write those |
-| An accent that is composed in one row and decomposed in another makes two regions | Real, and fixed for regions. `an_accent_makes_one_region_however_it_is_encoded`. Names are kept as they are given |
+| An accent that is composed in one row and decomposed in another makes two regions | Real, and open. It costs only speed. Normalizing a list's regions was undone: a model tester showed that the same bytes then differed from those of `--region`, or of an older roster |
 | A joining site reads `node.toml` only once it has been added | Real, and fixed: it checks the file before it waits. `a_site_with_bad_settings_does_not_begin_to_wait` |
 | `roster salvage` at an observer says that it holds no view | Real. A guest keeps no salvage, and now says to ask a voter. Its `scan --proof` will do for a restart |
 | A site that has waited 14 minutes misses the 20 s for joining, if f voters are down | Held: all started within 10 s |

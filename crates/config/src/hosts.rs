@@ -355,8 +355,6 @@ fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<
         "the region {region:?} is not UTF-8: save the list as \"CSV UTF-8\""
     );
     let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
-    // An accent can be a character of its own, and still look the same.
-    let region = icu_normalizer::ComposingNormalizer::new_nfc().normalize(&region).into_owned();
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
     Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels })
 }
