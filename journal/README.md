@@ -99,6 +99,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [beside-etcd-and-simplex](beside-etcd-and-simplex.md) | Every run of the three systems in turn |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |
 | [fixes-left-to-try](fixes-left-to-try.md) | Which losses and wrong answers no fix can cure, and what is left to try for the rest |
+| [counting-durations](counting-durations.md) | How the durations in the core and the node are counted |
 | [mixed-seeds](mixed-seeds.md) | Seeds that see a voter stay out |
 | [fixes-after-0.4](fixes-after-0.4.md) | What the fixes after 0.4.0 cost, and what has yet to be checked |
 | [figures-before-0.4](figures-before-0.4.md) | The figures of 0.2.0, 0.3.0 and a draft of 0.4.0 |

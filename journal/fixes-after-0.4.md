@@ -21,18 +21,18 @@ Three more pairs compared 0.4.0 with e08769b3, and every run passed. Scan p50 wa
 
 Model testers read most of the changed tests, and what they found weaker was restored. They have not read these:
 
-- The retry of a claim in the model of twins, since it was narrowed.
-- `test_no_wrong_clock_frees_a_sale_or_stops_a_site`, which now waits for a dropped period to be saved. It had failed once on a busy machine, with nothing oversold.
-- `test_a_program_may_exit_in_the_middle_of_a_watch`, which now ignores asyncio's reports of slow steps.
-- `dead_public_sites_stall_updates`, which now judges the first 5 s too, and the fake driver in `crates/api/tests/api/changes.rs`.
+- The simulator's check of absent voters, in `crates/sim/src/progress.rs`. Seeds 12344 and 45062 pass because it changed, and not the product. A voter that liars outrun must now stay in the rounds, and vote within 5 s of their death.
+- The MQTT model's check for needless errors, in `session/seeds.rs`, which was narrowed while it was written. Beyond CI's seeds it finds 3 such errors in 12,000, the first at seed 2960.
+- `a_full_line_still_gets_copies_of_what_it_never_carries` and `guest_stalls_after_a_set_back`, since they were restored.
+
+These are still weaker than in 0.3.0: seed 0 of an impatient owner in `slow_links.rs`, a hub's 125 voters, and the audit's counting of thin voters among the f. `small_updates_wait_after_full_far_links` and `dead_public_sites_stall_updates` pass whether or not they show their bug.
 
 ## Fixes that have no test of their own
 
-- The shorter wait for a deaf sponsor.
+- `trust-copy` as root reads the service's notes.
+- A node whose disk hangs stays unready while its updates end late.
 
 ## Leads, from reading only
 
-- In a host list, `Err:502` may become a host and a port, and a heading of `# host,port` may turn ports into regions.
-- A second run of `apply` waits only for the last step's sites.
 - An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
 - A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.

@@ -3,7 +3,8 @@
 There is one file for each bug that was found after 0.2.0, listed here by its cause. Each describes the code of its time. Those that are still open are among [the known issues](../../docs/limits.md#known-issues).
 
 [cost-of-the-fixes](../cost-of-the-fixes.md) has what the fixes in 0.3.0 cost together. Suspicions that were followed up are in [leads-disks-and-rosters](../leads-disks-and-rosters.md),
-[leads-clients](../leads-clients.md), [leads-liars](../leads-liars.md) and [leads-networks](../leads-networks.md).
+[leads-clients](../leads-clients.md), [leads-liars](../leads-liars.md), [leads-networks](../leads-networks.md),
+[leads-lost-data](../leads-lost-data.md), [leads-selling](../leads-selling.md), [leads-connectors](../leads-connectors.md), [leads-guests-and-guards](../leads-guests-and-guards.md), [leads-stress](../leads-stress.md), [leads-thin-voters](../leads-thin-voters.md) and [leads-upkeep](../leads-upkeep.md).
 
 ## A disk or a process had forgotten its past, and was believed
 
@@ -52,23 +53,23 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
 | [comma-cell-loses-row](comma-cell-loses-row.md) | `apply --retire` still retired a listed site |
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
-| [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalls the upgrade (open) |
+| [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalled the upgrade |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [exfat-ignores-anchors-date](exfat-ignores-anchors-date.md) | On exFAT, a copy passed for its log if it was made within the same second |
 | [failed-checkpoint-makes-copy](failed-checkpoint-makes-copy.md) | One error in a checkpoint made an intact log count as a copy |
 | [false-floor](false-floor.md) | A false round shuts clients out of that node |
 | [false-signature-outlives-true-one](false-signature-outlives-true-one.md) | A liar's false signature outlived the true one, and a round stayed open |
-| [fast-clock-is-drafted](fast-clock-is-drafted.md) | A voter with a very fast clock finishes nothing in a bare quorum (open) |
+| [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
-| [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answers no scan after its voters are set back (open) |
+| [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answered no scan after its voters were set back |
 | [hasty-repeat-ends-patient-call](hasty-repeat-ends-patient-call.md) | A repeat with a short timeout ended a patient call as `contested` |
 | [hidden-site-ignores-file](hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
 | [hostile-guests-fail-correct-ones](hostile-guests-fail-correct-ones.md) | Hostile guests made a correct guest's calls fail |
 | [joined-site-as-second-voter](joined-site-as-second-voter.md) | A site that had run `join` could not become the second voter |
 | [last-sites-wait-after-a-blackout](last-sites-wait-after-a-blackout.md) | The last sites' updates timed out after a blackout |
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
-| [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds are late after the healing (open) |
+| [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
 | [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
 | [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
 | [many-moves-block-moves](many-moves-block-moves.md) | After 500 changes of sites, no site could move |
@@ -89,6 +90,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-restart-ignores-returning-payload](mqtt-restart-ignores-returning-payload.md) | After a restart, the bridge ignored an alarm that had come again |
 | [mqtt-restart-takes-old-message](mqtt-restart-takes-old-message.md) | A restart of the bridge set a topic back |
 | [mqtt-retained-again](mqtt-retained-again.md) | A message that is retained again in an outage is not followed |
+| [mqtt-upgrade-keeps-old-message](mqtt-upgrade-keeps-old-message.md) | After an upgrade, the bridge ignored a message that had changed meanwhile |
 | [needed-thin-voter-is-flooded](needed-thin-voter-is-flooded.md) | A quorum that needed a very thin link flooded it |
 | [new-key-frees-listed-grants](new-key-frees-listed-grants.md) | A new key freed what the last one had sold |
 | [old-fleet-serves-beside-restart](old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
@@ -96,11 +98,12 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
-| [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token (open) |
+| [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
 | [restart-passes-over-a-site](restart-passes-over-a-site.md) | A site that `begin` had refused followed the restart, and dropped its update |
 | [restarted-node-never-musters](restarted-node-never-musters.md) | A restarted node never mustered |
+| [restarted-thin-voter-stays-in](restarted-thin-voter-stays-in.md) | A voter that restarted on a thin link never served |
 | [rival-cuts-lose-their-turns](rival-cuts-lose-their-turns.md) | Voters took rival cuts in different orders, and a bare quorum met on none |
 | [rivals-leapfrog](rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [search-waits-among-the-dead](search-waits-among-the-dead.md) | A member that was cut off as many died was not found for minutes |
@@ -175,6 +178,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [given-back-claim-returns](given-back-claim-returns.md) | A claim that was given back was granted again |
 | [late-update-undoes-newer](late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
 | [late-update-undoes-standbys](late-update-undoes-standbys.md) | A late request undid a standby's update |
+| [light-copies-lose-their-key](light-copies-lose-their-key.md) | A light site's copy started beside it, and the key was marked for good |
 | [light-site-started-twice](light-site-started-twice.md) | A light site that was started twice lost its key |
 | [merged-while-given-back](merged-while-given-back.md) | A give-back got 404, and had freed its claim |
 | [mqtt-deaf-while-opening](mqtt-deaf-while-opening.md) | A restarted bridge did not listen while it opened the slot |
@@ -216,12 +220,16 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
+| [lost-polls-look-like-overload](lost-polls-look-like-overload.md) | Lost polls were taken for an overloaded quorum |
 | [mqtt-cleared-or-lost](mqtt-cleared-or-lost.md) | The bridge misjudged a broker that retained nothing any more |
 | [mqtt-cleared-while-off-stays](mqtt-cleared-while-off-stays.md) | A message that was cleared while the bridge restarted stayed |
+| [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
+| [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
@@ -251,6 +259,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [call-begins-from-an-old-view](call-begins-from-an-old-view.md) | A reservation began from an old view or roster |
 | [clock-stops-in-suspend](clock-stops-in-suspend.md) | R17's clock stopped while a machine was suspended |
 | [dead-connection-kept](dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
+| [far-light-site-cannot-reserve](far-light-site-cannot-reserve.md) | A far light site that also published could not reserve in 5 s |
+| [far-public-site-blocks-changes](far-public-site-blocks-changes.md) | A far public site refused to retire a dead one |
+| [far-site-never-connects](far-site-never-connects.md) | A site whose round trips took over 2.2 s never connected |
 | [forgotten-connection](forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
 | [gateway-teaches-guest-to-wait](gateway-teaches-guest-to-wait.md) | A lying gateway doubled a guest's wait with each scan |
 | [hand-over-waits-outlast-an-outage](hand-over-waits-outlast-an-outage.md) | After an outage, a late node sat out long waits for the hand-over, and one liar could have several |
@@ -259,8 +270,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-owner-misses-rounds](large-owner-misses-rounds.md) | An owner of large values missed many rounds |
 | [large-salvage-times-out](large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [late-echoes-slow-every-search](late-echoes-slow-every-search.md) | Liars' late echoes slowed the search for every other member |
 | [late-watch-returns-old-view](late-watch-returns-old-view.md) | A Rust watch that was read late returned an old view |
 | [light-site-keeps-old-gap](light-site-keeps-old-gap.md) | A light site went on refusing by a gap that had been cut |
+| [mqtt-cut-ignores-alarm](mqtt-cut-ignores-alarm.md) | An old restart of the broker made the bridge ignore an alarm |
 | [mqtt-exits-before-clock-is-set](mqtt-exits-before-clock-is-set.md) | The bridge exited if it started before the clock was set |
 | [opening-never-ends-at-slow-site](opening-never-ends-at-slow-site.md) | No program could open a slow light site's slot |
 | [owner-waits-ever-longer](owner-waits-ever-longer.md) | An owner's wait was fed by its own earlier waits |
@@ -272,6 +285,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [slow-rivals-are-all-refused](slow-rivals-are-all-refused.md) | Rivals were told `limit` when nothing was granted |
 | [slow-rounds-stretch-later-waits](slow-rounds-stretch-later-waits.md) | Pauses stretched every wait of a round, and only a finished round undid that |
 | [slower-mode-never-ends](slower-mode-never-ends.md) | A distant voter never voted again after a passing fault |
+| [sponsor-gives-up-on-entry](sponsor-gives-up-on-entry.md) | A sponsor gave up on a thin voter's entry too soon |
 | [staggered-boot-stalls](staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
 | [thin-voter-returns-too-soon](thin-voter-returns-too-soon.md) | Thin voters kept returning to rounds that they could not follow |
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
@@ -295,10 +309,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [abandoned-scans-jam-guest](abandoned-scans-jam-guest.md) | Abandoned scans jammed a thin guest again |
+| [agent-raises-at-full-list](agent-raises-at-full-list.md) | The example agent raised an error at a full list |
 | [claims-outgrow-their-room](claims-outgrow-their-room.md) | Claims outgrew their room, and aborted the node |
 | [crowd-resets-writer](crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
+| [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
+| [failed-starts-leave-anchors](failed-starts-leave-anchors.md) | Each start on a full disk left one more file |
 | [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
 | [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
 | [flood-delays-newcomers](flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
@@ -312,8 +330,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-salvage-is-reset](large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-scan-jams-thin-guest](large-scan-jams-thin-guest.md) | A large scan jammed a guest's thin line |
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
+| [long-history-fills-memory](long-history-fills-memory.md) | A long history of ratings filled a voter's memory |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
 | [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones (open) |
+| [mqtt-cleared-topics-fill-slot](mqtt-cleared-topics-fill-slot.md) | Cleared topics filled the slot |
 | [mqtt-surveys-starve](mqtt-surveys-starve.md) | Busy topics kept later names from their survey |
 | [newest-update-times-out-in-queue](newest-update-times-out-in-queue.md) | The newest updates timed out in the Rust client's queue |
 | [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
@@ -328,11 +348,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [retired-key-drains-gateway](retired-key-drains-gateway.md) | A retired guest's key drew megabytes from a voter |
 | [retirements-slow-reservations](retirements-slow-reservations.md) | Each reservation cost the slots times the retirements |
 | [send-queues-pass-memory-limit](send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
+| [shard-outgrows-a-message](shard-outgrows-a-message.md) | A shard could be longer than any message |
 | [since-forgets-view-just-sent](since-forgets-view-just-sent.md) | A node forgot a view that it had just sent |
 | [spans-fill-claims](spans-fill-claims.md) | Dropped periods filled a site's room for good |
 | [sponsor-starves-light-sites](sponsor-starves-light-sites.md) | One lying voter starved every light site |
+| [stale-views-starve-a-scan](stale-views-starve-a-scan.md) | A gateway that repeated a stale view starved a large scan |
 | [stocked-seals-split-ballots](stocked-seals-split-ballots.md) | A liar with a stock of seals held a round open for 100 round trips |
 | [stranger-shuts-guests-out](stranger-shuts-guests-out.md) | A stranger shut every guest out |
+| [stranger-takes-visitors-turn](stranger-takes-visitors-turn.md) | A stranger could keep a node from hearing a visitor's news |
 | [unfinished-messages-fill-memory](unfinished-messages-fill-memory.md) | Guests' unfinished messages filled a voter's memory |
 | [unpolled-call-blocks-client](unpolled-call-blocks-client.md) | A Rust call that was not polled blocked its client |
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
@@ -347,6 +370,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [guest-ignores-later-addresses](guest-ignores-later-addresses.md) | A guest ignored the later addresses in its file |
 | [guest-needs-dns-for-next-voter](guest-needs-dns-for-next-voter.md) | A guest needed DNS to find its next voter |
 | [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
@@ -366,6 +390,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [owner-left-out](owner-left-out.md) | Liars that cut first in every round left an owner out for up to 3n rounds |
 | [public-sites-die-together](public-sites-die-together.md) | Public sites that died together were waited for one by one |
 | [silent-liars-hold-up-a-hand-over](silent-liars-hold-up-a-hand-over.md) | Each liar that offered a hand-over and stayed silent cost a late node a second |
+| [submit-at-leaving-site](submit-at-leaving-site.md) | `submit` never learnt that a change was in force |
 | [version-leaves-relay-behind](version-leaves-relay-behind.md) | A new wire version left the only public site behind |
 | [withheld-certificates](withheld-certificates.md) | A scanner from which its whole region keeps certificates is slower by over half |
 
@@ -385,6 +410,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [one-site-moves-alerts](one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
 | [pass-outlives-member](pass-outlives-member.md) | The operator's pass let a retired site read |
 | [pilot-reveals-tracer](pilot-reveals-tracer.md) | A pilot gave away its tracer's number |
+| [salvage-misleads-a-restart](salvage-misleads-a-restart.md) | A liar's salvage could mislead a restart in two ways |
 | [self-granted-receipt](self-granted-receipt.md) | A liar's receipt for any amount verified |
 | [sitting-relay](sitting-relay.md) | A lying relay passed probes and sat on the real messages, and was never left |
 | [thiefs-claims-stop-the-new-key](thiefs-claims-stop-the-new-key.md) | A thief's claims kept the new key from reserving |
@@ -396,14 +422,18 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
 | [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
+| [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that is cut off looks quiet |
 | [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
 | [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
+| [demoted-voter-is-called-retired](demoted-voter-is-called-retired.md) | A demoted voter said that its key was retired |
 | [guests-move-alerts](guests-move-alerts.md) | Guests silenced alerts, or raised a false one |
 | [hung-disk-not-shown](hung-disk-not-shown.md) | A hung disk stayed in the margin |
 | [light-site-ready-while-updates-fail](light-site-ready-while-updates-fail.md) | A light site was ready while all its updates failed |
+| [margin-counts-a-liar-as-relay](margin-counts-a-liar-as-relay.md) | The margin counted a proven liar as a relay |
 | [margin-counts-the-dead](margin-counts-the-dead.md) | The margin counted dead members after a start or a pause |
 | [margin-counts-the-laggard](margin-counts-the-laggard.md) | The margin counted a site that could not keep up, and status showed old waits |
-| [margin-misses-closed-ports](margin-misses-closed-ports.md) | The margin misses ports that have closed (open) |
+| [margin-misses-closed-ports](margin-misses-closed-ports.md) | The margin missed ports that had closed |
+| [mqtt-forbidden-filter](mqtt-forbidden-filter.md) | The bridge said nothing when its filter was forbidden |
 | [no-alert-in-blackout](no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [overview-says-never-written](overview-says-never-written.md) | The overview said that written slots never were |
@@ -416,7 +446,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [restarted-site-stays-hidden](restarted-site-stays-hidden.md) | A site that restarted with its port open was taken for hidden for a minute |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
 | [slow-syncs-raise-no-alert](slow-syncs-raise-no-alert.md) | Syncs of 0.8 s raised no alert |
-| [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log (open) |
+| [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log |
 | [submit-counts-dead-site](submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
 | [submit-counts-deaf-voter](submit-counts-deaf-voter.md) | `submit` counted a voter that heard nothing |
 
@@ -429,18 +459,21 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [dead-addresses-pass-for-public](dead-addresses-pass-for-public.md) | `apply` swapped a fleet for sites that nobody could dial |
 | [dotted-placeholder](dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [empty-file-is-staged](empty-file-is-staged.md) | An empty file was staged as the next release |
+| [evidence-out-of-order](evidence-out-of-order.md) | `verify` refused a true proof whose evidence was out of order |
 | [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
 | [host-list-still-loses-rows](host-list-still-loses-rows.md) | Ditto marks and other errors still lost rows of a host list |
 | [large-period-cannot-be-used](large-period-cannot-be-used.md) | A large period was granted, but was of no use in a receipt or a command |
 | [lines-exit-status](lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [lost-output-passes-for-success](lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
 | [moves-to-dead-addresses](moves-to-dead-addresses.md) | `apply` moved every site to a dead port |
+| [mqtt-blank-line-in-password](mqtt-blank-line-in-password.md) | A blank last line spoiled the broker's password |
 | [mqtt-certificate-advice](mqtt-certificate-advice.md) | The bridge's advice on certificates misled |
 | [mqtt-signs-thiefs-topics](mqtt-signs-thiefs-topics.md) | After a new key, the bridge signed a thief's topics |
 | [old-file-called-forged](old-file-called-forged.md) | A genuine old roster file was called forged |
 | [page-search-opens-wrong-site](page-search-opens-wrong-site.md) | The page's search opened the wrong site |
 | [real-hosts-refused](real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [salvage-ignores-unknown-keys](salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
+| [slip-frees-sold-periods](slip-frees-sold-periods.md) | A slip in `--free-from` freed periods that were sold |
 | [stage-passes-exposed-api](stage-passes-exposed-api.md) | `upgrade stage` passed settings with which the node then refused to start |
 | [stranger-passes-for-second-site](stranger-passes-for-second-site.md) | Any listener passed for the second site of a pair |
 | [totals-row-becomes-members](totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
@@ -488,6 +521,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
-| [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among liars (open) |
+| [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [bare-quorum-with-starved-voters](bare-quorum-with-starved-voters.md) | A bare quorum of 600 with starved voters stalled for 4.5 s (mostly fixed) |
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |

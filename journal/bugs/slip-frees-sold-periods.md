@@ -8,8 +8,10 @@
 
 **Fix.** `submit` and `apply` first scan, with a proof. They refuse a word on a disaster that frees a listed sale. They refuse any word that is far below the last sales of over a third of the sites, leaving out the keys that it concerns. If only those have sold, their lowest period counts. A first version took the median, and a model tester got a slip past it with sites that had long stopped selling. `submit --trust-free-from` overrules both, since those claims may be false.
 
-**Tests.** `test_a_slip_in_the_first_free_period_is_refused`, `test_a_disaster_frees_nothing_that_it_may_have_lost`.
+That version also only warned if its scan failed, so a short loss of the quorum let any slip through. It now refuses. The flag still lets a stolen key be replaced then.
+
+**Tests.** `test_a_first_free_period_that_no_scan_has_checked_is_not_submitted`, `test_a_slip_in_the_first_free_period_is_refused`, `test_a_disaster_frees_nothing_that_it_may_have_lost`.
 
 **Cost.** One scan for each such change. A true `--free-from 0`, as for a site that has never sold, needs a present period or the flag.
 
-**Left.** A word on a key, a rating or a limit that is only a little too early. Other sites have usually sold tomorrow when one is retired, so a refusal there would meet most true words, and operators would learn to overrule it. If the scan fails, the command warns and goes on, so that nothing keeps a stolen key in force.
+**Left.** A word on a key, a rating or a limit that is only a little too early. Other sites have usually sold tomorrow when one is retired, so a refusal there would meet most true words, and operators would learn to overrule it.

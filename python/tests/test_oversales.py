@@ -164,6 +164,22 @@ def test_a_slip_in_the_first_free_period_is_refused(
     market.change(0, *change.split(), f"--free-from={NOW + 1}")
 
 
+def test_a_first_free_period_that_no_scan_has_checked_is_not_submitted(
+    market: Cluster, sites: Sites
+) -> None:
+    assert sites[0].reserve("line", NOW, 1)
+    roster = [market.program, "roster"]
+    raised = ["pool", "line", "--limit=2000", "--free-from=0"]
+    subprocess.run([*roster, *raised], cwd=market.folder, check=True)
+    with market.paused(2, 3):
+        submit = [*roster, "submit", f"--node={market.urls[0]}"]
+        done = subprocess.run(submit, cwd=market.folder, capture_output=True, check=False)
+    assert done.returncode == 1
+    assert b"was not submitted" in done.stderr
+    market.through(0, "withdraw")
+    assert sites[0].free("line", NOW).limit == LINE_KW
+
+
 def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: Sites) -> None:
     sites[1].update("telemetry")
     assert sites[1].reserve("line", NOW + 1, 500)

@@ -1,7 +1,7 @@
 //! Compares the periods that a change frees of doubt with what the fleet has sold.
 
 use anyhow::{Result, bail};
-use stillframe_cli::{Saved, note};
+use stillframe_cli::Saved;
 use stillframe_client::Client;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
@@ -27,11 +27,12 @@ pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
         Ok(Some(saved)) => saved,
         // The change is in force already.
         Ok(None) => return Ok(()),
-        // A stolen key must be replaced even then, and the node says why if it cannot take the change.
-        Err(error) => {
-            note!("warning: --free-from was not compared with the fleet's sales: {error:#}");
-            return Ok(());
-        }
+        Err(error) => bail!(
+            "roster {} was not submitted, for --free-from could not be compared with the fleet's \
+             sales. Try again, or if you are sure of it, run `stillframe roster submit \
+             --trust-free-from`. The scan failed: {error:#}",
+            next.number()
+        ),
     };
     let Some(seen) = Seen::of(current.into(), &saved.snapshot, None) else { return Ok(()) };
     for pool in next.pools().all() {
