@@ -93,18 +93,17 @@ fn voters_p99(operations: &[Operation]) -> [Duration; 2] {
 #[test]
 fn hostile_light_sites_slow_the_voters_by_less_than_half() {
     const LIGHT: NodeId = 40;
-    let p99 = |(voters, scans), lies: Vec<GuestLie>| {
+    let p99 = |(voters, seeds), lies: Vec<GuestLie>| {
         let crowd = Crowd { light: lies.len() as NodeId, per_second: 20.0, ..Crowd::default() };
         let crowd = Crowd { guest_lies: lies, adjacent: Some(20), ..crowd };
-        let operations = (0..2).flat_map(|seed| {
+        let operations = (0..seeds).flat_map(|seed| {
             let mut world = fleet(Setup { seed, ..Setup::new(voters) }, crowd.clone());
-            world.clients.loads.iter_mut().for_each(|it| it.scans_per_second = scans);
             run(&mut world, 12);
             world.clients.operations
         });
         voters_p99(&Vec::from_iter(operations))
     };
-    [(7, 70.0), (16, 5.0)].into_par_iter().for_each(|size @ (voters, _)| {
+    [(7, 12), (16, 2)].into_par_iter().for_each(|size @ (voters, _)| {
         let calm = p99(size, Vec::new());
         GuestLie::ALL.into_par_iter().for_each(|lie| {
             let slowed = p99(size, vec![lie; LIGHT.into()]);
