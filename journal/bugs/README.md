@@ -52,6 +52,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [claims-rest-on-words](claims-rest-on-words.md) | Three wrong counts that no view can tell from right ones |
 | [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
 | [comma-cell-loses-row](comma-cell-loses-row.md) | `apply --retire` still retired a listed site |
+| [crash-in-checkpoint-outdates-copy](crash-in-checkpoint-outdates-copy.md) | `trust-copy` refused the newest copy after a crash in a checkpoint |
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
 | [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalled the upgrade |
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |

@@ -10,6 +10,8 @@
 
 That version also only warned if its scan failed, so a short loss of the quorum let any slip through. It now refuses. The flag still lets a stolen key be replaced then.
 
+A grant looks undecided until its site's next entry, and the check passed over all undecided claims. CI showed that. Those from before the disaster now count as sales.
+
 **Tests.** `test_a_first_free_period_that_no_scan_has_checked_is_not_submitted`, `test_a_slip_in_the_first_free_period_is_refused`, `test_a_disaster_frees_nothing_that_it_may_have_lost`.
 
 **Cost.** One scan for each such change. A true `--free-from 0`, as for a site that has never sold, needs a present period or the flag.

@@ -3,6 +3,7 @@
 use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::members::Members;
+use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::{Cause, Pool};
 
 use crate::claims::{Book, Claims, Page};
@@ -23,13 +24,13 @@ pub struct Objection {
 /// have hidden, or of a limit. Only one that lies long before the fleet's sales is taken for a slip.
 pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
     let pool = seen.roster.pools().all().get(usize::from(next.number))?;
-    // Each cause, with the periods that are freed of it.
+    // Each doubt, with the periods that are freed of it.
     let words = Vec::from_iter(next.doubts.iter().enumerate().filter_map(|(at, doubt)| {
         let was = pool.doubts.get(at).and_then(|it| it.free_from).unwrap_or(Period::MAX);
-        Some((&doubt.cause, doubt.free_from?..was)).filter(|(_, freed)| !freed.is_empty())
+        Some((doubt, doubt.free_from?..was)).filter(|(_, freed)| !freed.is_empty())
     }));
-    let suspects = Members::from_iter(words.iter().filter_map(|(cause, _)| match cause {
-        Cause::Key(slot) => Some(*slot),
+    let suspects = Members::from_iter(words.iter().filter_map(|(doubt, _)| match doubt.cause {
+        Cause::Key(slot) => Some(slot),
         _ => None,
     }));
     let book = |slot| Some((slot, seen.claims(slot)?.0.get(&pool.number)?));
@@ -41,10 +42,10 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
     let pages =
         books.iter().flat_map(|(slot, book)| book.pages.iter().map(|it| (it.period, *slot)));
     let usual = lasts.get((2 * lasts.len()).saturating_sub(1) / 3).copied().or(pages.min());
-    words.into_iter().find_map(|(cause, freed)| {
-        let concerned = books.iter().filter(|_| *cause == Cause::Disaster);
+    words.into_iter().find_map(|(doubt, freed)| {
+        let concerned = books.iter().filter(|_| doubt.cause == Cause::Disaster);
         let sales = concerned.flat_map(|(slot, book)| {
-            book.pages.iter().filter(|it| has_sale(it)).map(|it| (it.period, *slot))
+            book.pages.iter().filter(|it| has_sale(it, doubt.roster)).map(|it| (it.period, *slot))
         });
         let disproof = sales.filter(|(period, _)| freed.contains(period)).max();
         let (sold, slot) = disproof.or(usual.filter(|(last, _)| !is_near(freed.start, *last)))?;
@@ -52,9 +53,11 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
     })
 }
 
-/// A site lists a bid even in a period that is in doubt, until it has refused it.
-fn has_sale(page: &Page) -> bool {
-    page.summed > 0 || page.claims.iter().any(|it| it.since().is_none())
+/// A grant looks undecided until its site's next entry. But a bid that was made under the roster of the
+/// `disaster`, or a later one, is listed only until the site has refused it.
+fn has_sale(page: &Page, disaster: u32) -> bool {
+    let is_earlier = |since| number_at(since) < disaster;
+    page.summed > 0 || page.claims.iter().any(|it| it.counts() && it.since().is_none_or(is_earlier))
 }
 
 /// The last period of `pool` that the slot with this `body` shows to have been on sale.

@@ -208,17 +208,22 @@ impl Locked {
         self.write_next(header, records, is_copy).inspect_err(|_| _ = fs::remove_file(anchor))
     }
 
-    fn write_next(&mut self, header: Header, records: &[&[u8]], is_copy: bool) -> io::Result<Tail> {
+    pub(crate) fn write_next(
+        &mut self,
+        header: Header,
+        records: &[&[u8]],
+        is_copy: bool,
+    ) -> io::Result<Tail> {
+        let (next, mut options) = (self.path.join(NEXT), OpenOptions::new());
+        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
+        // The spare names the anchor before that exists, or a crash would leave what looks like a later run.
+        let mut tail = Tail::begin(file, header)?;
         let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
         if !is_copy {
             self.receipt.create()?;
         }
         // A power cut must not leave the new log without its anchor or a receipt.
         self.handle.sync_all()?;
-        let (next, mut options) = (self.path.join(NEXT), OpenOptions::new());
-        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
-        let mut tail = Tail::new(file, header)?;
-        tail.put(&tail.header.encode(), 0)?;
         tail.commit(&[&[&borsh::to_vec(&anchor)?[..]], records].concat())?;
         tail.written += anchor.map_or(0, |_| Anchor::WEAR_BYTES) + Milestones::WEAR_BYTES;
         Ok(tail)

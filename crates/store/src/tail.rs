@@ -34,6 +34,16 @@ impl Tail {
         Ok(Self { disk, header, memory, filled: 0, offset: 0, end: 0, size, written: 0 })
     }
 
+    /// Begins a log, and writes its header at once. The first commit writes that again, with the records.
+    pub fn begin(file: File, header: Header) -> io::Result<Self> {
+        let mut tail = Self::new(file, header)?;
+        tail.put(&header.encode(), 0)?;
+        let length = tail.filled.next_multiple_of(tail.disk.unit_bytes);
+        tail.disk.write(&aligned(&mut tail.memory)[..length], 0)?;
+        tail.written += length as u64;
+        Ok(tail)
+    }
+
     /// Carries on after `found`, and writes to no block of the part that is `confirmed`.
     pub fn resume(path: &Path, found: &Recovered, confirmed: Confirmed) -> io::Result<Self> {
         let file = OpenOptions::new().write(true).open(path)?;

@@ -157,6 +157,19 @@ fn the_newest_copy_is_not_outdated_by_an_older_one_beneath_it_or_by_a_crash_in_a
 }
 
 #[test]
+fn nor_by_a_crash_just_after_a_checkpoint_has_made_its_anchor() {
+    let (top, _) = backed_up();
+    let data = top.path().join("data");
+    let header =
+        crate::format::Header { identity: IDENTITY, salt: stillframe_config::keys::random() };
+    // The checkpoint gets no further than an anchor that is there already.
+    crate::anchor::Anchor::create(&data, &header).unwrap();
+    assert!(Locked::take(&data).unwrap().write_next(header, &[b"lost"], false).is_err());
+    shell(&top, "cp -r data copy");
+    assert!(!is_outdated(&top, "copy"));
+}
+
+#[test]
 fn a_copy_is_not_outdated_by_the_first_log_of_its_new_folder() {
     let (top, _) = backed_up();
     Log::create(Locked::take(&top.path().join("new")).unwrap(), IDENTITY, &[b"born"]).unwrap();
