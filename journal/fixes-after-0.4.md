@@ -24,6 +24,7 @@ Model testers read most of the changed tests, and what they found weaker was res
 - The simulator's check of absent voters, in `crates/sim/src/progress.rs`. Seeds 12344 and 45062 pass because it changed, and not the product. A voter that liars outrun must now stay in the rounds, and vote within 5 s of their death.
 - The MQTT model's check for needless errors, in `session/seeds.rs`, which was narrowed while it was written. Beyond CI's seeds it finds 3 such errors in 12,000, the first at seed 2960.
 - `a_full_line_still_gets_copies_of_what_it_never_carries` and `guest_stalls_after_a_set_back`, since they were restored.
+- `a_failing_history_is_kept_though_no_one_asked`, which [now drives one node](bugs/stale-scans-under-another-promise.md).
 
 These are still weaker than in 0.3.0: seed 0 of an impatient owner in `slow_links.rs`, a hub's 125 voters, and the audit's counting of thin voters among the f. `small_updates_wait_after_full_far_links` and `dead_public_sites_stall_updates` pass whether or not they show their bug.
 

@@ -99,6 +99,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
+| [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call drops periods from a list that 0.4.0 filled (open) |
 | [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
@@ -517,6 +518,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [hub-tests-weakened](hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
 | [new-key-lacks-token-files](new-key-lacks-token-files.md) | The steps for a new key left out the token and TLS files |
 | [seed-that-did-not-end](seed-that-did-not-end.md) | Seed 20772 seemed not to end |
+| [stale-scans-under-another-promise](stale-scans-under-another-promise.md) | A test expected stale scans under one promise, and got them under another |
 
 ## The cause is not known
 
