@@ -6,6 +6,7 @@ Control: only one gets an update.
 """
 
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.fleet import Site, on_lines, start
@@ -22,6 +23,8 @@ def case() -> Verdict:
     for copy, gateway in zip(far, near, strict=True):
         copy.host.drop(f"ip daddr {gateway.address}")
     start([*sites, new])
+    # A new copy writes nothing for so long.
+    time.sleep(3)
     delay([*near, *far], 100)
     with ThreadPoolExecutor() as threads:
         threads.submit(old.update, b"old")

@@ -16,6 +16,7 @@ def put(site: Site, text: str) -> int:
 def early_update(
     is_light: bool,
     peers_restart: bool = False,
+    has_written: bool = True,
     update: Callable[[Site, str], int] = put,
 ) -> Verdict:
     """Site 3 gets an update before it has ever caught up, and its standby then saves another."""
@@ -23,8 +24,9 @@ def early_update(
     sites = on_lines(lines[:3], light=lines[3:]) if is_light else on_lines(lines)
     original, standby = sites[3], Site(4, spare.host)
     start(sites)
-    original.save(b"before")
-    update(original, "before")
+    if has_written:
+        original.save(b"before")
+        update(original, "before")
     original.kill()
     shutil.copytree(original.dir, standby.dir)
     original.host.drop("ip daddr != 127.0.0.1")

@@ -43,8 +43,9 @@ impl Arrival {
 
     /// The updates to drop, if a standby may have written in the life of a process of that `age`. The
     /// server may hold more. A standby waits before it writes, so none can have passed a young process.
-    pub fn overtaken(self, age: Time) -> Option<BTreeSet<RequestId>> {
-        (age > PROBATION && self.shown_seq > self.stored_seq).then_some(self.values)
+    pub fn overtaken(&mut self, age: Time) -> Option<BTreeSet<RequestId>> {
+        (age > PROBATION && self.shown_seq > self.stored_seq)
+            .then(|| std::mem::take(&mut self.values))
     }
 }
 

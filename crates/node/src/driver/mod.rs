@@ -210,7 +210,7 @@ impl<P: Machine> Driver<P> {
 
     fn rejoin(&mut self, now: Time, round: Round) {
         let arrival = self.arrival.take().filter(|_| self.greeter.has_rival());
-        if let Some(overtaken) = arrival.and_then(|it| it.overtaken(now)) {
+        if let Some(overtaken) = arrival.and_then(|mut it| it.overtaken(now)) {
             self.requests.inbox.displaced(round);
             overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
         }

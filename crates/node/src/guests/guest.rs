@@ -162,7 +162,7 @@ impl Driver {
             while let Some(output) = self.core.poll_output() {
                 self.carry_out(output)?;
             }
-            let start_at = self.start.as_ref().map_or(Time::MAX, |it| it.ends_at);
+            let start_at = self.start.as_ref().map_or(Time::MAX, Start::deadline);
             let deadline = self.core.deadline().min(status_at).min(start_at);
             tokio::select! {
                 command = self.inbox.recv() => match command {
@@ -181,17 +181,17 @@ impl Driver {
         }
     }
 
-    /// R19: drops what has waited for the first scan, if that shows a spare's value.
+    /// R19: drops the values that wait when a view shows a spare's, and gives the core the rest in time.
     fn arrive(&mut self) {
-        let now = self.clock.now();
-        if let Some((start, (round, seq))) = self.start.as_mut().zip(self.core.scanned_seq())
-            && start.handle_scan(seq, now)
+        let (now, Some(start)) = (self.clock.now(), &mut self.start) else { return };
+        if let Some((round, seq)) = self.core.scanned_seq()
+            && let Some(overtaken) = start.handle_scan(seq, now)
         {
+            overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));
             self.inbox.displaced(round);
         }
-        if let Some(start) = self.start.take_if(|it| it.ends_at <= now) {
-            start.updates.into_iter().for_each(|update| self.take(update));
-        }
+        start.release(now).into_iter().for_each(|update| self.pass_on(update));
+        self.start.take_if(|it| it.is_over());
     }
 
     fn take(&mut self, command: Command) {
@@ -199,7 +199,10 @@ impl Driver {
             Some(start) => start.sift(command),
             None => Some(command),
         };
-        let Some(command) = command else { return };
+        command.into_iter().for_each(|it| self.pass_on(it));
+    }
+
+    fn pass_on(&mut self, command: Command) {
         if let Command::Update { request, .. }
         | Command::Scan { request }
         | Command::Choose { request, purpose: Purpose::Scan, .. } = command
@@ -262,6 +265,7 @@ impl Driver {
                     && let Errand::Publish(tagged) = &ask.errand
                 {
                     note.set(tagged.entry.seq);
+                    self.start.iter_mut().for_each(|it| it.note_signed(tagged.entry.seq));
                 }
                 self.make_mischief(&message);
                 if !self.links.get(&link).is_some_and(|it| it.send(message)) {
