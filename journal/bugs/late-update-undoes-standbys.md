@@ -37,6 +37,19 @@ That holds at any age if this very file was written in this boot. Any other note
 
 **Cost.** A write of 40 bytes for each entry. After a power cut, or from a folder that is new or read-only, an update that has waited for a first scan which took over 3 s can fail with 504. After a return from a spare, so does any that comes before the first scan.
 
-**Left.** A light spare does not wait if the slot has never had a value. One that already runs can write unnoticed in the round after the first scan. Also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
+## An empty slot, and a spare that was running
+
+**Found by** reading, and then shown on real processes. A spare did not wait if the slot had never had a value, so it could pass a young original. One that was running signs on its last view, and so below the original's floor, where R2 takes the entry for a predecessor's.
+
+**Fix.** A site with no note of this boot waits at an empty slot too. It compares every view with its note until one shows its own value, and cancels updates that the core already has.
+
+**Tests.** `early_update_replaces_first_value`, `waiting_update_replaces_running_spares`, `a_value_that_lands_after_the_first_scan_overtakes_updates_unless_this_folder_signed_it`.
+
+**Cost.** A new light site's first call waits up to 3 s. A spare's first update gets 504 if the original saved one more value after the spare's first scan.
+
+## Left
+
+A spare that already runs can write while the site's entry is on its way, which nothing can call back. It can also write before the first scan of a site that has just rebooted, which sees what every new spare sees.
+There is also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
 
 The commit "Try taking every voter's key to have been elsewhere" went by the disk alone. `.ci/checks/open -k unmet` then held. But its control, with the voter's `data/` deleted and no standby, lost the waiting update, which is saved today. Lost disks are far commoner.

@@ -275,8 +275,10 @@ def test_nor_does_a_bridge_that_runs_on_through_the_change_of_key(one_of_four: S
 @pytest.mark.parametrize("site", [1], indirect=True)
 def test_it_listens_while_its_opening_waits_for_a_light_sites_gap(site: Site) -> None:
     site.cluster.change(0, "limit", "1", "--gap-ms=60000")
-    with site.cluster.client(1) as light, pytest.raises(StillframeError):
-        _ = [light.update("uses up the writes that were saved", timeout=3) for _ in range(100)]
+    with site.cluster.client(1) as light:
+        light.update("waits, as a new site's first does")
+        with pytest.raises(StillframeError):
+            _ = [light.update("uses up the writes that were saved", timeout=3) for _ in range(100)]
     with site.cluster.client(0) as voter:
         before = voter.scan().slots[1].seq
         site.start(BROKER, BRIDGE)
