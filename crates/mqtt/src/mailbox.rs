@@ -7,6 +7,8 @@ use stillframe_cli::note;
 use stillframe_client::wire::VALUE_BYTES_MAX;
 use tokio::sync::Notify;
 
+use crate::memory::hash;
+use crate::session::TOPICS_MAX;
 use crate::value::{Message, Topics, size};
 
 /// Far more than a slot holds, so that small messages still get in among many large ones.
@@ -28,11 +30,24 @@ struct State {
     waiting_bytes: usize,
     marks: BTreeMap<String, bool>,
     /// Topics whose last message was left out. Each is reported once, until one of its own is saved.
-    /// The session follows only so many, which bounds this.
-    reported: BTreeSet<String>,
+    reported: Named,
     /// Topics whose retained message has been reported on this connection.
-    doubted: BTreeSet<String>,
+    doubted: Named,
     has_too_many_topics: bool,
+}
+
+/// The hashes of topics that an error has named.
+#[derive(Default)]
+struct Named(BTreeSet<u64>);
+
+impl Named {
+    /// Says whether the topic is new. Names can come and go without end, so a full set begins again.
+    fn insert(&mut self, topic: &str) -> bool {
+        if self.0.len() > TOPICS_MAX {
+            self.0.clear();
+        }
+        self.0.insert(hash(topic.as_bytes()))
+    }
 }
 
 impl Mailbox {
@@ -41,7 +56,7 @@ impl Mailbox {
     }
 
     pub fn set_connected(&self, is_connected: bool) {
-        self.state().doubted.clear();
+        self.state().doubted.0.clear();
         if std::mem::replace(&mut self.state().is_connected, is_connected) != is_connected {
             self.news.notify_one();
         }
@@ -91,7 +106,7 @@ impl Mailbox {
 
     /// `refusal` is the node's, if its limit is below the usual one.
     pub fn report_left_out(&self, topic: &str, bytes: usize, refusal: Option<&str>) {
-        if self.state().reported.insert(topic.into()) {
+        if self.state().reported.insert(topic) {
             let usual = format!("a slot holds {VALUE_BYTES_MAX} bytes for all topics together");
             note!(
                 "error: a message of {topic:?}, which takes {bytes} bytes, makes the value too large: \
@@ -102,7 +117,7 @@ impl Mailbox {
     }
 
     pub fn report_doubt(&self, topic: &str) {
-        if self.state().doubted.insert(topic.into()) {
+        if self.state().doubted.insert(topic) {
             note!(
                 "error: the broker retains an earlier message of {topic:?} than the last that came, \
                  or none. The slot keeps the last, which is wrong if the topic has changed unseen."
@@ -129,12 +144,12 @@ impl Mailbox {
         if !std::mem::replace(&mut self.state().has_too_many_topics, true) {
             note!(
                 "error: the filters match far more topics than a slot holds, so {topic:?} and every \
-                 further new topic are left out. Narrow --topic."
+                 further new topic are left out until others are cleared. Narrow --topic."
             );
         }
     }
 
     pub fn forget_report(&self, topic: &str) {
-        self.state().reported.remove(topic);
+        self.state().reported.0.remove(&hash(topic.as_bytes()));
     }
 }

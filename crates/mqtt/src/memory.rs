@@ -8,10 +8,14 @@ use std::sync::LazyLock;
 
 use serde::Serialize;
 
-use crate::retained::{ANY, Fingerprint, Retained};
+use crate::retained::{ANY, EMPTY, Fingerprint, Retained};
 
 /// Beyond so many notes, the busiest topics lose their oldest.
 const NOTES_MAX: usize = 400_000;
+/// Of the topics that have been cleared, only the last so many then keep any.
+const CLEARED_TOPICS_MAX: usize = 40_000;
+/// No topic has this name. A note on it says that the broker still had all that the other notes say.
+pub(crate) const ALL: &str = "";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Event {
@@ -78,8 +82,15 @@ impl Memory {
     /// Keeps each topic's last notes. One that a later note repeats adds nothing.
     pub fn shrink_to(&mut self, count: usize) -> &[Note] {
         let (mut known, mut ranks, mut ranked) = (HashSet::new(), HashMap::new(), Vec::new());
-        for (age, note) in std::mem::take(self).notes.into_iter().rev().enumerate() {
-            if known.insert([note[0], note[1], note[2] % 2]) {
+        let hash_of_all = hash(ALL.as_bytes());
+        let (Self { topics, notes, .. }, mut cleared) = (std::mem::take(self), HashSet::new());
+        for (age, note @ [topic, ..]) in notes.into_iter().rev().enumerate() {
+            let is_cleared = topics[&topic].newest == EMPTY && topic != hash_of_all;
+            if is_cleared && cleared.len() < CLEARED_TOPICS_MAX {
+                cleared.insert(topic);
+            }
+            let is_wanted = !is_cleared || cleared.contains(&topic);
+            if is_wanted && known.insert([topic, note[1], note[2] % 2]) {
                 let rank: &mut usize = ranks.entry(note[0]).or_default();
                 *rank += 1;
                 ranked.push((*rank, age, note));
@@ -99,6 +110,16 @@ impl Memory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn short_lived_names_do_not_push_out_a_quiet_topics_past() {
+        let mut memory = Memory::default();
+        memory.note("quiet", Event::News, 7, 0);
+        (0..NOTES_MAX).for_each(|it| memory.note(&it.to_string(), Event::News, EMPTY, 1));
+        memory.shrink().unwrap();
+        assert_eq!(memory.of("quiet").last_seen_ms(7), Some(0));
+        assert_eq!(memory.of("399999").last_seen_ms(EMPTY), Some(1));
+    }
 
     #[test]
     fn a_busy_topic_does_not_push_out_a_quiet_ones_past() {

@@ -20,7 +20,7 @@ use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::backlog::{Backlog, Queue};
 use crate::filter;
-use crate::memory::{Event, Memory, hash, hash_json};
+use crate::memory::{ALL, Event, Memory, hash, hash_json};
 use crate::retained::{ANY, EMPTY, Fingerprint, Verdict};
 use crate::uptime::{self, Life, Uptime};
 use crate::value::{Message, Topics};
@@ -40,8 +40,6 @@ const SURVEY_BYTES_A_TICK: usize = 64 << 10;
 const HANG_UPS_MAX: usize = 2;
 /// A survey ends by unsubscribing, which needs a filter even if there is none to give up.
 const NO_FILTER: &str = "stillframe/survey";
-/// No topic has this name. A note on it says that the broker still had all that the other notes say.
-const ALL: &str = "";
 
 pub(crate) enum Output {
     Send(Packet),
@@ -81,6 +79,8 @@ pub(crate) struct Session {
     late_list: Option<Option<Vec<String>>>,
     topics: BTreeMap<String, Topic>,
     followed_bytes: usize,
+    /// A topic has found no room since there last was some.
+    has_unfollowed: bool,
     link: Link,
 }
 
@@ -124,6 +124,9 @@ struct Link {
     /// The topics for the next narrow surveys. They take turns, by name, from after the last that was asked about.
     due: BTreeSet<String>,
     last_asked: String,
+    /// The same for cleared topics. They can be far more than a slot holds, so they must not hold up the rest.
+    due_cleared: BTreeSet<String>,
+    last_asked_cleared: String,
     /// Those that must wait for the next tick, each with whether it is due then.
     resting: BTreeMap<String, bool>,
     /// Those that the broker would not let it ask about by name. The next full survey does that instead.
@@ -275,10 +278,13 @@ impl Session {
     /// Call it every few seconds. Its ping keeps the connection alive.
     pub fn tick(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
+        self.make_room();
         let link = &mut self.link;
         link.owed_bytes = link.owed_bytes.saturating_sub(SURVEY_BYTES_A_TICK);
         let rested = std::mem::take(&mut link.resting);
         link.due.extend(rested.into_iter().filter_map(|(name, is_due)| is_due.then_some(name)));
+        let is_cleared = |name: &String| self.topics.get(name).is_some_and(Topic::is_cleared);
+        link.due_cleared.extend(link.due.extract_if(.., is_cleared));
         if link.uptime.as_ref().is_some_and(Uptime::is_unanswered) {
             self.outputs.push(link.subscribe(&[uptime::TOPIC.into()]));
         }
@@ -293,6 +299,25 @@ impl Session {
         self.ping();
         self.survey();
         self.topics.values_mut().for_each(|topic| topic.live_this_tick = 0);
+    }
+
+    /// Once half of the room is taken, stops following the cleared topics. The memory still knows them.
+    fn make_room(&mut self) {
+        if self.followed_bytes <= FOLLOWED_BYTES_MAX / 2 {
+            return;
+        }
+        let link = &mut self.link;
+        for (name, _) in self.topics.extract_if(.., |_, it| it.is_cleared()) {
+            link.resting.remove(&name);
+            for names in [&mut link.due, &mut link.due_cleared, &mut link.refused] {
+                names.remove(&name);
+            }
+            link.survey.iter_mut().for_each(|it| _ = it.topics.remove(&name));
+        }
+        self.followed_bytes = self.topics.keys().map(|name| name.len() + TOPIC_BYTES).sum();
+        if self.followed_bytes <= FOLLOWED_BYTES_MAX {
+            link.needs_full_survey |= std::mem::take(&mut self.has_unfollowed);
+        }
     }
 
     /// Notes that the memory is up to date, if every topic has been judged on this connection.
@@ -369,6 +394,7 @@ impl Session {
         let is_new = !self.topics.contains_key(&name);
         if is_new {
             if self.followed_bytes > FOLLOWED_BYTES_MAX {
+                self.has_unfollowed = true;
                 return self.outputs.push(Output::Unfollowed(name));
             }
             self.followed_bytes += name.len() + TOPIC_BYTES;
@@ -459,8 +485,9 @@ impl Session {
             }
             (_, verdict) => verdict,
         };
+        // Once some of its payloads have been forgotten, any may be an earlier one.
         let is_repeat = ![EMPTY, retained.newest].contains(&payload)
-            && retained.last_seen_ms(payload).is_some();
+            && [payload, ANY].iter().any(|it| retained.last_seen_ms(*it).is_some());
         if verdict == Verdict::News && !self.is_open && (is_repeat || payload == EMPTY) {
             return None;
         }
@@ -490,9 +517,10 @@ impl Session {
     fn survey(&mut self) {
         let link = &mut self.link;
         // A link that is always busy always needs a full one, so the two kinds take turns.
-        let has_turn = !link.was_last_full || link.due.is_empty();
+        let has_due = !link.due.is_empty() || !link.due_cleared.is_empty();
+        let has_turn = !link.was_last_full || !has_due;
         let is_full = link.needs_full_survey && link.owed_bytes == 0 && has_turn;
-        if link.survey.is_some() || !is_full && link.due.is_empty() {
+        if link.survey.is_some() || !is_full && !has_due {
             return;
         }
         let mut topics = Vec::new();
@@ -507,7 +535,7 @@ impl Session {
             topics.extend(std::mem::take(&mut link.refused).into_iter().filter(is_clear));
             self.topics.values_mut().for_each(|topic| topic.is_missing = true);
         } else {
-            topics.extend(std::iter::from_fn(|| link.take_due()).take(NARROW_TOPICS_MAX));
+            topics.extend(link.take_due());
             link.resting.extend(topics.iter().map(|name| (name.clone(), false)));
         }
         let subscribe = link.subscribe(if is_full { &self.filters } else { &topics });
@@ -560,6 +588,21 @@ fn fingerprint(message: &Message) -> Fingerprint {
     if message.is_empty() { EMPTY } else { hash_json(&message.payload()) }
 }
 
+/// Takes out `names` in their order, from after the `last` that was taken.
+fn in_turn(names: &mut BTreeSet<String>, last: &mut String) -> impl Iterator<Item = String> {
+    std::iter::from_fn(|| {
+        let later = names.range::<String, _>((Excluded(&*last), Unbounded));
+        *last = later.chain(&*names).next()?.clone();
+        names.take(last)
+    })
+}
+
+impl Topic {
+    fn is_cleared(&self) -> bool {
+        self.shown == Some(EMPTY) && self.undecided.is_none()
+    }
+}
+
 impl Link {
     fn subscribe(&mut self, filters: &[String]) -> Output {
         // Only the newest message counts, so none is worth sending twice.
@@ -573,10 +616,14 @@ impl Link {
         self.last_id
     }
 
-    fn take_due(&mut self) -> Option<String> {
-        let later = self.due.range::<String, _>((Excluded(&self.last_asked), Unbounded));
-        self.last_asked = later.chain(&self.due).next()?.clone();
-        self.due.take(&self.last_asked)
+    /// The topics of one narrow survey. The cleared ones have one place, and any that the rest leave.
+    fn take_due(&mut self) -> Vec<String> {
+        let places = NARROW_TOPICS_MAX - usize::from(!self.due_cleared.is_empty());
+        let mut topics = Vec::from_iter(in_turn(&mut self.due, &mut self.last_asked).take(places));
+        topics.iter().for_each(|name| _ = self.due_cleared.remove(name));
+        let cleared = in_turn(&mut self.due_cleared, &mut self.last_asked_cleared);
+        topics.extend(cleared.take(NARROW_TOPICS_MAX - topics.len()));
+        topics
     }
 
     /// At once, but only once in a tick.

@@ -406,3 +406,71 @@ fn known_issue_a_message_that_is_cleared_before_its_survey_stays() {
     world.settle();
     assert_eq!(world.shown("offer"), "", "it stays");
 }
+
+#[test]
+fn a_crash_brings_back_no_payload_that_the_memory_has_dropped() {
+    let mut world = after(&[("500 kW", true)]);
+    world.save_broker();
+    (0..20).rev().for_each(|it| world.publish("mode", &format!("{it} kW"), true));
+    world.settle();
+    world.session.memory.shrink_to(10);
+    world.crash_broker();
+    world.settle();
+    assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("0 kW", true));
+
+    world.cut();
+    world.publish("mode", "new", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), "new");
+}
+
+/// Sets and clears so many topics, whose names have that length.
+fn use_up_names(world: &mut World, count: usize, bytes: usize) {
+    for number in 1..=count {
+        let name = format!("{number:0bytes$}");
+        ["running", ""].iter().for_each(|payload| world.publish(&name, payload, true));
+        world.drain();
+        if number % 100 == 0 {
+            world.tick();
+        }
+    }
+    world.settle();
+}
+
+#[test]
+fn cleared_topics_make_room_for_new_ones() {
+    let mut world = World::connected();
+    use_up_names(&mut world, FOLLOWED_BYTES_MAX / 8000, 8000);
+    world.publish("alarm", "fire", true);
+    world.drain();
+    assert_eq!(world.shown("alarm"), "fire");
+}
+
+#[test]
+fn a_topic_that_found_no_room_is_fetched_once_there_is_some() {
+    let mut world = World::connected();
+    for number in 0..FOLLOWED_BYTES_MAX / 8000 {
+        world.publish(&format!("{number:08000}"), "", true);
+        world.drain();
+    }
+    world.publish("alarm", "fire", true);
+    world.drain();
+    assert_eq!(world.shown("alarm"), "");
+    world.settle();
+    assert_eq!(world.shown("alarm"), "fire");
+}
+
+#[test]
+fn old_names_do_not_delay_a_clearing() {
+    let mut world = after(&[("500 kW", true)]);
+    use_up_names(&mut world, 1000, 4);
+    world.cut();
+    world.publish("mode", "", true);
+    world.drain();
+    world.tick();
+    for _round_trip in 0..3 {
+        (0..world.to_broker.len()).for_each(|_| world.broker_reads());
+        (0..world.to_bridge.len()).for_each(|_| world.bridge_reads());
+    }
+    assert_eq!(world.shown("mode"), "");
+}
