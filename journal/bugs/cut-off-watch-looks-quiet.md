@@ -1,13 +1,17 @@
-# A watch at a node that is cut off looks quiet
+# A watch at a node that was cut off looked quiet
 
 **Found by** a model tester.
 
-**How it showed.** By reading, and then on real nodes. The watch sent only heartbeats while another site's update was acknowledged.
+**How it showed.** By reading, and then on real nodes. The watch sent only heartbeats while another site's update was acknowledged. A new watch there began with the stale view.
 
-**Cause.** A heartbeat says only that the node runs. The manual says so, and a pushed view can always be overtaken on its way.
+**Cause.** A heartbeat said only that the node runs.
 
-**Fix.** None: this is open. With the commit "Try to end a quiet watch when its node has no quorum", each heartbeat needed a scan, and the test passed. But no watch reconnects, so after a cut of 14 s `stillframe watch` had exited, where it now shows the next value. Programs that follow the manual of 0.4.0 would end at every outage. It was reverted.
+**Fix.** A watch sends no view until a scan has ended. Each later heartbeat begins another scan, and the watch ends if neither that nor a view comes in time. Both clients report the end as an error, and connect again when they are read on. The command prints a warning and goes on.
 
-**Test.** `cut_off_watch_looks_quiet` is expected to fail.
+**Failed attempt.** The commit "Try to end a quiet watch when its node has no quorum" only ended the watch, so the command exited at every outage.
 
-**Cost.** None.
+**Tests.** `a_watch_fails_once_its_node_is_cut_off_and_goes_on_only_with_a_fresh_view`, `a_watch_at_a_node_that_is_cut_off_begins_with_no_old_view`, `test_a_watch_connects_again_after_an_error`, `cut_off_watch_looks_quiet`.
+
+**Cost.** A scan for each watch, and another for each 5 quiet seconds. A program now gets an error in an outage, as it did when its node stopped: a library that connected again in silence would look just as quiet as before. Python's watches are iterators, and no longer generators.
+
+**No fix is possible** for the seconds before the end, since any pushed view can be overtaken on its way.

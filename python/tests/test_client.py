@@ -146,6 +146,25 @@ def test_a_stalled_watcher_skips_ahead(cluster: Cluster, node: stillframe.Client
             list(views)
 
 
+def test_a_watch_connects_again_after_an_error(cluster: Cluster, node: stillframe.Client) -> None:
+    async def watch() -> None:
+        async with stillframe.AsyncClient(cluster.urls[0]) as other, aclosing(other.watch()) as new:
+            await anext(new)
+            cluster.kill(0)
+            with pytest.raises(Unavailable):
+                list(views)
+            with pytest.raises(Unavailable):
+                _ = [it async for it in new]
+            cluster.start(0)
+            wait_until_ready(node)
+            node.update("after")
+            assert next(views).slots[0].value == (await anext(new)).slots[0].value == b"after"
+
+    with closing(node.watch()) as views:
+        next(views)
+        asyncio.run(watch())
+
+
 def test_closing_ends_a_watch_in_another_thread(node: stillframe.Client) -> None:
     watching = threading.Event()
 

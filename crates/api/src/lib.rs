@@ -16,6 +16,7 @@ mod failure;
 mod fence;
 mod fleet;
 mod floor;
+mod follower;
 mod frames;
 mod gate;
 mod guard;

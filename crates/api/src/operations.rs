@@ -25,6 +25,7 @@ use crate::chosen::{self, Chosen};
 use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
+use crate::follower::Terms;
 use crate::gate::Rank;
 use crate::handle::Purpose;
 use crate::monitor::NoQuery;
@@ -101,7 +102,8 @@ pub(crate) struct UpdateThenScanQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct WatchQuery {
-    /// How long to wait, if the node is below the request's floor.
+    /// How long to wait, if the node is below the request's floor. Above 5000, it is also how long
+    /// a quiet watch waits for a quorum.
     #[serde(default = "default_timeout")]
     #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
@@ -277,7 +279,7 @@ pub(crate) async fn update_then_scan(
     path = "/v1/watch",
     params(WatchQuery),
     responses(
-        (status = 200, description = "An endless stream of views, each covering the last",
+        (status = 200, description = "A stream of views, each covering the last. It ends if the node loses its quorum",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
@@ -302,16 +304,10 @@ pub(crate) async fn watch(
         demand.check(limit)?;
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
+    let terms = Terms { chosen, interval, floor: demand.round(), limit };
     Ok((
         demand.naming_so_far(&app),
-        reader.follow(
-            app.handle.clone(),
-            interval,
-            demand.round(),
-            query.changes,
-            chosen,
-            interest,
-        ),
+        reader.follow(app.handle.clone(), terms, query.changes, interest),
     ))
 }
 

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::ACCEPT;
@@ -11,24 +10,18 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
-use stillframe_core::lattice::{Height, Round};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::account::{Account, Charge};
 use crate::body::{of_length, unbuffered};
-use crate::chosen::Chosen;
 use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
-use crate::handle::{Handle, Interest, Newest};
+use crate::follower::{Follower, Item, Terms};
+use crate::handle::{Handle, Interest};
 use crate::prepared::{Encoded, Prepared};
 use crate::sent::Held;
 use crate::shown::Shown;
 
 const JSON_LINES: &str = "application/x-ndjson";
-
-/// A quiet watch sends a heartbeat this often, so that each end notices when the other is gone.
-const HEARTBEAT_GAP: Duration = Duration::from_secs(5);
 
 /// The client that views go to.
 #[derive(Clone)]
@@ -92,69 +85,27 @@ impl Reader {
         of_length(self.format.media_type(), length, chunks)
     }
 
-    /// The newest view each time that the reader has taken the last, until the node stops or is retired.
-    /// It also ends if the node has caught up, and yet stays below the client's `floor`.
+    /// The newest view each time that the reader has taken the last, until the [`Follower`] ends.
     /// With `changes`, a view lists only the slots that differ from the one before.
     pub fn follow(
         self,
         handle: Handle,
-        interval: Duration,
-        floor: Round,
+        terms: Terms,
         changes: bool,
-        chosen: Chosen,
         interest: Option<Interest>,
     ) -> Response {
         if let Err(stopped) = handle.check_membership() {
             return Failure::from(stopped).into_response();
         }
-        let (newest, member) = (handle.newest(), (handle.clone(), chosen.clone()));
-        let lowest = Height { round: floor, weight: 0 }.max(*handle.scanned());
-        let is_behind = move |newest: &Newest| newest.is_known() && newest.snapshot.round() < floor;
-        let last_chosen = chosen.as_ref().and_then(|chosen| chosen.iter().last()).unwrap_or(0);
-        let is_fit = move |newest: &Newest, chosen: &Chosen| {
-            let has_slots = usize::from(last_chosen) < newest.snapshot.view.slots()
-                && newest.snapshot.has(chosen.as_deref());
-            newest.is_known() && newest.snapshot.height() >= lowest && has_slots
-        };
-        // Equal slots are sent again in a later round, since a scan may have raised the client's floor.
-        let gist = |shown: &Shown| (shown.name(), shown.snapshot.round());
+        let follower = Follower::new(handle.clone(), terms, interest);
+        let items = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
         let (content_type, heartbeat) = match self.format {
             Format::Json => (JSON_LINES, b'\n'),
             Format::Cbor => (CBOR_SEQUENCE, 0xf6),
         };
-        type State<Gist> = ((Handle, Chosen), watch::Receiver<Newest>, Instant, Option<Gist>);
-        let next = move |(member, mut newest, due, sent): State<_>| async move {
-            let change = async {
-                // Even a sleep that is due lasts until the timer's next millisecond.
-                if Instant::now() < due {
-                    sleep_until(due).await;
-                }
-                newest
-                    .wait_for(|newest| {
-                        is_fit(newest, &member.1) && Some(gist(&newest.shown())) != sent
-                    })
-                    .await
-                    .map(|newest| newest.shown())
-            };
-            let change = tokio::select! {
-                biased;
-                () = member.0.retired() => return None,
-                change = timeout(HEARTBEAT_GAP, change) => change,
-            };
-            match change {
-                Ok(Ok(shown)) => {
-                    let sent = Some(gist(&shown));
-                    Some((Some(shown), (member, newest, Instant::now() + interval, sent)))
-                }
-                Ok(Err(_stopped)) => None,
-                Err(_quiet) if is_behind(&newest.borrow()) => None,
-                Err(_quiet) => Some((None, (member, newest, due, sent))),
-            }
-        };
         let mut last = None::<(String, Held, Charge)>;
-        let send = move |shown: Option<Shown>| match shown {
-            Some(shown) => {
-                let shown = shown.only(&chosen);
+        let send = move |item| match item {
+            Item::View(shown) => {
                 let mut preamble = Preamble::of(&shown, &handle.roster());
                 let next = changes.then(|| Held::of(&shown)).map(|held| {
                     let charge = self.account.charge_bytes(held.bytes());
@@ -166,11 +117,9 @@ impl Reader {
                 preamble.since = since;
                 self.chunks(&preamble, shown, held.as_ref()).1.left_stream()
             }
-            None => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
+            Item::Heartbeat => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
-        let views = stream::unfold((member, newest, Instant::now(), None), next)
-            .inspect(move |_| _ = &interest);
-        unbuffered(content_type, views.flat_map(send).map(|chunk| (chunk, false)))
+        unbuffered(content_type, items.flat_map(send).map(|chunk| (chunk, false)))
     }
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use stillframe_client::wire::Answer;
-use stillframe_client::{Choice, Format, View};
+use stillframe_client::{Choice, Error, Format, View};
 
 use crate::connection::Connection;
 use crate::{display, json, note, output, print, print_json, print_table};
@@ -81,7 +81,7 @@ impl Watch {
             self.connection.reader(self.slots)?.watch(Duration::from_millis(interval)).await?;
         let (mut output, mut last) = (output()?, None);
         for _ in 0..self.count.unwrap_or(u64::MAX) {
-            let view = views.next().await?;
+            let view = next_view(&mut views).await?;
             match display::screen() {
                 _ if self.connection.json => {
                     let base = if self.changes { last.replace(view.clone()) } else { None };
@@ -105,6 +105,24 @@ impl Watch {
             output.flush()?;
         }
         Ok(())
+    }
+}
+
+/// Waits for as long as the node has no quorum, and says so. It fails if the node is gone.
+async fn next_view(views: &mut stillframe_client::Watch) -> Result<View, Error> {
+    match views.next().await {
+        Err(Error::Broken(why)) => {
+            writeln!(std::io::stderr(), "The last view may be stale: {why}. Connecting again.")
+                .ok();
+        }
+        outcome => return outcome,
+    }
+    loop {
+        // A voter keeps the new watch waiting. A guest refuses it after each timeout.
+        match views.next().await {
+            Err(Error::Refused { status: 504, .. }) => {}
+            outcome => return outcome,
+        }
     }
 }
 

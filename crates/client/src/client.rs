@@ -238,6 +238,14 @@ impl Client {
 
     /// Follows the node's newest view, at most once an `interval`. This is not a fresh scan.
     pub async fn watch(&self, interval: Duration) -> Result<Watch, Error> {
+        Watch::open(self.clone(), self.floors.clone(), interval).await
+    }
+
+    /// The unread body of a watch, and the cluster that it names.
+    pub(crate) async fn open_watch(
+        &self,
+        interval: Duration,
+    ) -> Result<(Incoming, Option<u128>), Error> {
         let target = format!(
             "/v1/watch?changes=true&interval_ms={}&timeout_ms={}{}",
             interval.as_millis(),
@@ -249,7 +257,7 @@ impl Client {
         let alone = Self { transport: Arc::new(self.transport.another()), ..self.clone() };
         let (body, named) =
             alone.open(Method::GET, &target, CBOR_SEQUENCE, Payload::NONE, deadline).await?;
-        Ok(Watch::new(body, self.floors.clone(), named.map(|floor| floor.cluster)))
+        Ok((body, named.map(|floor| floor.cluster)))
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

@@ -17,20 +17,28 @@ use crate::changes::Held;
 use crate::floors::Floors;
 use crate::items::Items;
 use crate::wire::Floor;
-use crate::{Error, View};
+use crate::{Client, Error, View};
 
 /// A heartbeat.
 const CBOR_NULL: u8 = 0xf6;
 /// Three of the node's heartbeats.
 const SILENT_SECONDS_MAX: u32 = 15;
+const ENDED: &str = "the node ended the watch, because it has no quorum, is stopping or is behind";
 
-/// A node's certified views, each covering the last. They are not fresh scans: a node that is cut
-/// off just stops sending. A watch has a connection of its own, so an unread one holds up nothing.
+/// A node's certified views, each covering the last. Only the first is as fresh as a scan.
+/// A watch has a connection of its own, so an unread one holds up nothing.
 pub struct Watch {
+    client: Client,
+    floors: Arc<Floors>,
+    interval: Duration,
+    /// There is none once its end has been reported.
+    connection: Option<Connection>,
+}
+
+struct Connection {
     views: watch::Receiver<Option<View>>,
     /// It reads all the while. Otherwise a late caller would get old views from the connection's buffers.
     reader: JoinSet<Error>,
-    floors: Arc<Floors>,
     cluster: Option<u128>,
 }
 
@@ -45,7 +53,47 @@ struct Stream {
 }
 
 impl Watch {
-    pub(crate) fn new(body: Incoming, floors: Arc<Floors>, cluster: Option<u128>) -> Self {
+    pub(crate) async fn open(
+        client: Client,
+        floors: Arc<Floors>,
+        interval: Duration,
+    ) -> Result<Self, Error> {
+        let connection = Some(Connection::open(&client, interval).await?);
+        Ok(Self { client, floors, interval, connection })
+    }
+
+    /// Waits for a view, and skips to the newest that has arrived. Safe to cancel.
+    ///
+    /// An error means that the last view may be stale: the node has lost its quorum, has stopped, or
+    /// has sent not even a heartbeat for 15 s. The next call connects again, and waits for a fresh view.
+    pub async fn next(&mut self) -> Result<View, Error> {
+        let demand = self.floors.demand();
+        let connection = match &mut self.connection {
+            Some(connection) => connection,
+            none => none.insert(Connection::open(&self.client, self.interval).await?),
+        };
+        let error = loop {
+            let view = match connection.newest().await {
+                Ok(view) => view,
+                Err(error) => break error,
+            };
+            let Some(cluster) = connection.cluster else { return Ok(view) };
+            // A scan or an update may have overtaken this view. The node then has a later one.
+            let shown = Floor { cluster, round: view.round };
+            let accepted = self.floors.accept(&demand, shown);
+            match accepted.and_then(|()| self.floors.accept_seqs(&demand, &view)) {
+                Err(_) if !demand.is_below(shown) => {}
+                accepted => return accepted.map(|()| view),
+            }
+        };
+        self.connection = None;
+        Err(error)
+    }
+}
+
+impl Connection {
+    async fn open(client: &Client, gap: Duration) -> Result<Self, Error> {
+        let (body, cluster) = client.open_watch(gap).await?;
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stream =
@@ -59,24 +107,7 @@ impl Watch {
                 }
             }
         };
-        Self { views, reader: JoinSet::from_iter([read]), floors, cluster }
-    }
-
-    /// Waits for a view, and skips to the newest that has arrived. The stream ends only by an
-    /// error, as when the node has sent not even a heartbeat for 15 s. Safe to cancel.
-    pub async fn next(&mut self) -> Result<View, Error> {
-        let demand = self.floors.demand();
-        loop {
-            let view = self.newest().await?;
-            let Some(cluster) = self.cluster else { return Ok(view) };
-            // A scan or an update may have overtaken this view. The node then has a later one.
-            let shown = Floor { cluster, round: view.round };
-            let accepted = self.floors.accept(&demand, shown);
-            match accepted.and_then(|()| self.floors.accept_seqs(&demand, &view)) {
-                Err(_) if !demand.is_below(shown) => {}
-                accepted => return accepted.map(|()| view),
-            }
-        }
+        Ok(Self { views, reader: JoinSet::from_iter([read]), cluster })
     }
 
     async fn newest(&mut self) -> Result<View, Error> {
@@ -102,7 +133,7 @@ impl Stream {
                 }
             }
             let frame = self.frame().await?;
-            let frame = frame.ok_or_else(|| Error::Broken("the node has stopped".into()))?;
+            let frame = frame.ok_or_else(|| Error::Broken(ENDED.into()))?;
             let data = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
             self.items.push(data);
             self.silent_seconds = 0;

@@ -11,11 +11,13 @@ from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._pools import Holder, Reservation, Room
 from ._types import Ack, NewKey, Proof, Slot, Status, View
+from ._watch import AsyncWatch, Watch
 
 __all__ = [
     "VALUE_BYTES_MAX",
     "Ack",
     "AsyncClient",
+    "AsyncWatch",
     "Client",
     "Holder",
     "NewKey",
@@ -29,4 +31,5 @@ __all__ = [
     "StillframeError",
     "Unavailable",
     "View",
+    "Watch",
 ]

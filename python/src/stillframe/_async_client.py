@@ -21,6 +21,7 @@ from ._pools import Kept, Reservation, Room, reservation_in
 from ._scans import Scans
 from ._transport import FilePath, Query, Transport
 from ._types import Ack, Issued, Status, UpdatedAnswer, View
+from ._watch import AsyncWatch
 
 VALUE_BYTES_MAX = 65_536
 DEFAULT_URL = "http://127.0.0.1:7400"
@@ -162,22 +163,24 @@ class AsyncClient:
         key = self._series(fence, stamp), proof, chosen
         return await self._write(key, deadline, send, lambda it: (_superseded(it[0]), it[1]))
 
-    async def watch(
-        self, *, interval: float = 0.0, slots: Slots | None = None
-    ) -> AsyncGenerator[View, None]:
+    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> AsyncWatch:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
 
-        Each view covers the last, and a slow reader skips to the newest. These are not fresh
-        scans: a node that is cut off just falls silent. Ends only by raising `Unavailable`.
+        Each view covers the last, and a slow reader skips to the newest. Only the first is as fresh
+        as a scan. It raises `Unavailable` when the last view may be stale, because the node has
+        lost its quorum or has stopped. Reading on connects again, and waits for a fresh view.
         """
+        return AsyncWatch(partial(self._views, interval, spell(slots)))
+
+    async def _views(self, interval: float, chosen: str | None) -> AsyncGenerator[View, None]:
         if not 0 <= interval <= SECONDS_MAX:
             raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query: Query = {
-            **_query(chosen=spell(slots)),
+            **_query(chosen=chosen),
             "changes": "true",
             "interval_ms": math.ceil(interval * 1000),
-            "timeout_ms": node_timeout_ms(min(self.timeout, DEFAULT_TIMEOUT)),
+            "timeout_ms": node_timeout_ms(min(self.timeout, _WATCH_SILENCE_SECONDS_MAX)),
         }
         floors = self._transport.floors
         # No other async generator may be open here: a closing event loop closes them all at once.
@@ -196,7 +199,8 @@ class AsyncClient:
                             floors.raise_to(cluster, view.round)
                         yield self._transport.accept_seqs(view, seqs)
                         floor, seqs = floors.known.get(cluster, 0), floors.seqs
-        raise Unavailable("stopped", "the node ended the watch, because it is stopping or behind")
+        why = "it has no quorum, is stopping or is behind"
+        raise Unavailable("stopped", f"the node ended the watch, because {why}")
 
     async def reserve(
         self,

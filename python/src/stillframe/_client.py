@@ -8,13 +8,15 @@ import os
 import threading
 import weakref
 from collections.abc import Awaitable, Callable, Generator
+from functools import partial
 from typing import Self, TypeVar
 
 from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
-from ._choice import Slots
+from ._choice import Slots, spell
 from ._pools import Reservation, Room
 from ._transport import FilePath
 from ._types import Ack, Status, View
+from ._watch import Watch
 
 T = TypeVar("T")
 
@@ -106,12 +108,13 @@ class Client:
             )
         )
 
-    def watch(
-        self, *, interval: float = 0.0, slots: Slots | None = None
-    ) -> Generator[View, None, None]:
+    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> Watch:
         """Yields the node's newest view whenever it changes. See `AsyncClient.watch`."""
-        # The event loop closes this generator once it is dropped.
-        views = self._client.watch(interval=interval, slots=slots)
+        return Watch(partial(self._views, interval, spell(slots)))
+
+    def _views(self, interval: float, chosen: str | None) -> Generator[View, None, None]:
+        # The event loop closes its connection once it is dropped.
+        views = self._client.watch(interval=interval, slots=chosen)
         while True:
             yield self._worker.run(views.__anext__)
 

@@ -1,4 +1,4 @@
-"""A watch shows an acknowledged update, or ends.
+"""A watch shows an acknowledged update, or says that it cannot, and goes on after the outage.
 
 Steps: a watched node is cut off, and another site saves a value.
 Got: the watch sends only heartbeats. See journal/bugs/cut-off-watch-looks-quiet.md.
@@ -12,20 +12,24 @@ from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach, spawn, within
 
 
+def has_printed(text: str) -> bool:
+    return text in Path("watch.log").read_text()
+
+
 def case() -> Verdict:
     lines = [Line(it) for it in range(4)]
     *others, site = start(on_lines(lines))
     command = *site.host.enter, PROGRAM, "watch", "--node", site.url
-    watch = spawn("watch", *command)
+    spawn("watch", *command)
     others[0].save(b"earlier")
-    reach(lambda: "earlier" in Path("watch.log").read_text(), "the watch runs")
+    reach(lambda: has_printed("earlier"), "the watch runs")
     if not CONTROL:
         site.host.drop("ip daddr != 127.0.0.1")
         for other in others:
             other.host.drop(f"ip daddr {lines[3].address}")
     others[0].save(b"newest")
-    is_told = within(
-        15,
-        lambda: watch.poll() is not None or "newest" in Path("watch.log").read_text(),
-    )
-    return not is_told, f"the watch showed the value or ended: {bool(is_told)}"
+    is_told = within(30, lambda: has_printed("may be stale") or has_printed("newest"))
+    for it in *others, site:
+        it.host.drop()
+    goes_on = within(60, lambda: has_printed("newest"))
+    return not (is_told and goes_on), f"told: {bool(is_told)}, went on: {bool(goes_on)}"

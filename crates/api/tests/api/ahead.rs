@@ -187,8 +187,8 @@ async fn a_client_whose_token_is_forgotten_gets_every_value_again() {
 
 #[tokio::test]
 async fn a_watch_is_sent_only_the_slots_that_changed() {
-    let (node, metered, mut view) = with_a_view().await;
-    let mut watch = metered.client.watch(Duration::ZERO).await.unwrap();
+    let (mut node, metered, mut view) = with_a_view().await;
+    let mut watch = node.watch(metered.client.clone()).await;
     assert_shows(&watch.next().await.unwrap(), &view);
     for slot in 0..10 {
         metered.take();

@@ -74,7 +74,7 @@ async fn a_watch_and_an_update_then_scan_list_the_chosen_slots_and_only_their_ev
     let mut node = Served::start(9).await;
     let (client, mut snapshot) = (choosing(&node, "2,7-8"), refilled(&node.genesis, 10));
     node.inbox.set_evidence(vec![equivocation(1), equivocation(7)]);
-    let mut views = client.watch(Duration::ZERO).await.unwrap();
+    let mut views = node.watch(client.clone()).await;
     for changed in [7, 0, 8] {
         snapshot = after(&snapshot, [(changed, random(10))]);
         node.inbox.advanced(snapshot.clone());

@@ -29,7 +29,7 @@ async fn a_later_watch_does_not_go_back() {
     let (mut node, confirmed, certified) = between_rounds().await;
     let client = node.client.clone();
     assert_shows(&node.showing(&confirmed, client.scan()).await.unwrap(), &confirmed);
-    let mut watch = client.watch(Duration::ZERO).await.unwrap();
+    let mut watch = node.watch(client.clone()).await;
     assert!(timeout(A_WHILE, watch.next()).await.is_err());
     node.inbox.advanced(certified.clone());
     assert_shows(&watch.next().await.unwrap(), &certified);

@@ -95,6 +95,28 @@ impl Served {
         tokio::join!(call, answer).0
     }
 
+    /// Opens a watch, and answers its first scan with the empty view.
+    pub async fn watch(&mut self, client: Client) -> stillframe_client::Watch {
+        let watch = client.watch(Duration::ZERO);
+        self.showing(&self.genesis.clone().into(), watch).await.unwrap()
+    }
+
+    /// Runs `call`, and answers every scan with `snapshot`.
+    pub async fn serving<T>(
+        &mut self,
+        snapshot: &Arc<Snapshot>,
+        call: impl Future<Output = T>,
+    ) -> T {
+        let answer = async {
+            loop {
+                if let Some(Command::Scan { request }) = self.inbox.recv().await {
+                    self.inbox.scanned(request, snapshot.clone());
+                }
+            }
+        };
+        tokio::select! { outcome = call => outcome, never = answer => never }
+    }
+
     /// Runs `call`, and answers nothing but `status`.
     pub async fn stalled<T>(&mut self, status: &Status, call: impl Future<Output = T>) -> T {
         let answer = async {

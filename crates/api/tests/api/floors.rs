@@ -125,7 +125,7 @@ async fn a_slot_that_has_gone_back_is_refused_in_a_later_round_too() {
     let mut node = Served::start(4).await;
     let client = node.client.clone().with_floors(FloorKeeping::InMemory);
     drive(&mut node, &mut 3, client.update("lost")).await.0.unwrap();
-    let mut watch = client.watch(Duration::ZERO).await.unwrap();
+    let mut watch = node.watch(client.clone()).await;
     let others = |view: std::sync::Arc<_>, _| after(&view, [(1, "other".into())]);
     let restored = (0..9).fold(nth(&node, 1), others);
 

@@ -1,7 +1,6 @@
 //! Void slots, and the mark on a proven equivocator's slot.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde_json::json;
@@ -36,7 +35,7 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
     assert_eq!(body["slots"][1], expected);
 
     node.inbox.advanced(void.clone());
-    let mut watch = node.client.watch(Duration::ZERO).await.unwrap();
+    let mut watch = node.watch(node.client.clone()).await;
     assert_shows(&watch.next().await.unwrap(), &void);
     for format in [Format::Json, Format::Cbor] {
         let client = node.client.clone().with_format(format);
@@ -80,7 +79,7 @@ async fn a_mark_comes_and_goes_though_the_view_stays_the_same() {
         node.inbox.advanced(snapshot.clone());
         let client = node.client.clone().with_format(format);
         let (first, second) = (client.scanner(), client.scanner());
-        let mut watch = client.watch(Duration::ZERO).await.unwrap();
+        let mut watch = node.watch(client.clone()).await;
         for liars in [&[][..], &[2], &[2, 63], &[63], &[]] {
             node.inbox.set_evidence(liars.iter().map(|slot| equivocation(*slot)).collect());
             let view = node.showing(&snapshot, client.scan()).await.unwrap();

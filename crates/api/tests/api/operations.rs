@@ -212,7 +212,7 @@ async fn a_watch_begins_no_lower_than_an_earlier_scan_or_acknowledgment() {
     let scanned = after(&first, [(1, random(8))]);
     node.inbox.advanced(first);
     node.showing(&scanned, client.scan()).await.unwrap();
-    let mut watch = client.watch(Duration::ZERO).await.unwrap();
+    let mut watch = node.watch(client.clone()).await;
     assert!(tokio::time::timeout(Duration::from_millis(200), watch.next()).await.is_err());
     node.inbox.advanced(scanned.clone());
     assert_shows(&watch.next().await.unwrap(), &scanned);
@@ -223,15 +223,15 @@ async fn a_watch_begins_no_lower_than_an_earlier_scan_or_acknowledgment() {
         node.inbox.updated(request, saved.view.seq(0), false, saved.clone());
     });
     ack.unwrap();
-    assert_shows(&client.watch(Duration::ZERO).await.unwrap().next().await.unwrap(), &saved);
+    assert_shows(&node.watch(client.clone()).await.next().await.unwrap(), &saved);
 }
 
 #[tokio::test]
 async fn a_watch_skips_views_for_a_slow_reader_and_ends_with_the_node() {
-    let node = Served::start(64).await;
+    let mut node = Served::start(64).await;
     let mut snapshot = refilled(&node.genesis, 8192);
     node.inbox.advanced(snapshot.clone());
-    let mut watch = node.client.watch(Duration::ZERO).await.unwrap();
+    let mut watch = node.watch(node.client.clone()).await;
     assert_shows(&watch.next().await.unwrap(), &snapshot);
     for _ in 0..200 {
         snapshot = after(&snapshot, [(1, random(8192))]);

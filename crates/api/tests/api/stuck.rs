@@ -30,8 +30,10 @@ async fn clients_that_never_read_hold_few_views_and_hinder_nobody() {
 async fn watches_that_are_not_read_hold_up_no_other_call_of_their_client() {
     let mut node = Served::start(16).await;
     let client = node.client.clone();
-    let unread = join_all((0..5).map(|_| client.watch(Duration::ZERO))).await;
-    assert!(unread.iter().all(Result::is_ok));
+    let mut unread = Vec::new();
+    for _ in 0..5 {
+        unread.push(node.watch(client.clone()).await);
+    }
     // Each view has 1 MiB, and a connection's window 32.
     let mut snapshot = refilled(&node.genesis, 0);
     for _ in 0..30 {
@@ -45,7 +47,7 @@ async fn watches_that_are_not_read_hold_up_no_other_call_of_their_client() {
 async fn a_watch_that_is_read_late_returns_no_view_from_full_buffers() {
     let mut node = Served::start(16).await;
     let (client, mut snapshot) = (node.client.clone(), refilled(&node.genesis, 0));
-    let mut late = client.watch(Duration::ZERO).await.unwrap();
+    let mut late = node.watch(client.clone()).await;
     // Each view has 1 MiB, and a stream's window 8.
     for _ in 0..60 {
         snapshot = refilled(&snapshot, 65_536);
@@ -79,29 +81,57 @@ async fn a_handshake_that_hangs_is_begun_again() {
 }
 
 #[tokio::test]
+async fn a_watch_fails_once_its_node_is_cut_off_and_goes_on_only_with_a_fresh_view() {
+    let mut node = Served::start(4).await;
+    let first = refilled(&node.genesis, 8);
+    node.inbox.advanced(first.clone());
+    let mut watch = node.watch(node.client.clone().with_timeout(Duration::from_secs(5))).await;
+    assert_shows(&watch.next().await.unwrap(), &first);
+    let ended = timeout(Duration::from_secs(40), watch.next()).await;
+    assert!(matches!(&ended, Ok(Err(Error::Broken(why))) if why.contains("quorum")), "{ended:?}");
+    assert!(timeout(Duration::from_millis(300), watch.next()).await.is_err());
+
+    let second = refilled(&first, 8);
+    node.inbox.advanced(second.clone());
+    assert_shows(&node.serving(&second, watch.next()).await.unwrap(), &second);
+}
+
+#[tokio::test]
+async fn a_watch_at_a_node_that_is_cut_off_begins_with_no_old_view() {
+    let mut node = Served::start(4).await;
+    let old = refilled(&node.genesis, 8);
+    node.inbox.advanced(old.clone());
+    let (mut watch, fresh) = (node.client.watch(Duration::ZERO).await.unwrap(), refilled(&old, 8));
+    assert!(timeout(Duration::from_millis(300), watch.next()).await.is_err());
+    assert!(node.showing(&fresh, timeout(Duration::from_millis(300), watch.next())).await.is_err());
+    node.inbox.advanced(fresh.clone());
+    assert_shows(&watch.next().await.unwrap(), &fresh);
+}
+
+#[tokio::test]
 async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread() {
-    let node = Served::start(4).await;
+    let mut node = Served::start(4).await;
     let first = refilled(&node.genesis, 8);
     node.inbox.advanced(first.clone());
     let line = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = line.local_addr().unwrap().to_string();
-    let mut ends = None;
+    let (mut ends, address) = (None, node.address);
     let mut cut = tokio::select! {
-        watch = async {
+        watch = node.serving(&first, async {
             let client = Client::new(&url).unwrap().with_timeout(Duration::from_secs(60));
             let client = client.with_floors(stillframe_client::FloorKeeping::InMemory);
-            let mut watch = client.watch(Duration::ZERO).await.unwrap();
+            let mut watch = client .watch(Duration::ZERO).await.unwrap();
             watch.next().await.unwrap();
             watch
-        } => watch,
+        }) => watch,
         _ = async {
             let near = line.accept().await.unwrap().0;
-            let (near, far) = ends.insert((near, TcpStream::connect(node.address).await.unwrap()));
+            let (near, far) = ends.insert((near, TcpStream::connect(address).await.unwrap()));
             tokio::io::copy_bidirectional(near, far).await
         } => panic!("the line closed"),
     };
-    let mut quiet = node.client.watch(Duration::ZERO).await.unwrap();
-    let mut unread = node.client.watch(Duration::ZERO).await.unwrap();
+    let mut quiet = node.watch(node.client.clone()).await;
+    let mut unread = node.watch(node.client.clone()).await;
     quiet.next().await.unwrap();
 
     // The line stays open and carries nothing. The reader gives up on `next` again and again.
@@ -117,7 +147,7 @@ async fn a_watch_ends_when_its_node_is_silent_but_not_when_it_is_quiet_or_unread
         outcome = timeout(Duration::from_secs(120), silence) => {
             assert!(matches!(outcome, Ok(Err(Error::TimedOut(_)))), "{outcome:?}");
         }
-        outcome = quiet.next() => panic!("{outcome:?}"),
+        outcome = node.serving(&first, quiet.next()) => panic!("{outcome:?}"),
     }
     assert_shows(&unread.next().await.unwrap(), &first);
     let second = refilled(&first, 8);
