@@ -32,6 +32,27 @@ fn a_bare_quorum_recovers_though_polls_filled_two_of_its_machines() {
     assert!(seconds_to_recover(fleet) <= 5);
 }
 
+/// Those machines once answered every recap that had piled up meanwhile.
+#[test]
+fn a_longer_overload_leaves_a_bare_quorum_no_longer_backlog() {
+    let fleet = "--fleet -n 62 --starved 10,30 --starved-by 6 --dead 20 --side-by-side";
+    let seconds = [0, 1, 2, 3]
+        .map(|seed| seconds_to_recover(&format!("{fleet} --warm-up 30s --seed {seed}")));
+    assert!(seconds.iter().sum::<usize>() <= 4 * 5, "{seconds:?}");
+}
+
+/// Their voters once answered every question, which left their rounds and their own clients no time at all.
+#[test]
+fn starved_machines_serve_most_of_their_updates_as_a_load_begins() {
+    let flags = "measure --fleet -n 120 --light 1880 --starved 10,30 --starved-by 4 --warm-up 0s \
+                 --span 8s --timeout 5s --drain 5s";
+    let report =
+        measure::run(&Arguments::parse_from(flags.split_whitespace()).options, None).unwrap();
+    // The report gives the starved members' waits first.
+    let row = report.lines().find(|line| line.starts_with(" update")).unwrap();
+    assert_ne!(row.split_whitespace().nth(2), Some("inf"), "{report}");
+}
+
 #[test]
 fn a_fleet_of_unequal_machines_recovers() {
     let fleet =

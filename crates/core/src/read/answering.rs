@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::poll::HEDGE_AFTER_MAX;
 use super::proxy::GUESTS_PER_QUESTION_MAX;
 use super::scanner::direct_cost;
 use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
@@ -28,7 +29,7 @@ pub(super) struct Answering {
     /// Each asker's own ration, and one more that the block's hubs share.
     askers: BTreeMap<NodeId, Budget>,
     shared: Budget,
-    /// Each asker's far smaller rations while this node's link is full: as a hub, and for itself alone.
+    /// Each asker's far smaller rations while this node's link or processor is full: as a hub, and for itself alone.
     sparing: BTreeMap<(NodeId, bool), Budget>,
     /// The questions that a vote would now answer again, oldest first.
     recent: VecDeque<Answered>,
@@ -62,14 +63,16 @@ impl Answering {
         {
             return false;
         }
-        // Scanners repeat a late poll through several hubs, and answers to them all would keep the link full.
+        // Scanners repeat a late poll through several hubs, and answers to them all would keep this node full.
         let mut is_spared = || {
             let is_for_itself = matches!(scanners[..], [(id, _)] if id == hub);
             let ration = self.sparing.entry((hub, is_for_itself)).or_default();
             !ration.try_spend(cx.now, LOOK_EVERY * 2, LOOK_EVERY * 2)
         };
         let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
-        if !is_own && board.notices().is_needed_on_full_link && is_spared() {
+        // A stall alone never holds this node's own polls back further than that. Only a full processor does.
+        let is_full = cx.strain > HEDGE_AFTER_MAX || board.notices().is_needed_on_full_link;
+        if !is_own && is_full && is_spared() {
             return false;
         }
         let voted = answer(cx, board, (hub, number), &scanners);
