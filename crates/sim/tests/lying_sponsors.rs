@@ -133,3 +133,28 @@ fn one_that_doles_a_view_out_is_left_within_half_a_minute() {
     }
     assert!(doled > 0 && !withheld.is_empty(), "no view was doled out");
 }
+
+/// The voter keeps the values of a view that did not end. Here they are false, and no newer ones replace them.
+#[test]
+fn one_that_leaves_false_values_behind_spoils_only_one_further_view() {
+    let mut liar = Liar::among(16, 2048, 1.0, 130_000);
+    liar.world.clients.loads.fill(Load::default());
+    let (end, mut forged) = (liar.world.now() + ms(30_000), 0);
+    while !liar.is_left() && liar.world.now() < end {
+        liar.world.run_for(ms(5)).unwrap();
+        for message in liar.taken.take() {
+            let Some((piece, mut content)) = unpack(&message) else {
+                liar.pass_on(message);
+                continue;
+            };
+            if let [ToGuest::Slots { slots, is_last: false, .. }] = &mut content[..] {
+                slots.iter_mut().for_each(|it| it.value = Some(vec![b'x'; 2048].into()));
+                forged += slots.len();
+                liar.pass_on(pack(piece, content));
+            }
+        }
+    }
+    assert!(liar.is_left() && forged > 0, "it forged {forged} values");
+    let scan = liar.world.scan(THIN.into());
+    assert!(liar.world.run_until(ms(5000), |it| it.clients.answer(scan).is_some()).unwrap());
+}

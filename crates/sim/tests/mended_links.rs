@@ -1,6 +1,7 @@
 //! A thin voter whose link or sponsor fails, and what it does afterwards. Times are simulated.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -184,4 +185,46 @@ fn known_issue_first_calls_time_out_after_a_restart_on_a_thin_link() {
     assert!(first_wait_after_a_restart(0, 100_000_000) < ms(5000), "the control is late");
     let wait = first_wait_after_a_restart(0, 250_000);
     assert!(wait < ms(5000), "its first calls took {wait:?}");
+}
+
+/// How long a scan takes at the thin voter, once six others have written 60 KB each while it was cut off.
+/// Those that are `writers` go on, and any others among them write small values.
+fn scan_after_large_values(seed: u64, link_bits: u64, writers: Range<usize>) -> Duration {
+    let mut world = World::new(Setup { seed, ..Setup::new(10) });
+    world.start_all();
+    world.run_for(ms(8000)).unwrap();
+    world.set_link_rate(THIN, Some(link_bits));
+    let small = Load { updates_per_second: 1.0, ..Load::default() };
+    world.clients.loads[2..8].fill(Load { values: ValueKind::Random(60_000), ..small });
+    world.clients.loads[8..].fill(Load { updates_per_second: 3.0, ..small });
+    (2..10).for_each(|pid| world.begin_load(pid));
+    cut_off(&mut world, 5500);
+    for pid in (2..10).filter(|pid| !writers.contains(pid)) {
+        world.clients.loads[pid].updates_per_second = 0.0;
+    }
+    cut_off(&mut world, 500);
+    let (began_at, scan) = (world.now(), world.scan(THIN));
+    world.run_until(ms(120_000), |it| it.clients.answer(scan).is_some()).unwrap();
+    world.now() - began_at
+}
+
+/// The link needs 14.4 s for those values. With no further rounds, the voter stays and fetches them from its peers.
+#[test]
+fn large_values_that_come_too_late_for_their_requests_are_still_a_gain() {
+    let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 200_000, 0..0));
+    assert!(took.iter().all(|it| *it < ms(20_000)), "{took:?}");
+}
+
+/// With further rounds it leaves, and no sponsor can send the whole view before it is late.
+#[test]
+fn large_values_of_an_unfinished_view_are_not_fetched_again() {
+    let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 200_000, 8..10));
+    assert!(took.iter().all(|it| *it < ms(30_000)), "{took:?}");
+}
+
+/// This link needs 22 s for a view, and one sponsor must send all of it.
+#[test]
+fn large_values_that_keep_changing_come_one_at_a_time() {
+    let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 130_000, 2..8));
+    assert!(took.iter().all(|it| *it < ms(90_000)), "{took:?}");
 }

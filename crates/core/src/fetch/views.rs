@@ -64,6 +64,8 @@ pub(crate) struct Views {
     /// It has just heard of many rounds at once, so its last request was probably lost.
     was_cut_off: bool,
     partial: Option<Partial>,
+    /// The last one, until the next begins. Its values may still come.
+    given_up: Option<Partial>,
     /// Values found or fetched so far, one a slot. They outlive a peer that fails half way.
     values: BTreeMap<NodeId, Arc<Held>>,
     has_failed: bool,
@@ -157,6 +159,8 @@ impl Views {
     ) {
         let held = base.kernel.snapshot().height();
         self.partial.take_if(|partial| partial.certified.height() <= held);
+        self.given_up.take_if(|partial| partial.certified.height() <= held);
+        self.given_up.iter().flat_map(Partial::jobs).for_each(|job| fetcher.keep(job));
         if self.goal.take_if(|goal| *goal <= held).is_some() {
             fetcher.end(NEWEST);
         }
@@ -169,6 +173,9 @@ impl Views {
             return self.values.clear();
         }
         if let Some(mut partial) = self.partial.take() {
+            if let Some(last) = self.given_up.take() {
+                last.jobs().zip(partial.jobs()).for_each(|(old, new)| fetcher.pass_on(old, new));
+            }
             let tries = partial.jobs().map(|job| fetcher.tries(job)).max().unwrap_or_default();
             // On a full link answers come too late to count for their jobs, and are still a gain.
             if partial.stripes > 1 && partial.lacking.len() + HEADWAY_SLOTS <= partial.headway.0 {
@@ -177,7 +184,8 @@ impl Views {
             if tries < partial.headway.1 + TRIES_MAX {
                 return self.fetch_values(base, (pool, batches), fetcher, partial);
             }
-            self.has_failed = true;
+            partial.jobs().for_each(|job| fetcher.keep(job));
+            (self.has_failed, self.given_up) = (true, Some(partial));
         }
         let since = *self.stuck_since.get_or_insert(base.cx.now);
         // Liars can always keep some seal open, so only values that keep coming earn seals more time.
@@ -252,9 +260,11 @@ impl Views {
 
     /// Takes an answer to one of its jobs, and says how many of its things were of use.
     pub fn handle_goods(&mut self, base: &mut Base, job: Key, from: NodeId, goods: Goods) -> usize {
-        match (goods, &self.partial) {
-            (Goods::View(certificate, view), None)
-                if job == NEWEST && certificate.height() > base.kernel.snapshot().height() =>
+        match (goods, self.partial.as_ref().or(self.given_up.as_ref())) {
+            (Goods::View(certificate, view), _)
+                if job == NEWEST
+                    && self.partial.is_none()
+                    && certificate.height() > base.kernel.snapshot().height() =>
             {
                 let known = self
                     .ahead

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use stillframe_kernel::{Certified, Kernel};
 
 use super::ballast;
+use super::remnants::Changes;
 use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lattice::{Places, Published};
@@ -18,6 +19,8 @@ use crate::{NodeId, Time};
 pub(super) struct Errand {
     pub began_at: Time,
     ask: Ask,
+    /// What the ask says that it holds, besides the snapshot.
+    remnants: Changes,
     piece_bytes: usize,
     pub entry: Option<Published>,
     pub asked: Members,
@@ -30,21 +33,24 @@ impl Errand {
     /// `effort` says how hard sponsors are to try for the voters' answers.
     pub fn new(
         now: Time,
-        kernel: &Kernel,
+        (kernel, remnants): (&Kernel, Changes),
         (number, nonce, effort): (u32, Nonce, u8),
         piece_bytes: usize,
         entry: Option<Published>,
     ) -> Self {
+        let kept = kernel.snapshot().view.entries().filter(|it| !remnants.contains_key(&it.slot));
+        let mut held = Vec::from_iter(kept.chain(remnants.values().map(|it| *it.entry())));
+        held.sort_by_key(|it| it.slot);
         let ask = Ask {
             number,
             roster: kernel.witness().roster().number(),
             errand: guest::Errand::Poll { nonce, effort, singly: true },
             slots: None,
-            held: Places::of(&Vec::from_iter(kernel.snapshot().view.entries())),
+            held: Places::of(&held),
             marked: Runs::of(kernel.equivocations().keys().copied()),
         };
         let (asked, shown, transfer) = Default::default();
-        Self { began_at: now, ask, piece_bytes, entry, asked, shown, transfer }
+        Self { began_at: now, ask, remnants, piece_bytes, entry, asked, shown, transfer }
     }
 
     pub fn number(&self) -> u32 {
@@ -80,6 +86,7 @@ impl Errand {
         let ask = Lifeline::Ask { ask, entry: None, piece_bytes: piece_bytes as u16 };
         cx.send_all(helpers.iter().collect(), ask);
         let (view, sizes) = ((self.number(), certified), (pieces, piece_bytes));
-        self.transfer = Some(Transfer::new(cx, view, (sponsor, helpers), sizes));
+        let remnants = std::mem::take(&mut self.remnants);
+        self.transfer = Some(Transfer::new(cx, view, (sponsor, helpers), sizes, remnants));
     }
 }

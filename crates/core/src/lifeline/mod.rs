@@ -12,6 +12,7 @@ mod departure;
 mod draft;
 mod errand;
 mod race;
+mod remnants;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ use self::departure::{Cause, Departure};
 use self::draft::Draft;
 use self::errand::Errand;
 use self::race::Race;
+use self::remnants::Remnants;
 pub(crate) use self::transfer::WINDOW_MAX;
 use self::transfer::{Fetched, Progress, Transfer, WINDOW};
 use crate::base::Base;
@@ -131,6 +133,7 @@ struct Away {
     /// Those whose pieces have differed from a sponsor's.
     suspects: Members,
     race: Race,
+    remnants: Remnants,
     last: Option<Fetched>,
     /// When that view came.
     served_at: Time,
@@ -263,7 +266,9 @@ impl Lifeline {
         if !self.is_away() && packed == ballast::CONTENT {
             return self.draft.note_ballast(base, from);
         }
-        let Some(Away { errand, tardy, helpers, race, .. }) = &mut self.away else { return };
+        let Some(Away { errand, tardy, helpers, race, remnants, .. }) = &mut self.away else {
+            return;
+        };
         if let Some(late) = race.late.as_ref().filter(|it| it.sources().any(|id| id == from))
             && let Some((piece, mut messages)) = unpack(packed)
             && let Some(ToGuest::Slots { number, slots, .. }) = messages.pop()
@@ -316,6 +321,12 @@ impl Lifeline {
                     return match transfer.take(node, from, (piece, slots)) {
                         Progress::Open => {}
                         Progress::Done(contents) => self.finish(base, board, None, &contents),
+                        // An earlier sponsor may be the liar, so this one is asked again.
+                        Progress::Failed if !transfer.remnants.is_empty() => {
+                            remnants.spoil();
+                            self.away.iter_mut().for_each(|it| it.errand = None);
+                            begin_poll(base, board)
+                        }
                         Progress::Failed => _ = self.fail(base, board),
                     };
                 }
@@ -376,6 +387,7 @@ impl Lifeline {
         (away.failures, away.silences) =
             (away.failures + is_unanswered, away.silences + is_unanswered);
         (away.quick, away.only_far) = (0, 0);
+        away.race.late.iter().chain(&errand.transfer).for_each(|it| away.remnants.add(&it.changes));
         away.distrusts_callers |=
             errand.transfer.as_ref().is_some_and(|it| away.callers.contains(it.sponsor));
         if away.is_needed || away.silences >= ERRANDS_ON_END || away.failures >= FAILURES_MAX {
@@ -416,7 +428,7 @@ impl Lifeline {
         let left_at = self.moved.map_or(now, |(at, _)| at);
         let is_trial_due = now >= left_at + doubled(AWAY_FOR, self.trials, TRIAL_GAP_MAX);
         away.judge_link(&base.cx, &transfer, self.departure.trip, is_trial_due);
-        (away.tardy, away.failures, away.silences) = Default::default();
+        (away.tardy, away.failures, away.silences, away.remnants) = Default::default();
         away.callers = Members::default();
         let shown = base.kernel.snapshot().view.seq(base.cx.me);
         // A sponsor may serve views, and drop entries.
@@ -470,8 +482,8 @@ impl Lifeline {
                 base.entry_in_flight().map(|it| it.published()),
             );
             away.piece_bytes = away.piece_bytes.clamp(PIECE_BYTES_MIN, SLOTS_BYTES);
-            away.errand =
-                Some(Errand::new(base.cx.now, &base.kernel, poll, away.piece_bytes, entry));
+            let held = (&base.kernel, away.remnants.values.clone());
+            away.errand = Some(Errand::new(base.cx.now, held, poll, away.piece_bytes, entry));
         }
         // Each further sponsor costs a handshake.
         let is_draining = away.is_draining(base.cx.now);

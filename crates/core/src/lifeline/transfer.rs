@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::{Certified, Contents, Held, Kernel};
+use stillframe_kernel::{Certified, Contents, Kernel};
 
+use super::remnants::Changes;
 use super::{HEADER_WITHIN, PIECE_BYTES_MIN, ballast};
 use crate::context::Context;
 use crate::crypto::{Digest, hash_of};
@@ -44,13 +45,17 @@ pub(super) struct Transfer {
     pub ballast_bytes: usize,
     pub pieces: u16,
     piece_bytes: usize,
+    /// Less than [`WINDOW`] if the remnants have values of over twice a piece's size.
+    window_min: usize,
     /// How often each piece that has yet to come has been asked for.
     missing: BTreeMap<u16, u8>,
     /// The pieces that the sponsor and each helper still owe.
     owed: BTreeMap<NodeId, Vec<u16>>,
     /// Who has sent each piece, and a hash of its entries, in order of arrival.
     given: Vec<(NodeId, u16, Digest)>,
-    changes: BTreeMap<NodeId, Arc<Held>>,
+    pub changes: Changes,
+    /// What earlier views had brought, and so is not sent again.
+    pub remnants: Changes,
 }
 
 /// What is remembered of a view that has come.
@@ -64,7 +69,7 @@ pub(super) struct Fetched {
 pub(super) enum Progress {
     Open,
     Done(Arc<Contents>),
-    /// The sponsor has lied.
+    /// The sponsor has lied, or else a remnant is false.
     Failed,
 }
 
@@ -74,7 +79,11 @@ impl Transfer {
         (number, certified): (u32, Certified),
         (sponsor, helpers): (NodeId, &Members),
         (pieces, piece_bytes): (u16, usize),
+        remnants: Changes,
     ) -> Self {
+        // A piece has at least one whole value. A window of large ones waits so long that most are dropped.
+        let largest =
+            remnants.values().map(|it| it.value().len() / 2).fold(piece_bytes, usize::max);
         let mut transfer = Self {
             number,
             sponsor,
@@ -89,10 +98,12 @@ impl Transfer {
             ballast_bytes: 0,
             pieces,
             piece_bytes,
+            window_min: (WINDOW * piece_bytes).div_ceil(largest),
             missing: BTreeMap::new(),
             owed: BTreeMap::new(),
             given: Vec::new(),
-            changes: BTreeMap::new(),
+            changes: Changes::new(),
+            remnants,
         };
         transfer.begin(cx, helpers);
         transfer
@@ -114,7 +125,9 @@ impl Transfer {
     fn window(&self, helpers: usize) -> usize {
         let a_second = self.given.len() as f64 / (self.heard_at - self.began_at).as_secs_f64();
         match helpers {
-            0 => (a_second as usize).clamp(WINDOW, WINDOW * SLOTS_BYTES / self.piece_bytes),
+            0 => {
+                (a_second as usize).clamp(self.window_min, WINDOW * SLOTS_BYTES / self.piece_bytes)
+            }
             _ => WINDOW.min(usize::from(self.pieces) / (helpers + 1)),
         }
     }
@@ -146,8 +159,10 @@ impl Transfer {
     /// one comes first, an outage has taken the rest.
     pub fn probe(&mut self, cx: &mut Context) {
         let since = self.heard_at.max(self.probed_at.unwrap_or_default());
+        // A piece that is far too large takes long, and so would its needless repeat.
+        let for_piece = HEADER_WITHIN * (WINDOW / 2).div_ceil(self.window_min) as u32;
         if let Some(&last) = self.owed.get(&self.sponsor).and_then(|it| it.last())
-            && cx.is_due(since + (HEADER_WITHIN + self.longest_gap) * 3 / 2)
+            && cx.is_due(since + (for_piece + self.longest_gap) * 3 / 2)
         {
             self.probed_at = Some(cx.now);
             cx.send(self.sponsor, Lifeline::More { number: self.number, pieces: vec![last] });
@@ -216,11 +231,12 @@ impl Transfer {
     /// The snapshot with the changes, if that is the certified view.
     fn contents(&self, kernel: &Kernel) -> Option<Arc<Contents>> {
         let old = &kernel.snapshot().view;
-        let kept = old.entries().filter(|it| !self.changes.contains_key(&it.slot));
+        let changes = BTreeMap::from_iter(self.remnants.iter().chain(&self.changes));
+        let kept = old.entries().filter(|it| !changes.contains_key(&it.slot));
         let mut view = View::empty(old.slots());
-        kept.chain(self.changes.values().map(|it| *it.entry())).for_each(|it| _ = view.join(&it));
+        kept.chain(changes.values().map(|it| *it.entry())).for_each(|it| _ = view.join(&it));
         let find = |&Entry { slot, seq, digest }: &Entry| {
-            self.changes.get(&slot).cloned().or_else(|| kernel.find(slot, seq, Some(digest)))
+            changes.get(&slot).copied().cloned().or_else(|| kernel.find(slot, seq, Some(digest)))
         };
         Contents::gather(view, find).ok().filter(|it| it.is_view_of(&self.certified.ballot))
     }
