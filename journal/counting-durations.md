@@ -8,6 +8,8 @@ That leaves out `nat/test.rs` too, though its seven named durations are no test'
 | Crate | The review | This method on 0.4.0 |
 |---|---|---|
 | `core` | 133 named in 55 files, and 19 literal | The same |
-| `node` | 55 named, and 7 literal | 55 and 3. We did not find which other four it counted |
+| `node` | 55 named, and 7 literal | The same, with four literals in constants of other types, such as budgets |
 
 Fixes had brought `core` to 136 and 18. Six budgets each named their own second's worth of savings, and now share `Budget::SAVED`, which makes 131 and 18. That removed no timer.
+
+A model reviewer added those five back, and so counted 215. The bulk thread's idle timer has since gone: the transport's upkeep always woke it first. That makes 209, or 214 with those five.

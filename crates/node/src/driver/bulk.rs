@@ -15,8 +15,6 @@ use crate::daemon::listen_after_move;
 use crate::reads::ForReads;
 use crate::transport::{Dial, Sink, Transport};
 
-/// How long to sleep with nothing to wait for.
-const IDLE: Duration = Duration::from_secs(60);
 /// Among this many voters, a wave's messages come a millisecond or two apart. So after one the thread
 /// naps, and the next few share a wake-up and a turn of the core.
 const NAP_VOTERS_MIN: usize = 256;
@@ -61,8 +59,8 @@ impl<'a, P: Machine> Bulk<'a, P> {
             {
                 std::thread::sleep(NAP);
             }
-            let wait = if self.delivery.has_news { Duration::ZERO } else { IDLE };
-            self.transport.wait(Instant::now() + wait)?;
+            let upkeep_at = self.transport.upkeep_at();
+            self.transport.wait(if self.delivery.has_news { Instant::now() } else { upkeep_at })?;
         }
     }
 

@@ -92,6 +92,11 @@ impl Transport {
         is_forgotten.then(|| io::Error::other("it has stopped answering"))
     }
 
+    /// When it next looks over its connections. It never sleeps beyond that.
+    pub fn upkeep_at(&self) -> Instant {
+        self.upkeep_at
+    }
+
     pub(super) fn keep_up(&mut self) {
         let now = self.now;
         if now < self.upkeep_at {
