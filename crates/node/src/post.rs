@@ -43,14 +43,6 @@ impl Post {
         (!to.is_empty()).then_some(Parcel { to, lane, kind, bytes, is_detour, writer, slots })
     }
 
-    /// Sends a copy of bulk by UDP, to a peer that TCP does not reach.
-    pub fn send_copy(&mut self, now: Time, peer: NodeId, parcel: &Parcel) {
-        if let Some(sender) = self.0.as_mut().filter(|_| Sender::can_carry(&parcel.bytes)) {
-            sender.send(now, &[peer], parcel.kind, &parcel.bytes);
-            sender.flush();
-        }
-    }
-
     pub fn flush(&mut self) {
         self.0.iter_mut().for_each(Sender::flush);
     }

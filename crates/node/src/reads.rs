@@ -171,7 +171,7 @@ impl Host for Sorter {
     }
 
     fn handle_message(&mut self, from: NodeId, key: SigningKey, bytes: &[u8]) {
-        let message = Message::decode(bytes).ok();
+        let message = Message::decode(bytes).ok().filter(|message| message.lane() != Lane::Bulk);
         match (message, &mut self.scans) {
             (None, _) => _ = self.metrics.datagrams_refused.inc(),
             (Some(message), Some((reader, _))) if message.lane() == Lane::Read => {

@@ -19,7 +19,7 @@ pub const PREFIX_BYTES: usize = 3;
 pub const PART_BYTES_MAX: usize = DATAGRAM_BYTES_MAX - HEADER_BYTES - PREFIX_BYTES - TAG_BYTES;
 /// A part that makes a packet of 576 bytes, which every IPv4 path carries.
 pub const SMALL_PART_BYTES: usize = PART_BYTES_MAX - (DATAGRAM_BYTES_MAX - 548);
-pub const PARTS_MAX: usize = 255;
+pub const PARTS_MAX: usize = 15;
 pub const MESSAGE_BYTES_MAX: usize = PARTS_MAX * PART_BYTES_MAX;
 
 /// A flag: the sender has had a datagram from the recipient since it last said so.

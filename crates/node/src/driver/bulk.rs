@@ -68,11 +68,6 @@ impl<'a, P: Machine> Bulk<'a, P> {
         let Self { transport, delivery } = self;
         match order {
             Order::Send { parcel, needs_way } => {
-                for &peer in parcel.to.iter().filter(|_| parcel.lane == Lane::Bulk) {
-                    if transport.cannot_connect(peer, Lane::Bulk) {
-                        delivery.with(|it| it.post.send_copy(it.clock.now(), peer, &parcel));
-                    }
-                }
                 let is_cut_off =
                     |id: &&NodeId| needs_way && transport.cannot_connect(**id, Lane::Bulk);
                 for &peer in parcel.to.iter().filter(is_cut_off) {
