@@ -108,9 +108,7 @@ impl Departure {
             return Some(Cause::Link);
         }
         // A pause is one long look, and the node needs a few more to catch up.
-        let is_starved = wait.looks > 1 && lasted >= patience && wait.idle < lasted / 2;
-        let is_lasting =
-            is_starved || LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
+        let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
         let is_brisk = self.newest.1 == now && lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
         let is_busy = wait.idle < lasted * 7 / 8;
         // A link that is only a little too thin is slow to clog, and meanwhile brings ever older values.

@@ -51,6 +51,6 @@ impl Strain {
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
         // Under two ticks would spare no question, and would still cost the scanner its further hubs.
         let spacing = self.spacing * u32::from(self.spacing >= tick_length(cx) * 2);
-        self.level.saturating_sub(FREE / 4).max(spacing.min(STRAINED_GAP_MAX * 8))
+        self.level.saturating_sub(FREE).max(spacing.min(STRAINED_GAP_MAX * 2))
     }
 }
