@@ -13,4 +13,4 @@ A model tester left these untried. Real nodes ran in network namespaces on one b
 | The limits on open files add up to more than the manual asks for | [Fixed before](bugs/observer-uses-up-open-files.md) |
 | A voter that is away gives a margin of −5 | [Fixed before](bugs/away-voter-says-no-quorum.md) |
 
-**A new lead.** In both of the fetcher's runs, a voter on 200 kbit/s was cut off for 6 s while six others wrote 60 KB each. Its next scan did not end in 60 s, though the line needs 14 s for those bytes. The cause was not traced.
+**A new lead.** In both of the fetcher's runs, a voter on 200 kbit/s was cut off for 6 s while six others wrote 60 KB each. Its next scan did not end in 60 s, though the line needs 14 s for those bytes. That is [fixed](bugs/large-values-outlast-every-wait.md).

@@ -165,5 +165,22 @@ The runs are `measure --fleet --warm-up 0s --timeout 5s`, one seed each. The oth
 
 In the last, the busiest driver waited for a core 97% of the time. That suggests the real runs' cause, and does not prove it.
 
-**An attempt.** A voter with a full processor [answered fewer questions](bugs/overload-outlasts-its-load.md#two-attempts-that-helped-and-are-not-in-the-product). The second row then failed no call.
-In the last, the median update took 3.5 s, but over a tenth still failed. It is not in the product.
+**An attempt.** A voter with a full processor [answered fewer questions](bugs/overload-outlasts-its-load.md#two-rations-for-a-full-node). The second row then failed no call.
+In the last, the median update took 3.5 s, but over a tenth still failed. It is kept.
+
+## Attempts on starved and crowded machines, which failed
+
+These ran in the simulator, with the flags of two expected failures. The commit "Try an earlier departure and fewer polls on full processors" has the three that helped. The figures are the longest update in seconds, from seed 0 on.
+
+| Change | `updates_time_out_at_starved_machines` | `a_large_fleet_on_few_cores_fails_a_light_load` |
+|---|---|---|
+| None | 7.8, 9.5, 2.2, 7.1 | 7.1, 6.8, 7.7 |
+| The wait before a fetch leaves out the node's own lateness | 9.9, 12.1, 2.2, 7.1 | 9.3, 9.6, 7.5 |
+| That lateness stretches a wait half as far at most | 5.6, 11.6, 2.2, 9.0 | 7.8, 7.4, 7.5 |
+| Polls are held back at a quarter of the usual strain | 6.7, 5.6, 1.9, 9.4 | 6.5, 6.0, 7.0 |
+| A voter that is busy for over half of the time leaves the rounds after 1 s, not 2 | 5.6, 7.8, 2.3, 3.7 | |
+| A large fleet's polls may be 1.6 s apart, not 0.4 | | 4.9, 7.3, 6.5 |
+| That quarter, and whichever of the last two applies | 4.7, 6.3, 1.9, 3.0 | 5.7, 5.5, 5.7 |
+
+None meets 5 s in every seed. The last row comes nearest, with seven seeds of eight in the first column. It was not run through the fault tests or on real nodes.
+By its rule a voter that was only paused could leave too, and one long turn would delay a healthy node's scans.

@@ -35,7 +35,7 @@ The first two rows compare all four fixes with none. In a draft, the first fix a
 
 - **A round takes two to five of the slow voters' turns,** and an update two or three rounds, so the timeout is near. The 40 processes, on a machine with a load average over 130, showed no gain.
   In turn, the old release build failed 0, 0 and 3% of updates, and a development build with the fixes 6, 0 and 0%. Two such fleets at once failed 0 to 11%, in six runs. In the two longest rounds, of 3.1 and 2.6 s, further vouches were no longer held back, but a first one took up to 1.5 s.
-  We suspect the wait before a fetch, which still follows the voter's own lateness (336 ms) and so costs it a turn. That was not tried.
+  We suspect the wait before a fetch, which still follows the voter's own lateness (336 ms) and so costs it a turn. Leaving that out [did not help](../onset-of-a-load.md#attempts-on-starved-and-crowded-machines-which-failed) starved machines in a whole fleet.
 - **A machine that polls and clients alone fill** gives its rounds no time at all, and a quorum that needs it stops. `measure --fleet -n 62 --starved 10,50 --starved-by 6`, with 20 killed, finishes no update. With 122 voters and a factor of 4, updates stopped for up to 8 s in a draft.
 - On those last fleet machines, 199 members that ran a tenth of the time gave p99s of 882 / 3,160 ms, with no failure. An earlier build had 150 / 1,345 on better machines. Three simulated seeds of 200 show no difference from these fixes.
 

@@ -28,4 +28,4 @@ Repeating inquiries half as often during the rebuild gave 4.4 and 5.1, and was n
 **Left.** Nothing was run among 600, where only the hold on polls is new. Slower machines still miss the timeout.
 
 **One later run among 600** was `measure --fleet --telemetry --blackout --updates 2 --scans 1 --warm-up 2s --span 10s`. All voted at the first start after 2.85 s. After the blackout the longest scan took 4.3 s, and the longest update 5.04.
-That build also had [two rations](overload-outlasts-its-load.md#two-attempts-that-helped-and-are-not-in-the-product) that are not in the product.
+That build also had [two rations](overload-outlasts-its-load.md#two-rations-for-a-full-node).

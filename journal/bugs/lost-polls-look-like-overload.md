@@ -7,3 +7,5 @@
 **Fix.** That time counts only from the last new round.
 
 **Test.** The same. Its waits fell from about 3 s to 1.4, and the longest of eight courses was 2.0 s. The tests of recovery from an overload still pass.
+
+**Cost.** While rounds still end, an overloaded voter gets every scanner's repeats again. That was not measured apart.

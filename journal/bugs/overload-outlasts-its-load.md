@@ -25,7 +25,7 @@ No call succeeded in the 12 s that were watched.
 
 The first three finish hardly a round while the overload lasts. The simulator gives clients' threads a strict priority over the rounds, which a real kernel does not.
 
-## Two attempts that helped, and are not in the product
+## Two rations for a full node
 
 Once the load had fallen, starved voters spent seconds on thousands of shares and seals, in answer to every recap that had queued. In the first attempt, a node whose processor is full answered a peer's recaps only once in the time that a quorum then takes, or a second at most.
 
@@ -42,8 +42,26 @@ These are the seconds from the fall until no call fails, for seeds 0 to 3, with 
 The second also gave such a node the small ration of answers to polls that one on a full link has. With both, and seeds 0 to 7 after 30 s, the bare quorum needed 11, 0, 0, 0, 3, 0, 2 and 1 s,
 and the fleet at `--work 20` needed 12 or more, 4, 5, 5, 2, 3, 4 and 4. The bare quorum had reached round 5 to 13 when the load fell, against 4 to 8 with the first attempt alone.
 
-So one seed in eight still misses 5 s. The pair was also run through only 105 of the 749 tests that it could affect, all of which passed, and so was taken out again.
-It is the commit "Have a full node answer fewer recaps and questions", and is the first thing to try next.
+Both are kept. Without them, those seeds took 9, 7, 6, 0, 9, 9, 3 and 8 s in the bare quorum, and 5, 12 or more, 3, 4, 4, 5, 2 and 3 at `--work 20`. So only the bare quorum clearly gains.
+
+The first also made one seed of `polls_leave_slow_processors_to_the_shards_after_a_blackout` take 6.0 s. A node that is back from a blackout therefore answers every recap.
+
+**Tests.** `a_longer_overload_leaves_a_bare_quorum_no_longer_backlog` and `starved_machines_serve_most_of_their_updates_as_a_load_begins`.
+
+**Cost.** A full node's lost answer is made up for up to a second later. With the flags of `updates_time_out_at_starved_machines`, the longest update of eight seeds rose from 6.4 to 6.9 s on average.
+
+## Further attempts, which failed
+
+Each changes when a scanner with a full processor holds its polls back. The figures count the seeds that recover within 5 s.
+
+| Change | The bare quorum | `--work 20` | Five times the full rates |
+|---|---|---|---|
+| None | 7 of 8 | 7 of 8 | 1 of 4 |
+| It begins at a quarter of the usual strain | 8 of 8 | 14 of 16 | 1 of 4 |
+| It begins as usual, and goes on down to that quarter | 8 of 8 | 13 of 16 | 1 of 4 |
+| That, and its gap is 3 s at most in place of 10 | 8 of 8 | 10 of 16 | 1 of 4 |
+
+None cures the last two fleets, and the first would let one long turn delay a healthy node's scans.
 
 `known_issue_a_heavy_overload_outlasts_its_load` shows the bug.
 

@@ -18,5 +18,7 @@ Any other left late. It judged its pings only after 15 pongs, and by then took t
 
 **Test.** `one_that_restarts_on_its_thin_link_leaves_the_rounds_and_serves`.
 
+**Cost.** A voter whose link is clogged for only a second or two after its start may now leave the rounds, and counts among the f until it is back. How often was not measured.
+
 **Left.** Its first calls still time out, since its queue must drain, and R11 takes several views (`known_issue_first_calls_time_out_after_a_restart_on_a_thin_link`).
 The voter that stayed out after its link had recovered was not reproduced. With the fix, the audit's command held on real processes with seeds 43 and 44.

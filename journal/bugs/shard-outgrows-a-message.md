@@ -9,3 +9,5 @@
 **Fix.** The limit now allows for each light site's share of a shard. It is unchanged where three or more shards are needed.
 
 **Test.** `a_shard_of_the_longest_entries_of_many_light_sites_fits_in_a_message`.
+
+**Cost.** Where one or two shards make a batch and there are light sites, any peer may send a longer message. The caps on queues and on unfinished messages each have room for one or two of the longest, so they grow with it.
