@@ -13,6 +13,7 @@ use stillframe_cli::note;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use url::Url;
 
+use crate::clock::Clock;
 use crate::diary::Diary;
 use crate::link::{BAD_LOGIN, Endpoint, Link, Login, SILENCE_MAX, client_id};
 use crate::mailbox::Mailbox;
@@ -88,6 +89,7 @@ impl Broker {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut can_send, mut list) = (true, None);
+        Clock::read().inspect(|it| session.memory.set_clock(*it));
         session.begin(now_ms());
         loop {
             // The notes go first, so that a later run knows the past of whatever is in the slot.
@@ -120,26 +122,27 @@ impl Broker {
             // A flood must not starve the slot's writer, which shares this task.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
-                _ = ticks.tick() => {
-                    diary.sync();
-                    session.tick(now_ms());
-                }
-                Some(names) = async { Some(list.as_mut()?.await) } => {
-                    list = None;
-                    session.handle_list(names.ok());
-                }
-                saved = mailbox.opened() => session.handle_opening(&saved),
-                packet = link.receive() => match packet {
-                    Ok(packet) => session.handle(packet, now_ms())?,
-                    Err(error) => {
-                        // The listing may be the cause, if the broker gives a user only one connection.
-                        if let Some(list) = list {
-                            session.handle_late_list(list.await.ok());
+                            _ = ticks.tick() => {
+                                diary.sync();
+                                Clock::read().inspect(|it| session.memory.set_clock(*it));
+            session.tick(now_ms());
+                            }
+                            Some(names) = async { Some(list.as_mut()?.await) } => {
+                                list = None;
+                                session.handle_list(names.ok());
+                            }
+                            saved = mailbox.opened() => session.handle_opening(&saved),
+                            packet = link.receive() => match packet {
+                                Ok(packet) => session.handle(packet, now_ms())?,
+                                Err(error) => {
+                                    // The listing may be the cause, if the broker gives a user only one connection.
+                                    if let Some(list) = list {
+                                        session.handle_late_list(list.await.ok());
+                                    }
+                                    return Ok(error);
+                                }
+                            },
                         }
-                        return Ok(error);
-                    }
-                },
-            }
         }
     }
 

@@ -13,8 +13,10 @@ use crate::memory::{Note, hash_json};
 
 pub(crate) struct Diary {
     path: Option<PathBuf>,
-    /// There is none once a write has failed.
+    /// There is none if it could not be made.
     file: Option<Arc<File>>,
+    /// What the file has not taken yet, as on a full disk. The memory replaces it all before it grows long.
+    unwritten: Vec<u8>,
     is_synced: bool,
 }
 
@@ -31,7 +33,7 @@ impl Diary {
         let bytes = path.as_ref().and_then(|it| fs::read(it).ok()).unwrap_or_default();
         let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
         let notes = words.as_chunks().0.to_vec();
-        let mut diary = Self { path, file: None, is_synced: true };
+        let mut diary = Self { path, file: None, unwritten: Vec::new(), is_synced: true };
         diary.replace(&notes);
         (diary, notes)
     }
@@ -47,11 +49,21 @@ impl Diary {
             Ok(Arc::new(file))
         };
         self.file = write().inspect_err(complain).ok();
+        self.unwritten.clear();
     }
 
     pub fn append(&mut self, notes: &[Note]) {
-        self.is_synced &= notes.is_empty();
-        self.file.take_if(|file| file.write_all(&encode(notes)).inspect_err(complain).is_err());
+        let Some(mut file) = self.file.as_deref() else { return };
+        let has_complained = !self.unwritten.is_empty();
+        self.unwritten.extend(encode(notes));
+        while !self.unwritten.is_empty() {
+            match file.write(&self.unwritten) {
+                Ok(bytes @ 1..) => _ = self.unwritten.drain(..bytes),
+                Err(error) if !has_complained => return complain(&error),
+                _ => return,
+            }
+            self.is_synced = false;
+        }
     }
 
     /// Begins to put new notes out of a power cut's reach, unless the last sync still runs.
@@ -78,6 +90,18 @@ fn complain(error: &io::Error) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn notes_that_the_disk_has_refused_are_written_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("diary");
+        let mut diary = Diary::open_at(Some(path.clone())).0;
+        let writable = diary.file.replace(File::open(&path).unwrap().into());
+        diary.append(&[[1, 2, 3]]);
+        diary.file = writable;
+        diary.append(&[[4, 5, 6]]);
+        assert_eq!(Diary::open_at(Some(path)).1, [[1, 2, 3], [4, 5, 6]]);
+    }
 
     #[test]
     fn a_torn_note_spoils_no_other() {

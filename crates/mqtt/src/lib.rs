@@ -8,6 +8,7 @@
 
 mod backlog;
 mod broker;
+mod clock;
 mod diary;
 mod filter;
 mod link;

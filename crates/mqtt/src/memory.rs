@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use serde::Serialize;
 
+use crate::clock::Clock;
 use crate::retained::{ANY, EMPTY, Fingerprint, Retained};
 
 /// Beyond so many notes, the busiest topics lose their oldest.
@@ -16,6 +17,8 @@ const NOTES_MAX: usize = 400_000;
 const CLEARED_TOPICS_MAX: usize = 40_000;
 /// No topic has this name. A note on it says that the broker still had all that the other notes say.
 pub(crate) const ALL: &str = "";
+/// Nor this one. A note on it gives the [`Clock`] of the notes that follow.
+const CLOCK: &str = "#";
 
 #[derive(Clone, Copy)]
 pub(crate) enum Event {
@@ -33,6 +36,7 @@ pub(crate) struct Memory {
     topics: HashMap<u64, Retained>,
     notes: Vec<Note>,
     saved: usize,
+    clock: Option<Clock>,
 }
 
 /// The same in every run.
@@ -52,9 +56,16 @@ impl Memory {
     }
 
     fn insert(&mut self, note @ [topic, payload, stamp]: Note) {
+        static CLOCK_HASH: LazyLock<u64> = LazyLock::new(|| hash(CLOCK.as_bytes()));
+        if topic == *CLOCK_HASH {
+            self.clock = Some(Clock { boot: payload ^ (stamp / 2), boot_ms: stamp / 2 });
+        }
         let retained = self.topics.entry(topic).or_default();
         match stamp % 2 == Event::Held as u64 {
-            true => retained.note_held(payload, stamp / 2),
+            true => {
+                retained.note_held(payload, stamp / 2);
+                retained.surveyed_by = self.clock;
+            }
             false => retained.note_news(payload, stamp / 2),
         }
         self.notes.push(note);
@@ -62,6 +73,21 @@ impl Memory {
 
     pub fn note(&mut self, topic: &str, event: Event, payload: Fingerprint, now_ms: u64) {
         self.insert([hash(topic.as_bytes()), payload, now_ms << 1 | event as u64]);
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        if !self.clock.is_some_and(|it| it.is_like(clock)) {
+            // Each setting has a payload of its own, so that none counts as a repeat.
+            self.note(CLOCK, Event::News, clock.boot ^ clock.boot_ms, clock.boot_ms);
+        }
+    }
+
+    /// [`Retained::surveyed_ms`] or an earlier time, on the present clock.
+    pub fn surveyed_ms(&self, topic: &Retained) -> Option<u64> {
+        match self.clock.zip(topic.surveyed_by) {
+            Some((now, then)) => now.at_or_before(topic.surveyed_ms, then),
+            None => Some(topic.surveyed_ms),
+        }
     }
 
     pub fn of(&self, topic: &str) -> &Retained {

@@ -1,5 +1,7 @@
 //! Chooses which messages go into the slot, when not all of them fit.
 
+use stillframe_client::wire::VALUE_BYTES_MAX;
+
 use crate::value::{Message, Topics, empty_bytes, size};
 
 /// Once so many writes have failed, each longer than the one before, the last is repeated until the node answers.
@@ -129,9 +131,25 @@ impl Packer {
                 left_out.push((topic.clone(), new));
             }
         }
-        // A topic that is not in the slot shows nothing wrong, so it can wait for its next message.
-        self.waiting.retain(|topic, _| topics.contains_key(topic));
+        self.trim_waiting(&topics);
         Packed { topics, left_out }
+    }
+
+    /// A message waits for as long as the slot may hold its topic, since the write of `packed` can fail.
+    /// Other topics show nothing wrong, so only a slot's worth of the shortest wait for room.
+    fn trim_waiting(&mut self, packed: &Topics) {
+        let writes = || self.unknown.iter().chain([&self.acknowledged, packed]);
+        let outside = self.waiting.iter().filter(|it| !writes().any(|all| all.contains_key(it.0)));
+        let mut outside =
+            Vec::from_iter(outside.map(|(name, it)| (it.is_empty(), size(name, it), name.clone())));
+        outside.sort_unstable();
+        let mut bytes = 0;
+        for (is_cleared, size, name) in outside {
+            bytes += size;
+            if is_cleared || bytes > VALUE_BYTES_MAX {
+                self.waiting.remove(&name);
+            }
+        }
     }
 
     pub fn note_unknown_outcome(&mut self, topics: Topics) {
@@ -141,7 +159,9 @@ impl Packer {
 
     /// Returns the topics whose newest messages are now saved.
     pub fn note_saved(&mut self, topics: Topics) -> Vec<String> {
-        let saved = self.waiting.extract_if(.., |topic, it| topics.get(topic) == Some(it));
+        let saved = self.waiting.extract_if(.., |topic, it| {
+            topics.get(topic).map_or(it.is_empty(), |saved| saved == it)
+        });
         let saved = saved.map(|(topic, _)| topic).collect();
         (self.acknowledged, self.unknown) = (topics, Vec::new());
         saved
@@ -187,6 +207,28 @@ mod tests {
             assert_eq!(packed.topics.len(), 4.min(number - 8));
             packer.note_saved(packed.topics);
         }
+    }
+
+    #[test]
+    fn a_clearing_outlasts_a_refused_write_that_had_no_room_for_its_topic() {
+        let mut packer = Packer::new(topics(&[("offer", 6)]));
+        packer.add(topics(&[("offer", 0), ("large", 900)]));
+        assert!(!packer.pack(bytes(&topics(&[("large", 900)])) + 1).topics.contains_key("offer"));
+        assert!(packer.pack(256).topics == topics(&[("offer", 0)]));
+    }
+
+    #[test]
+    fn a_topic_that_was_left_out_gets_in_once_there_is_room() {
+        let mut packer = Packer::new(topics(&[("first", 120)]));
+        for news in [("second", 120), ("first", 0)] {
+            packer.add(topics(&[news]));
+            let packed = packer.pack(256);
+            packer.note_saved(packed.topics);
+        }
+        assert!(packer.acknowledged.contains_key("second") && packer.waiting.is_empty());
+
+        packer.add((0..100).flat_map(|it| topics(&[(&it.to_string(), 6000)])).collect());
+        assert_eq!((packer.pack(256).left_out.len(), packer.waiting.len()), (100, 10));
     }
 
     #[test]

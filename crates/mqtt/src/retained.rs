@@ -6,6 +6,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use crate::clock::Clock;
+
 /// Stands for a payload.
 pub(crate) type Fingerprint = u64;
 /// That of an empty payload. It also stands for no retained message, since an empty one clears it.
@@ -27,6 +29,7 @@ pub(crate) struct Retained {
     pub newest: Fingerprint,
     /// When the broker last said what it retains.
     pub surveyed_ms: u64,
+    pub surveyed_by: Option<Clock>,
     /// What it said then, and each message since. Unless a message was missed, it retains one of these.
     possible: HashSet<Fingerprint>,
     /// When each payload was last seen.

@@ -178,6 +178,9 @@ impl Session {
                 self.memory.note(name, Event::News, before, at_ms);
             }
             self.memory.note(name, Event::News, payload, at_ms);
+            if message.is_retained {
+                self.memory.note(name, Event::Held, payload, self.memory.of(name).surveyed_ms);
+            }
         }
         let topic =
             Topic { shown: Some(payload), is_kept: message.is_retained, ..Topic::default() };
@@ -495,10 +498,11 @@ impl Session {
             return Some(verdict);
         }
         // A device or a crash has brought an earlier payload back. A clock that has gone back cannot tell which.
-        let since_ms = retained.surveyed_ms.max(self.memory.of(ALL).surveyed_ms);
-        if self.heard_ms < since_ms || self.hang_ups >= HANG_UPS_MAX {
-            return Some(Verdict::Earlier);
-        }
+        let dates = [retained, self.memory.of(ALL)];
+        let since_ms = dates.into_iter().flat_map(|it| self.memory.surveyed_ms(it)).max();
+        let can_tell =
+            dates.iter().all(|it| it.surveyed_ms <= self.heard_ms) && self.hang_ups < HANG_UPS_MAX;
+        let Some(since_ms) = since_ms.filter(|_| can_tell) else { return Some(Verdict::Earlier) };
         if self.link.uptime.is_none() {
             self.outputs.push(self.link.subscribe(&[uptime::TOPIC.into()]));
         }

@@ -2,6 +2,7 @@
 
 use super::model::{QUEUE_PACKETS_MAX, World};
 use super::*;
+use crate::clock::Clock;
 
 #[test]
 fn a_message_that_was_retained_between_two_others_does_not_come_back() {
@@ -473,4 +474,41 @@ fn old_names_do_not_delay_a_clearing() {
         (0..world.to_bridge.len()).for_each(|_| world.bridge_reads());
     }
     assert_eq!(world.shown("mode"), "");
+}
+
+#[test]
+fn a_stale_diary_is_no_worse_than_none() {
+    let mut world = after(&[("open", true)]);
+    let stale = world.diary.clone();
+    world.publish("mode", "closed", true);
+    world.settle();
+    world.diary = stale;
+    world.restart_bridge();
+    world.publish("mode", "open", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), "open");
+}
+
+#[test]
+fn a_clock_that_has_gone_back_hides_no_crash() {
+    const HOUR_MS: u64 = 3_600_000;
+    for (boots, back_ms) in [(false, 40_000), (true, 40_000), (true, 0)] {
+        let mut world = World { now_ms: 2 * HOUR_MS, ..World::connected() };
+        world.session.memory.set_clock(Clock { boot: 7, boot_ms: HOUR_MS });
+        for payload in ["500 kW", "0 kW"] {
+            world.save_broker();
+            world.publish("mode", payload, true);
+            world.settle();
+        }
+        world.now_ms -= back_ms;
+        world.crash_broker();
+        // The clock stood still in the power cut, and the broker's machine was up first.
+        world.started_ms -= 40_000 - back_ms;
+        let (boot, boot_ms) = if boots { (8, world.now_ms) } else { (7, HOUR_MS - back_ms) };
+        world.now_ms += 45_000;
+        world.restart_bridge();
+        world.session.memory.set_clock(Clock { boot, boot_ms });
+        world.settle();
+        assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("0 kW", true));
+    }
 }

@@ -1,0 +1,13 @@
+# A clock that had gone back hid a broker's crash
+
+**Found by** a model tester.
+
+**How it showed.** After a power cut the clock resumed 40 s behind, and the bridge connected 45 s after the broker had started. "0 kW" went back to "500 kW", with no error.
+
+**Cause.** The broker's start, by the present clock, was compared with a note's time, by the earlier one.
+
+**Fix.** The notes say which boot they are from, and when that was by their clock. Within one boot that gives each step exactly. Across one, the broker must have started five minutes before it, and a boot that seems to precede the note settles nothing.
+
+**Test.** `a_clock_that_has_gone_back_hides_no_crash`.
+
+**Cost.** A repeated payload is doubted, with an error, if the broker had started in the five minutes before the bridge's machine did. A broker on another machine can still [hide a crash](mqtt-broker-crash.md), if that came earlier in a long power cut through which the bridge's clock stood still.
