@@ -36,6 +36,13 @@ pub struct Locked {
     tally: Tally,
 }
 
+impl Drop for Locked {
+    /// Closing is not enough. A child that another thread has just forked shares the lock until it runs its program.
+    fn drop(&mut self) {
+        self.handle.unlock().ok();
+    }
+}
+
 /// What a folder has for a log.
 pub enum Held {
     Nothing,
@@ -336,4 +343,14 @@ fn check_identity(found: Identity, expected: Identity, folder: &Path) -> Result<
         hex::encode(&found.member[..8])
     );
     Ok(())
+}
+
+#[test]
+fn a_lock_ends_although_a_copy_of_its_handle_is_open() {
+    let folder = tempfile::tempdir().unwrap();
+    let locked = Locked::take(folder.path()).unwrap();
+    let _as_in_a_child = locked.handle.try_clone().unwrap();
+    assert!(Locked::take(folder.path()).is_err());
+    drop(locked);
+    Locked::take(folder.path()).unwrap();
 }
