@@ -94,8 +94,7 @@ fn one_flipped_bit_is_caught() {
 #[test]
 fn a_failing_history_is_kept_though_no_one_asked() {
     let store = Store::new(Flaw::Stale);
-    // Only the stale node is driven. A scan that also follows another node's may be reported under P2.
-    let line = format!("stillframe bench {} --warmup=0.1 --duration=1", store.drive[1]);
+    let line = format!("stillframe bench {} --warmup=0.1 --duration=1", store.drive.join(" "));
     let Command::Bench(args) = Command::parse_from(line.split(' ')) else { unreachable!() };
     let error = format!("{:#}", stillframe_bench::bench(*args).unwrap_err());
     let (_, kept) = error.split_once("is kept in ").expect(&error);

@@ -83,6 +83,12 @@ fn p1_an_acknowledged_update_is_in_every_later_scan() {
 }
 
 #[test]
+fn p1_a_missed_update_is_named_although_a_scan_has_shown_it_since() {
+    let base = story().update(0, [1, 5], 7, saved(3)).scan(0, [6, 7], &[(3, 7), EMPTY]);
+    assert_eq!(base.scan(1, [8, 9], &[EMPTY, EMPTY]).kinds(), [LostUpdate]);
+}
+
+#[test]
 fn p1_the_right_value_below_the_acknowledged_seq_is_not_enough() {
     let story = story().update(0, [1, 5], 7, saved(3)).scan(1, [6, 9], &[(2, 7), EMPTY]);
     assert_eq!(story.kinds(), [LostUpdate]);

@@ -77,15 +77,23 @@ fn sweep<'a, 'b: 'a>(
 
     let mut ended = by_end.into_iter().peekable();
     let mut furthest: Option<(Place, Operation)> = None;
+    let mut furthest_update = furthest;
     for placed in by_start {
         while let Some(((_, place), operation)) =
             ended.next_if(|((end, _), _)| end.saturating_add(slack) < placed.start)
         {
-            if furthest.is_none_or(|(reached, _)| reached < place) {
+            let is_passed = |(reached, _)| reached < place;
+            if furthest.is_none_or(is_passed) {
                 furthest = Some((place, operation));
             }
+            if matches!(operation, Operation::Update(_)) && furthest_update.is_none_or(is_passed) {
+                furthest_update = Some((place, operation));
+            }
         }
-        if let Some((_, before)) = furthest.filter(|(reached, _)| *reached > placed.earliest) {
+        // A scan that misses both an update and a further scan is reported for the update, which is graver.
+        let lost = furthest_update.filter(|_| matches!(placed.operation, Operation::Scan(_)));
+        let missed = lost.into_iter().chain(furthest).find(|(it, _)| *it > placed.earliest);
+        if let Some((_, before)) = missed {
             report(before, placed.operation);
         }
     }
