@@ -19,6 +19,6 @@ Only refusing every change at such a node would help, and the manual promises th
 
 **A failed attempt.** Such a node counted its log as a copy at every start. An intact one with only `data/` writable then answered no scan in the 20 s after a blackout, where it had served before. That is any container with a read-only root, so it was reverted.
 
-**Tests.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`, `a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only`.
+**Tests.** `a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume`, `a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only`, `root_reads_the_refuges_of_the_owner_of_data_and_of_no_other_user`.
 
 **Cost.** In such a folder, one more sync for each roster, and each checkpoint is decoded once.

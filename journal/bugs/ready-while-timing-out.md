@@ -18,5 +18,5 @@ A stalled node still takes a change of the roster, which may be the cure.
 
 With syncs of 3.5 s, all ten updates timed out and took effect later. Each one that did made the node ready for 5 s, so it was ready at 10 of 42 looks, which would keep resetting an alert's timer.
 After two in a row that took over 5 s, a node now stays stalled until one is prompt, or for 10 s after the last wait. The test is `work_that_always_ends_too_late_counts_as_stalled_until_some_is_prompt`.
-That alone changed nothing on real nodes, since each time that the disk hung began the count anew. It no longer does, and the node was then ready only after the first late update, at 3 of 42 looks. That part has no test of its own.
+That alone changed nothing on real nodes, since each time that the disk hung began the count anew. It no longer does, and the node was then ready only after the first late update, at 3 of 42 looks. Its test is `a_node_whose_disk_hangs_on_and_off_stays_unready_while_its_updates_end_late`.
 A node that saves some update every 4 s is still ready, even if each has waited for two such rounds, as with syncs of 1.8 s.

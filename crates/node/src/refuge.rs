@@ -52,3 +52,20 @@ impl Refuge {
         (self.owner()? == this_user()).then_some(&self.0)
     }
 }
+
+#[test]
+fn root_reads_the_refuges_of_the_owner_of_data_and_of_no_other_user() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, refuge) = (Folder(top.path().into()), |name| Refuge(top.path().join(name)));
+    let refuges = Refuges { lasting: refuge("lasting"), in_memory: refuge("in-memory") };
+    let [lasting, in_memory] = [&refuges.lasting, &refuges.in_memory].map(|it| it.make().unwrap());
+    std::fs::create_dir(folder.data()).unwrap();
+    assert_eq!(Vec::from_iter(refuges.find(&folder)), [lasting, in_memory]);
+    // Only root can give a folder away.
+    if this_user() == 0 {
+        for (path, user) in [(&*folder.data(), 1), (lasting, 1), (in_memory, 2)] {
+            std::os::unix::fs::chown(path, Some(user), None).unwrap();
+        }
+        assert_eq!(Vec::from_iter(refuges.find(&folder)), [lasting]);
+    }
+}

@@ -125,6 +125,31 @@ fn a_hung_disk_shows_in_time_at_a_member_that_is_too_late_for_every_vote_under_l
     assert!(world.status(6).unwrap().disk_hangs);
 }
 
+/// A quorum needs node 2, whose disk counts as hung for the end of each sync.
+#[test]
+fn a_node_whose_disk_hangs_on_and_off_stays_unready_while_its_updates_end_late() {
+    let mut world = fleet(4, 0);
+    world.crash_keeping(3, 0);
+    world.set_disk(2, ms(7000), false);
+    load(&mut world, 2, 5.0, 0.0);
+    world.run_for(ms(30_000)).unwrap();
+    let seen = watch(&mut world, 2, ms(30_000));
+    assert!(seen.iter().any(|it| it.disk_hangs) && seen.iter().any(|it| !it.disk_hangs));
+    assert!(seen[0].round < seen.last().unwrap().round);
+    assert_eq!(seen.iter().filter(|it| it.ready).count(), 0);
+}
+
+#[test]
+fn a_member_on_a_slow_disk_stays_listed_as_slow_while_it_is_out_of_the_margin() {
+    let mut world = fleet(4, 0);
+    world.set_disk(2, ms(700), false);
+    load(&mut world, 1, 20.0, 0.0);
+    world.run_for(ms(30_000)).unwrap();
+    let seen = watch(&mut world, 0, ms(30_000));
+    assert!(seen.iter().any(|it| it.not_voting == [2]));
+    assert_eq!(seen.iter().filter(|it| it.slow != [2]).count(), 0);
+}
+
 /// Small messages still pass, so the last two answer every poll.
 #[test]
 fn members_that_cannot_keep_up_leave_the_margin_until_they_can() {

@@ -171,17 +171,15 @@ impl Node {
         let standing = self.base.kernel.saved_standing();
         let settling = standing == Standing::Voting && !self.base.kernel.has_settled(now);
         let is_able = !settling && self.can_vote(now) && self.is_in_touch(&notices, now);
-        let abstains = |id: &NodeId| {
-            let is_behind = notices.turnout.is_behind(*id, now);
-            match *id == cx.me {
-                true => is_behind || !self.can_vote(now),
-                false => {
-                    self.is_heard(&notices, *id, now) && (is_behind || self.abstains(&notices, *id))
-                }
-            }
+        let is_heard = |id: &NodeId| *id == cx.me || self.is_heard(&notices, *id, now);
+        let is_unable = |id: &NodeId| match *id == cx.me {
+            true => !self.can_vote(now),
+            false => self.abstains(&notices, *id),
         };
-        let takes_part =
-            |id: &NodeId| !abstains(id) && (*id == cx.me || self.is_heard(&notices, *id, now));
+        let abstains =
+            |id: &NodeId| is_heard(id) && (is_unable(id) || notices.turnout.is_behind(*id, now));
+        // A slow member can fall behind on and off. It stays listed as slow, or its alert would never fire.
+        let takes_part = |id: &NodeId| is_heard(id) && !is_unable(id);
         let is_shunned =
             |id: &NodeId| peers.is_banned(*id, now) || peers.bad_shares.contains_key(id);
         let layout = (&*cx.roster, &*cx.grid, &cx.tuning);
