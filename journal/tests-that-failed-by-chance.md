@@ -66,3 +66,12 @@ That took the suite on real processes from 405 s to between 139 and 205 s.
 
 The first run in this order passed, in 1,169 s against about 600 before. Other work shared the machine, and the computing took 703 s of that.
 Its longest updates among liars took 0.14 and 0.34 s. But the load generators were still 8 to 14 ms late, since the real-time steps load each other. So that one run shows no clear gain but for the tests that now run alone.
+
+## The check of wear had little room
+
+`.ci/last/disks` once measured 292 KB/s, of the 300 that it allows. Four more runs gave 282 to 286 at the node with the shortest log, and 249 to 276 at the rest.
+The check makes checkpoints 32 times as often as the default, so by arithmetic they are a quarter of that, and one more in its 10 s adds about 8 KB/s. It also divided by 10 s, however long its samples had taken.
+
+It now divides by the time that has passed, and measures for 30 s. The limit and the load are the same, and so is the mean, which is only about 5% below the limit.
+
+Three more causes have files of their own: [the checker's choice of a promise](bugs/stale-scans-under-another-promise.md), [a slow member that was not listed](bugs/slow-disk-is-not-listed-as-slow.md) and [a lock that a child kept](bugs/child-keeps-folder-locked.md).
