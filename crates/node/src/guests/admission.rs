@@ -13,6 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use stillframe_config::{Folder, keys, read_roster_and_fate, replace_roster};
 use stillframe_core::Roster;
+use stillframe_core::crypto::Digest;
 use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::guest::{Ask, Errand, ToGateway, ToGuest};
@@ -127,16 +128,20 @@ async fn knock_until_listed(
             // The fleet may be waiting for this site.
             doors.hurry();
         }
-        let last = roster.previous().unwrap_or(known);
-        let voters = last.voters().iter().flat_map(|id| last.keys(id));
-        let witnesses = voters.filter(|it| shown.get(&it.signing) == Some(&roster.digest()));
-        let is_borne_out = witnesses.count() > last.faults();
         if certificate.proves(&roster) {
             return (roster, Some(certificate));
-        } else if is_borne_out || certificate.is_hand_over_to(&roster) {
+        } else if has_begun(&roster, &certificate, &shown) {
             return (roster, None);
         }
     }
+}
+
+/// Whether `offered` is the hand-over to `roster`, or over f voters of the one before it have `shown` it.
+fn has_begun(roster: &Roster, offered: &Certificate, shown: &HashMap<SigningKey, Digest>) -> bool {
+    let Some(last) = roster.previous() else { return false };
+    let voters = last.voters().iter().flat_map(|id| last.keys(id));
+    let witnesses = voters.filter(|it| shown.get(&it.signing) == Some(&roster.digest()));
+    witnesses.count() > last.faults() || offered.is_hand_over_to(roster)
 }
 
 /// The roster that `voter` says it is under, if it will say, and what it offers as proof.
@@ -186,4 +191,31 @@ async fn ask(
             _ => return None,
         }
     }
+}
+
+#[test]
+fn a_site_starts_on_a_hand_over_or_on_the_word_of_more_than_f() {
+    use stillframe_core::Snapshot;
+    use stillframe_core::crypto::{SecretKeys, Statement};
+    use stillframe_core::lattice::Ballot;
+    use stillframe_core::roster::{Change, Edit};
+
+    let (first, keys) = Roster::stand_in(4, 1);
+    let site = Roster::stand_in(5, 1).0.listing().members[4].clone();
+    let change =
+        Change { number: 1, previous: first.digest(), faults: 1, edits: vec![Edit::Add(site)] };
+    let next = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
+    let genesis = Snapshot::genesis(&first).certificate;
+    let ballot = Ballot { successor: Some(next.digest()), ..genesis.ballot };
+    let topic = Statement::Vote(&ballot).topic(&first);
+    let starts = |signers, words: &[(u16, &Roster)]| {
+        let shares = Vec::from_iter((0..signers).zip(&keys).map(|(id, it)| it.share(id, topic)));
+        let shown = words.iter().map(|(id, it)| (next.keys(*id).unwrap().signing, it.digest()));
+        let offered = Certificate { ballot, votes: first.add_up(shares.iter()) };
+        has_begun(&next, &offered, &shown.collect())
+    };
+    assert!(starts(3, &[]) && starts(1, &[(0, &next), (1, &next)]));
+    assert!(!starts(2, &[(0, &next)]), "one voter is believed");
+    assert!(!starts(1, &[(0, &next), (1, &first)]), "a word for another roster counts");
+    assert!(!starts(1, &[(0, &next), (4, &next)]), "a new site's word counts");
 }
