@@ -133,7 +133,7 @@ The 100 changed or removed helper functions and constants of the tests were read
 
 **An impatient owner's recipients.** We ran the test with no added fault on seeds 0 to 15, in both builds. Among 15 others, 0.3.0 reached 12, 10, 7, 7 and 4, and 3 in the other eleven seeds.
 185dbc90 reached 15, 7, 6 and 5, and 3 in the other twelve. So the owner is no more wasteful in general. Only seed 0, the test's own, exceeds the bound. Seeds 1 to 15 are now held to it with no added fault,
-and in every seed each recipient must be a row mate or a subscriber at that moment.
+and in every seed each recipient must be a row mate or a subscriber at that moment. Since the fixes after 0.4.0, seed 0 meets the bound too, and is held to it.
 
 **A hub's block.** Blocks [grow on purpose](onset-of-a-load.md#2000-voters) past 1,200 voters, since a scan costs two messages for each block. That change was never measured apart from its group. Up to 1,200 voters, the test keeps the bound of 76.
 

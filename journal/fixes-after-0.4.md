@@ -17,21 +17,33 @@ The host was busier during the first pair. In the other two, acknowledgments tak
 
 Three more pairs compared 0.4.0 with e08769b3, and every run passed. Scan p50 was 4.8, 4.6 and 4.7 ms against 4.7, 4.6 and 4.8, and p99 was 11.5, 11.2 and 11.8 against 12.4, 12.4 and 12.7. Both used about 0.171 cores a node. The acknowledgments' figures were not kept.
 
-## Changed checks that no second reader has seen
+## Changed checks, and their second readers
 
-Model testers read most of the changed tests, and what they found weaker was restored. They have not read these:
+Model testers read most of the changed tests, and what they found weaker was restored. A further model, which had written none of them, read these:
 
-- The simulator's check of absent voters, in `crates/sim/src/progress.rs`. Seeds 12344 and 45062 pass because it changed, and not the product. A voter that liars outrun must now stay in the rounds, and vote within 5 s of their death.
-- The MQTT model's check for needless errors, in `session/seeds.rs`, which was narrowed while it was written. Beyond CI's seeds it finds 3 such errors in 12,000, the first at seed 2960.
-- `a_full_line_still_gets_copies_of_what_it_never_carries` and `guest_stalls_after_a_set_back`, since they were restored.
-- `a_failing_history_is_kept_though_no_one_asked`, which [now drives one node](bugs/stale-scans-under-another-promise.md).
+| Check | Verdict |
+|---|---|
+| The simulator's check of absent voters, in `crates/sim/src/progress.rs` | Sound. 0.4.0 had none, and the limits on operations are apart from it. Seeds 12344 and 45062 pass because a voter that liars outrun is excused, if it stays in the rounds and votes within 5 s of their death |
+| The MQTT model's check for needless errors | Sound: what it excuses must still be named by an error. But it [fails beyond CI's seeds](bugs/mqtt-needless-doubt.md), which is now an expected failure |
+| `a_full_line_still_gets_copies_of_what_it_never_carries` | As strict. A line that loses everything both ways has moved to the next test, which allows 2 s where this allowed 28 |
+| `guest_stalls_after_a_set_back` | Stricter: it fails if it misses its case |
+| `a_failing_history_is_kept_though_no_one_asked` | Was weaker. It [drives all four nodes again](bugs/stale-scans-under-another-promise.md) |
+| Seed 0 of an impatient owner, in `slow_links.rs` | Was weaker than in 0.3.0, and is restored |
+| `crates/config/tests/hosts.rs` | As strict. Hosts that are bare words are now named too, on purpose |
+| `traces/last_rounds.rs` | As strict. It begins four rounds earlier for R22, and has the same eight left |
+| `tests/cluster/old_rosters.rs` | As strict. The steps that commands now refuse are replaced, and every assertion stays |
+| `guests.rs` in the simulator | The bound on checks is back at 40. The bound of 1.5 on p99 now pools several seeds, which is right, since calm seeds differ by a factor of 1.48. The one seed of 0.4.0 meets it too, at 1.2 |
+| `late_members.rs`, `known_issues.rs` | Stricter: 12 seeds within 5 s, and a control for each expected failure |
+| `small_updates_wait_after_full_far_links`, `dead_public_sites_stall_updates` | They show their bugs only by chance, so either outcome passes. Every site must now save a value afterwards |
 
-These are still weaker than in 0.3.0: seed 0 of an impatient owner in `slow_links.rs`, a hub's 125 voters, and the audit's counting of thin voters among the f. `small_updates_wait_after_full_far_links` and `dead_public_sites_stall_updates` pass whether or not they show their bug.
+Two stay weaker than in 0.3.0, and only a change to the product can restore them. A hub serves 125 of 10,000 voters, and not 76. The audit counts thin voters among the f when it changes the roster, as the manual does.
 
-## Fixes that have no test of their own
+No second reader has seen [the longer span of the check of wear](tests-that-failed-by-chance.md#the-check-of-wear-had-little-room).
 
-- `trust-copy` as root reads the service's notes.
-- A node whose disk hangs stays unready while its updates end late.
+## Weakened rules
+
+`scripts/weaken` ran whole on 9dc50f3b, and 271 of its 272 lines were caught. `wait-from-the-muster` was missed, since H12's wait now covers the check that it took out. It now passes over both, and is caught.
+So are 14 new lines, for H4, H13, joining sites, thin voters and restarts. No line takes out the check for a cut that lists an annex: the pool has a second guard, so the test passes with either.
 
 ## Leads, from reading only
 

@@ -15,8 +15,9 @@ Model testers noted these, mostly from the code.
 | Reservations with lying gateways | Held. With two such voters of seven, eight light sites made 200 rival bids. All were answered, and at most 900 of 1,000 were granted |
 | A refused bid merges claims without ids | True. [Fixed](bugs/refused-burst-drops-periods.md) |
 | A site that is never idle never clears its shelf | True. [Fixed](bugs/refused-burst-drops-periods.md) |
-| `Owner::confirm` lets an own entry pass for a twin's | Read only: `acknowledge` now raises `certified_seq` |
-| `update-then-scan` names a slot that its view lacks | Read only: the roster is checked first, and the update is saved under that roster or a later one |
+| `Owner::confirm` lets an own entry pass for a twin's | `acknowledge` now raises `certified_seq`. Four light sites saved 2,764 updates and gave up 729, with changing slots and reordered packets, and none stopped. That run was not shown to reach the case |
+| `update-then-scan` names a slot that its view lacks | Held at a voter and a light site that had missed the change. Each listed the new slot |
+| No load was run with reordering | Held. With a fifth of the peers' packets queueing for 1 Mbit/s, there was no flaw in 6,332 bids, 1,775 grants and 400 receipts, under 22 faults |
 | A view that was just sent is forgotten | [Fixed](bugs/since-forgets-view-just-sent.md) |
 | A guest finds every gateway false after a set-back | [True](bugs/guest-stalls-after-a-set-back.md) |
 | A wait for the roster comes before the timeout | Fixed: `a_wait_for_the_roster_counts_against_the_timeout` |

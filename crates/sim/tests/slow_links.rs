@@ -168,10 +168,10 @@ fn nor_does_it_send_its_entries_to_all() {
     assert!(recipients_of_an_impatient_owner(0, false).len() < 15);
 }
 
-/// With seed 0, all of its row mates are slow. Where one is not, the bound needs no help.
+/// With seed 0, all of its row mates are slow.
 #[test]
-fn nor_does_it_with_other_slow_members_though_all_may_subscribe() {
-    (1..16).into_par_iter().for_each(|seed| {
+fn nor_does_it_although_all_may_subscribe() {
+    (0..16).into_par_iter().for_each(|seed| {
         assert!(recipients_of_an_impatient_owner(seed, true).len() < 15, "seed {seed}");
     });
 }

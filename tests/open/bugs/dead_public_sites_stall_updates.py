@@ -32,4 +32,7 @@ def case() -> Verdict:
     failures = load.failures(left, after=-6, seconds=27)
     failed = [it for it in failures if it.ended > died_at]
     need_running(left)
+    # A stall that lasts would be another bug, and must not pass for this one.
+    for site in left:
+        site.save(b"after")
     return bool(failed), f"{len(failed)} calls failed after the deaths"

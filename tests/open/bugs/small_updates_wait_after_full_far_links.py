@@ -32,4 +32,7 @@ def case() -> Verdict:
         if failed := load.failures(sites, after=5, seconds=12):
             break
     need_running(sites)
+    # A stall that lasts would be another bug, and must not pass for this one.
+    for site in sites:
+        site.save(b"after")
     return bool(failed), f"{len(failed)} small updates failed"

@@ -272,3 +272,12 @@ fn no_crash_of_the_broker_or_the_bridge_brings_back_what_a_topic_has_shown() {
     }
     assert!(set_back > 500 && followed > 500, "{set_back} set back, {followed} followed");
 }
+
+/// Three of the first 12,000 seeds show this.
+#[test]
+#[should_panic = "a needless error"]
+fn known_issue_a_clearing_is_doubted_needlessly() {
+    let outcome = run(2960, World::connected());
+    assert!(!matches!(outcome, Err(Breach::WentBack | Breach::WrongInSilence)), "{outcome:?}");
+    assert_eq!(outcome, Ok(()), "a needless error");
+}
