@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::lattice::{
     Certificate, Equivocation, Height, Path, Places, Published, Round, Seq, may_cut, seq_of,
+    slot_of,
 };
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::{SLOTS_MAX, SignedChange};
@@ -48,6 +49,18 @@ pub struct Ask {
     pub marked: Runs,
 }
 
+impl Ask {
+    /// C8: whether `snapshot` shows an entry that has **crossed** the ask's own. That is one in the same
+    /// slot, which the guest does not hold, and which its own is about to hide.
+    pub fn is_crossed_in(&self, snapshot: &Snapshot) -> bool {
+        let Errand::Publish(Tagged { entry, .. }) = &self.errand else { return false };
+        let (shown, Places { common, rare }) = (snapshot.view.seq(entry.slot), &self.held);
+        (1..entry.seq).contains(&shown)
+            && !common.iter().any(|(seq, slots)| *seq >= shown && slots.contains(entry.slot))
+            && !rare.iter().any(|(cell, seq)| *seq >= shown && slot_of(*cell) == entry.slot)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -61,6 +74,7 @@ pub enum Errand {
         singly: bool,
     } = 0,
     /// Pass the entry on, and show a view that has it, or that it has become too old for. It has every voter's tag.
+    /// Before that, show any view in which another has [crossed](Ask::is_crossed_in) it.
     Publish(Tagged) = 1,
     /// Have this round certified, even with nothing new, and show a view that is no earlier.
     Reach(Round) = 2,

@@ -33,6 +33,8 @@ pub(super) struct Task {
     claimed: BTreeMap<Height, Members>,
     /// That of the last view that it has shown.
     shown: Option<Height>,
+    /// Up to this seq, its slot has had no crossing entry that it has yet to show.
+    uncrossed_to: Seq,
     pub has_shown_roster: bool,
     /// Whether the last view that it made needs room.
     is_large: bool,
@@ -64,6 +66,7 @@ impl Task {
             reports,
             claimed,
             shown,
+            uncrossed_to: 0,
             has_shown_roster,
             is_large: false,
             outbox,
@@ -207,10 +210,31 @@ impl Task {
             return 0;
         }
         let must_wait = self.is_large && !has_room;
-        if self.ask.roster != number || !is_listed || must_wait || !self.is_ready(stock) {
+        if self.ask.roster != number || !is_listed || must_wait {
             return 0;
         }
-        self.show(stock, has_room)
+        if self.is_ready(stock) {
+            self.show(stock, has_room)
+        } else {
+            self.show_crossing(stock, has_room)
+        }
+    }
+
+    /// C8: shows a light site what its entry is about to hide, since that may be another copy's. A guest
+    /// of 0.4.0 hangs up at such a view, so its entry must have been passed on by then.
+    fn show_crossing(&mut self, stock: &mut Stock, has_room: bool) -> usize {
+        let Errand::Publish(Tagged { entry, .. }) = &self.ask.errand else { return 0 };
+        let seq = stock.snapshot.view.seq(entry.slot);
+        if self.spread_at.is_none() || seq <= self.uncrossed_to {
+            return 0;
+        }
+        let is_crossed = self.ask.is_crossed_in(&stock.snapshot);
+        let cost = if is_crossed { self.show(stock, has_room) } else { 0 };
+        // That view does not end the errand.
+        if self.shown.take().is_some() || !is_crossed {
+            self.uncrossed_to = seq;
+        }
+        cost
     }
 
     /// Makes its answer from whatever it has.

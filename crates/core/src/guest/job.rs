@@ -11,7 +11,7 @@ use super::links::{HANDSHAKE_MAX, LinkId, Links};
 use super::pace::{Pace, Race, WAIT_MAX, poll_gathering};
 use crate::lattice::{Height, Path, Places, annex_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
-use crate::{NodeId, Roster, Time};
+use crate::{NodeId, Roster, Snapshot, Time};
 
 /// A view may outgrow the last by this much before its further bytes stop earning its gateway time.
 const GROWTH_BYTES_MAX: usize = 1 << 20;
@@ -147,6 +147,11 @@ impl Job {
         let heard_at = self.sending().flat_map(|(link, _)| links.heard_at(*link)).max()?;
         let hedged_at = self.due_since?;
         Some((hedged_at + hedged_at.saturating_sub(began_at) / 2).min(heard_at + HANDSHAKE_MAX))
+    }
+
+    /// Whether a gateway may show this view before the one that ends the errand.
+    pub fn is_crossed_in(&self, snapshot: &Snapshot) -> bool {
+        self.ask.is_crossed_in(snapshot)
     }
 
     /// Whether a view is on its way.

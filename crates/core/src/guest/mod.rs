@@ -313,9 +313,10 @@ impl Guest {
         self.take_effects();
         self.outputs.extend(scans.into_iter().map(scanned));
         if lane != SCANS {
-            self.jobs[lane].as_ref().filter(|job| {
-                job.errand.is_met_by(&snapshot) || lane == UPDATES && self.is_convicted()
-            })?;
+            let job = self.jobs[lane].as_ref()?;
+            if !(job.errand.is_met_by(&snapshot) || lane == UPDATES && self.is_convicted()) {
+                return job.is_crossed_in(&snapshot).then_some(());
+            }
             let job = self.finish(now, lane, Some(link))?;
             self.errands_met += u64::from(lane == UPDATES);
             (lane == WATCHES).then(|| self.watched = Some((job.chosen, snapshot.height())));

@@ -56,6 +56,13 @@ impl Guests {
         self.gateways.insert(pid, (gateway, lie.copied().map(LyingGateway::new)));
     }
 
+    /// Starts a second process with that visitor's key.
+    pub fn add_copy_of(&mut self, visitor: usize) {
+        let Visitor { roster, id, .. } = &self.visitors[visitor];
+        let copy = Visitor::new(roster.clone(), *id, None, &mut self.rng);
+        self.visitors.push(copy);
+    }
+
     fn connect(&mut self, visitor: usize, link: Option<LinkId>, voter: NodeId) -> SeatId {
         let (life, up, down) = Default::default();
         self.last_seat += 1;
