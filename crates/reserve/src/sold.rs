@@ -27,7 +27,9 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
     // Each doubt, with the periods that are freed of it.
     let words = Vec::from_iter(next.doubts.iter().enumerate().filter_map(|(at, doubt)| {
         let was = pool.doubts.get(at).and_then(|it| it.free_from).unwrap_or(Period::MAX);
-        Some((doubt, doubt.free_from?..was)).filter(|(_, freed)| !freed.is_empty())
+        // Ending a limit frees nothing unless the present one is higher. `Pool::settling` ends such a one at 0.
+        let is_idle = matches!(doubt.cause, Cause::Limit(limit) if limit >= next.terms.limit);
+        Some((doubt, doubt.free_from?..was)).filter(|(_, freed)| !freed.is_empty() && !is_idle)
     }));
     let suspects = Members::from_iter(words.iter().filter_map(|(doubt, _)| match doubt.cause {
         Cause::Key(slot) => Some(slot),

@@ -7,7 +7,7 @@ use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{self, Granted, Kept, Refused};
-use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Haste, Refusal, Request};
+use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Haste, Refusal, Request, objection};
 
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
 use crate::world::Step::{self, Age, Change, Crash, Die, Steal, Telemetry};
@@ -327,4 +327,20 @@ fn a_sites_highest_rating_is_known_without_a_walk_through_the_doubts() {
     let mut pool = fleet.world.view.roster.pools().all()[0].clone();
     pool.doubts.clear();
     assert_eq!([0, 1].map(|slot| pool.highest_rating(slot)), [9, 2]);
+}
+
+#[test]
+fn a_settling_is_judged_by_the_operators_period_although_a_raised_limit_was_lowered() {
+    const NOW: u64 = 2_000_000;
+    let objected = |period| {
+        let mut fleet = Fleet::new(3, terms());
+        assert_eq!(fleet.call(reserve(0, NOW, 0, 1)), Granted);
+        fleet.take(Change(Rekey(2), None));
+        fleet.take(Change(Limit(2 * LIMIT), Some(NOW + 100)));
+        fleet.take(Change(Limit(LIMIT - 1), None));
+        let before = fleet.world.view.seen();
+        fleet.take(Change(Settle, Some(period)));
+        objection(&before, &fleet.world.view.roster.pools().all()[0]).map(|it| it.free)
+    };
+    assert_eq!([NOW + 3, 3].map(objected), [None, Some(3)]);
 }
