@@ -306,7 +306,8 @@ impl Desk {
             };
             let is_shown = tally.shows(me, name, claim.amount);
             if has_room && is_shown || tally.shows_granted(me, name, claim.amount) {
-                has_granted |=
+                has_granted |= claim.since().is_some();
+                self.is_changed |=
                     std::mem::replace(&mut claim.stage, Stage::Granted) != Stage::Granted;
                 self.close(name, Outcome::Granted);
                 continue;
@@ -320,12 +321,11 @@ impl Desk {
                 None => self.step(name, plan.ahead.contains(&name.tag), seen.round),
             }
         }
-        // C6: only a grant pushes an older period out, so no number of refusals does.
+        // C6: only a new grant pushes an older period out, so no number of refusals or repeats does.
         if has_granted {
             let is_awaited = &|name| names.contains(&name) || self.cases.contains_key(&name);
             let room = Room { bytes: seen.roster.claims_bytes(me), is_awaited };
             room.tidy(&mut self.claims, names[0], pool.terms.periods.into());
-            self.is_changed = true;
         }
     }
 

@@ -285,3 +285,14 @@ fn bursts_that_are_cut_short_at_a_full_list_free_no_sale() {
         assert!(periods.clone().all(|it| fleet.free(it) + fleet.world.sold(it, |_| true) <= 1000));
     }
 }
+
+/// The list is longer than a new grant would leave it, as is one that 0.4.0 has filled.
+#[test]
+fn a_repeat_after_a_restart_drops_no_period() {
+    let (mut fleet, mut sold) = (market(20), NOW..NOW + 20);
+    sold.clone().for_each(|it| assert_eq!(fleet.call(reserve(0, it, 0, 1)), Granted));
+    fleet.take(Change(Periods(10), None));
+    fleet.take(Crash(0));
+    assert_eq!(fleet.call(reserve(0, NOW + 19, 0, 1)), Granted);
+    assert!(sold.all(|it| fleet.free(it) == 999));
+}
