@@ -95,10 +95,14 @@ impl State {
         self.items.insert(slot, Held::new(Published { slot, ..held.published() }).unwrap());
     }
 
-    /// The process signs those claims on a fresh view, and two rounds pass without its entry.
     fn send_claims(&mut self, who: usize, claims: u8) -> Arc<Held> {
-        let (request, roster) = (self.round, ROSTERS[0].0.number());
-        self.guest(who).handle_update(request, Body::setting_claims(roster, &[claims]), None);
+        self.send(who, Body::setting_claims(ROSTERS[0].0.number(), &[claims]))
+    }
+
+    /// The process signs that update on a fresh view, and two rounds pass without its entry.
+    fn send(&mut self, who: usize, update: bytes::Bytes) -> Arc<Held> {
+        let request = self.round;
+        self.guest(who).handle_update(request, update, None);
         self.show(who, true);
         self.round += 2;
         self.guest(who).sign_update(NOW).unwrap()
@@ -253,6 +257,7 @@ fn claims_that_were_made_before_anothers_late_entry_do_not_replace_it() {
     assert_eq!(state.claims(), 7);
 }
 
+/// No gateway shows either copy a view between two entries, as a correct one does if it has such a view.
 #[test]
 #[should_panic(expected = "C8: claims that were saved twice were erased")]
 fn known_issue_two_copies_that_claim_in_step_erase_a_grant() {
@@ -277,4 +282,25 @@ fn a_light_site_rejoins_only_above_the_round_of_its_first_scan() {
         state.guest(0).is_past_earlier_lives()
     });
     assert_eq!(has_rejoined, [false, true]);
+}
+
+/// The opener cannot tell this run from one in which the late entry is lost, so it must act alike in both.
+#[test]
+#[should_panic(expected = "an opening has set the value back")]
+fn known_issue_an_opening_replaces_an_entry_that_lands_after_its_barrier() {
+    let [(opener, values), (calm_opener, _)] = [true, false].map(|lands| {
+        let mut state = State::new();
+        let value = |state: &State| world::parts(state.view.version(LIGHT).digest)[0];
+        assert_eq!(state.save(0, 1, vec![2].into()), Ok(true));
+        let late = state.send(0, vec![3].into());
+        assert_eq!(state.save(1, 1, Body::barrier()), Ok(true));
+        let scanned = value(&state);
+        let opening = state.send(1, vec![scanned].into());
+        lands.then(|| state.join(&late));
+        let between = value(&state);
+        assert!(state.land(1, &opening));
+        (state.guest(1).fingerprint(), [scanned, between, value(&state)])
+    });
+    assert_eq!(opener, calm_opener);
+    assert_ne!(values, [2, 3, 2], "an opening has set the value back");
 }
