@@ -24,3 +24,5 @@ A wrong word can be made harmless from then on, by lowering the limit to 0 and r
 The commit "Try binding each site's list at the change that lowers its rating" counted a site for no more than its new rating, or what it had listed in the counter's first view under that roster.
 In `cargo test -p stillframe-reserve --test search a_bound_list`, a site that had seen the change then had 9 of 10 free, as it should. One that started later had 4, and so had a receipt's check, which has only one view.
 So the liar could have made a correct site's receipt fail, which is worse. The operator would have to sign the lists into a further change, and replacing the liar's key does as much today.
+
+**Cost.** The attempt was undone, so it costs nothing. The first two wrong counts can oversell a pool by what that site had sold. The third leaves power unsold, up to the liar's earlier rating.

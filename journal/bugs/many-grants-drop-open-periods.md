@@ -9,4 +9,6 @@ In `cargo test -p stillframe-reserve --test search only_the_next`, a site that s
 
 Not built: more room for claims, which needs a new wire version and disk format, and only raises the number of grants at which this shows.
 
+**Cost.** The attempt was undone, so it costs nothing. The bug costs sales: the site can sell no more in a dropped period, and counts there at its full rating.
+
 **Test.** `many_grants_drop_open_periods` is expected to fail.

@@ -18,4 +18,14 @@ On real processes, the network held a light site's entry through the next proces
 
 **Cost.** One more entry and two polls for a process's first such opening. The entry counts as the first of its takeover, and so uses none of its rate.
 
-**Left.** A cut that had the entry before the barrier landed stays live for two more rounds, and a lying cutter can make one later. An opening in the annex alone would not end that: the entry could land after the program's next scan, and its first step would replace it just the same.
+## What is left cannot be fixed within the rules of agreement
+
+A cut that had the entry before the barrier landed stays live for two more rounds, and a lying cutter can make one later.
+`known_issue_an_opening_replaces_an_entry_that_lands_after_its_barrier` shows the values 2, 3 and 2 with a light site's real kernel. It first asserts that the opener ends in the very state of a run in which the late entry is lost.
+
+1. The opener cannot wait for the entry, since it may be lost. So it must at some time sign a value without having seen it.
+2. No number of rounds outlasts the entry, even if voters refused to vouch for it after the barrier. It may have been sealed before, and a liar can keep that seal back and have it renewed (R9). Voters must renew and join any valid seal, since it may be in a lock (R5, R7).
+3. So it can land between that signing and that value's own landing, and a scan can show it.
+4. A join does not depend on order. In the other order the opener's value has been acknowledged, and must stay. So it wins in this order too.
+
+An opening that wrote no value would only move step 1 to the program's first update. Voters would have to decide between the two entries, which is consensus. The late entry was never acknowledged, and scans stay linearizable.

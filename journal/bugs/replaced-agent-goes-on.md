@@ -13,4 +13,6 @@
 
 **After a restart** the node has forgotten both writers, and a value is bare telemetry. So if the two had equal values, or a disaster had lost all that the successor wrote, the earlier could go on. Each now names itself in a file under the user's state folder once it has written, and looks there before it opens again.
 
+**Cost.** One more refused call before an agent opens again, and a small file under the user's state folder.
+
 **Left.** Agents that share no such folder, or spell the node's address differently, still have only the values. That case of `test_an_agent_that_slept_through_its_replacement_and_a_disaster_loses` is expected to fail.

@@ -31,9 +31,21 @@ A call that times out between the two has been granted, as its repeat says.
 
 **Tests.** `new_copy_erases_a_grant`, `claims_that_were_made_before_anothers_late_entry_do_not_replace_it`.
 
-**Left.** Two copies that both reserve can hide each other's entries, if each entry is signed while the other copy's is on its way, twice running. Equal delays cannot do that.
-No number of entries or polls helps: a cell keeps only its highest seq, so each copy sees just what it would see alone on a slow line. Voters would have to refuse an entry that does not name the one before it, and they do not agree on which that is while cuts are live.
-`known_issue_two_copies_that_claim_in_step_erase_a_grant` shows it in the model.
+## Two copies in step
 
-The commit "Try marking a light site's takeover in the cell that has no claims on their way" sent the first entry to the slot, where it hides nothing in the annex. The new copy then saw the claim, and stopped.
-But an entry there must repeat the value. In `cargo test -p stillframe-kernel --test model a_mark_undoes`, that undid an acknowledged update after just one crossing. A third cell for marks would not, but it changes every view's hash, and was not built.
+**Found by** the model check, and then shown on real processes. Two copies reserved, and a firewall let their entries through in turn. 1,200 of 1,000 were granted in three runs of three.
+
+**Cause.** Each entry was signed while the other copy's was on its way, twice running. A cell keeps only its highest seq, so each copy saw just what it would see alone on a slow line.
+
+**Fix (C8).** The gateway has the view between the two entries. It now sends that before the acknowledgment, so the site stops by R2. No message changes. The same three runs granted nothing.
+
+**Test.** `a_light_site_is_shown_another_copys_entry_before_its_own_hides_that`. The run on real processes picks packets by their exact size, so it is not in CI.
+
+**Cost.** Both copies stop if their entries cross, where one used to go on. A site whose own earlier entry lands late gets one more view. One of 0.4.0 hangs up at that view and asks again, which is why the gateway still passes the entry on.
+
+**Left.** A gateway that lies, or that never holds the view in between, shows nothing (`known_issue_two_copies_that_claim_in_step_erase_a_grant`).
+
+| Attempt | Result |
+|---|---|
+| The commit "Try marking a light site's takeover in the cell that has no claims on their way" sent the first entry to the slot | Failed. An entry there must repeat the value. In `cargo test -p stillframe-kernel --test model a_mark_undoes`, that undid an acknowledged update after one crossing |
+| The commit "Try marking a light site's takeover in a third cell, in an abstract model" | It holds there, with no help from gateways: no grant is erased in 34 million states, while today's rule erases one. **Not built in the product.** It changes the hash of any view with a mark, which released guests and `verify` could not check, so it needs new versions of the wire, the guests' link and the disk |

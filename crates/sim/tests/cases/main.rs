@@ -5,6 +5,7 @@
 
 mod cuts;
 mod large_values;
+mod light_copies;
 mod owners;
 #[path = "../script/mod.rs"]
 mod script;
