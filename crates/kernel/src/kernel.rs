@@ -225,9 +225,7 @@ impl Kernel {
         }
         hand_over.into_iter().for_each(|sealed| next.acceptor.begin_with(sealed));
         next.save_entrance(self.saved_standing());
-        if let Entrance::HandOver(hand_over) = entrance {
-            next.check_for_dropped_view(hand_over.contents().view());
-        }
+        next.check_overrun_on(entrance);
         next.publish();
         next
     }

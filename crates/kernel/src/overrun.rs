@@ -4,7 +4,7 @@
 //! operator must learn that scans were stale and updates were lost. Every sign here is a proof, so a
 //! member that was only slow or cut off during a change is never named.
 
-use crate::lattice::{Certificate, Entry, Seq, View, seq_of};
+use crate::lattice::{Certificate, Entry, Height, Seq, View, seq_of};
 use crate::roster::number_at;
 use crate::{Entrance, Kernel, Roster};
 
@@ -14,6 +14,8 @@ pub(crate) struct Overrun {
     service: Option<Service>,
     /// The number of the roster that it has been shown to have served under too long.
     found: Option<u32>,
+    /// Its last certified view of an earlier roster, until that has been compared with the hand-over.
+    uncompared: Option<(Height, View)>,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +54,7 @@ impl Kernel {
         };
         let has_forgotten = has_voted_to_end && !self.is_wary() && self.closed_for().is_none();
         let found = self.overrun.found.or(has_forgotten.then_some(roster));
-        Overrun { service: Some(service), found }
+        Overrun { service: Some(service), found, uncompared: None }
     }
 
     /// Whether the snapshot is above `hand_over`, and that ends the member's roster. A correct voter
@@ -66,6 +68,41 @@ impl Kernel {
     pub(crate) fn check_overrun_of(&mut self, hand_over: &Certificate) {
         if self.has_gone_past(hand_over) {
             self.note_overrun(self.roster.number());
+        }
+    }
+
+    /// Compares the member's last view with its `entrance`, or else keeps it for [`Self::compare_with_end`].
+    pub(crate) fn check_overrun_on(&mut self, entrance: &Entrance) {
+        let mut ended = None;
+        if let Entrance::HandOver(hand_over) = entrance {
+            self.check_for_dropped_view(hand_over.contents().view());
+            ended = Some(self.roster.number() - 1);
+        }
+        let last = self.kept.certified().filter(|it| {
+            let number = number_at(it.round());
+            Some(number) != ended && !is_restarted_since(&self.roster, number)
+        });
+        self.overrun.uncompared = last.map(|it| (it.height(), it.view.clone()));
+    }
+
+    /// The number of a roster that the member has left without seeing its hand-over.
+    pub fn unseen_end(&self) -> Option<u32> {
+        let Overrun { uncompared, found, .. } = &self.overrun;
+        uncompared.as_ref().filter(|_| found.is_none()).map(|(height, _)| number_at(height.round))
+    }
+
+    /// Takes what is said to be that hand-over, and perhaps its view. It takes a pairing.
+    pub fn compare_with_end(&mut self, hand_over: &Certificate, view: Option<&View>) {
+        let Some((height, own)) = &self.overrun.uncompared else { return };
+        let number = number_at(height.round);
+        if !self.roster.earlier(number + 1).is_some_and(|next| hand_over.is_hand_over_to(&next)) {
+            return;
+        }
+        let end = view.into_iter().chain([own]).find(|it| hand_over.ballot.is_for(it));
+        if *height > hand_over.height() || end.is_some_and(|end| !end.covers(own)) {
+            self.note_overrun(number);
+        } else if end.is_some() {
+            self.overrun.uncompared = None;
         }
     }
 

@@ -9,6 +9,7 @@
 mod campaign;
 mod choice;
 mod doubt;
+mod ends;
 mod fetch;
 mod news;
 mod node;

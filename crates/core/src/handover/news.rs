@@ -9,7 +9,7 @@ use super::{Bid, Note, Site};
 use crate::crypto::{Digest, Signature};
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
-use crate::roster::SignedChange;
+use crate::roster::{SignedChange, number_at};
 use crate::{Message, NodeId, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
@@ -91,6 +91,7 @@ impl Site {
             }
             Note::Met(..) | Note::Shown(..) => {}
             Note::Behind(theirs) => self.tell(from, theirs),
+            Note::WantValues { view, bytes: 0, .. } => self.on_want_end(from, view),
             Note::WantValues { view, seqs, first, bytes } => {
                 self.on_want_values(from, view, &seqs, first, bytes)
             }
@@ -105,9 +106,13 @@ impl Site {
             Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
             Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None, None),
             Note::Unnamed { changes, proof, hand_over, word } => {
+                hand_over.iter().for_each(|it| self.on_end(from, it));
                 self.on_in_force(from, &changes, proof, hand_over, word)
             }
-            Note::Values { view, slots } => self.on_values(from, view, slots),
+            Note::Values { view, slots } => {
+                self.on_view_of_end(from, &view);
+                self.on_values(from, view, slots)
+            }
             Note::Changes(changes) => self.on_changes(from, &changes),
         }
     }
@@ -180,13 +185,16 @@ impl Site {
             self.charge(peer, Favour::Tell, &changes);
             let is_unnamed = proof.ballot.successor.is_none() && !proof.ballot.names(&roster);
             let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
-            let hand_over = self.kernel().entered_on().filter(leads_there).cloned().map(Box::new);
+            let last = self.kernel().entered_on().filter(leads_there);
+            let hand_over = self.ends.of(theirs).filter(|_| !is_unnamed).or(last);
             // H12: the peer can then tell whether it has gone past its roster's end.
-            let ends_theirs = theirs + 1 == roster.number() && proof.ballot.successor.is_none();
+            let ends_theirs = hand_over.is_some_and(|it| number_at(it.ballot.round) == theirs)
+                && proof.ballot.successor.is_none();
+            let hand_over = hand_over.cloned().map(Box::new);
             if changes.len() < rest.len() {
                 self.news.told_up_to.insert(peer, first + changes.len() as u32);
                 self.send(vec![peer], Note::Changes(changes));
-            } else if is_unnamed || ends_theirs && hand_over.is_some() {
+            } else if is_unnamed || ends_theirs {
                 let word = self.kernel().word_of_entry();
                 self.send(vec![peer], Note::Unnamed { changes, proof, hand_over, word });
             } else {

@@ -9,6 +9,7 @@ use rand_chacha::rand_core::SeedableRng;
 use stillframe_kernel::{Entrance, Halt, HandOver, Kernel, Listed, Nonce, Progress, Storage};
 
 use super::choice::Choosing;
+use super::ends::Ends;
 use super::fetch::Fetch;
 use super::news::News;
 use super::node::Whole;
@@ -30,6 +31,7 @@ pub struct Site {
     pub(super) choosing: Choosing,
     pub(super) news: News,
     pub(super) fetch: Fetch,
+    pub(super) ends: Ends,
     pub(super) retirement: Option<Retirement>,
     /// When a node in doubt next calls on those from whom it has not heard.
     pub(super) ask_witnesses_at: Option<Time>,
@@ -87,6 +89,7 @@ impl Site {
             node,
             news: News::default(),
             fetch: Fetch::default(),
+            ends: Ends::default(),
             retirement: None,
             ask_witnesses_at: None,
             told: None,
@@ -149,7 +152,7 @@ impl Site {
     /// Leaves the current roster for `roster`, a later one.
     pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
         self.collect_outputs();
-        self.fetch = Fetch::default();
+        (self.fetch, self.ends.search) = Default::default();
         let Context { me, now, .. } = self.node.base.cx;
         let is_retired = roster.keys(me) != self.roster().keys(me);
         // H13. It saves nothing of that roster, and so comes back as a site that was off.
@@ -169,6 +172,7 @@ impl Site {
 
         let node = match ground {
             Ground::HandOver(Whole { certificate, contents }) => {
+                self.ends.keep(&certificate, contents.view());
                 let hand_over = HandOver::check(&roster, certificate, contents);
                 let entrance = Entrance::HandOver(hand_over.expect("it was checked when it came"));
                 self.node.succeed(roster.clone(), &entrance)
@@ -313,6 +317,7 @@ impl Machine for Site {
             self.advance_choice();
             self.advance_news();
             self.advance_fetch();
+            self.advance_ends();
             if self.roster().number() == number {
                 break;
             }

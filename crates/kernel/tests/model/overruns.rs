@@ -211,7 +211,28 @@ fn so_it_does_rounds_that_changed_nothing_even_without_its_values() {
     }
 }
 
-/// The view is lower than the hand-over, whose values are gone.
+#[test]
+fn a_member_that_missed_the_hand_over_compares_with_its_true_view_later() {
+    let Entrance::HandOver(end) = entrance() else { unreachable!() };
+    let unsigned = Certificate {
+        ballot: Ballot { round: 1, ..end.certificate().ballot },
+        ..end.certificate().clone()
+    };
+    for (view, found) in
+        [(view_of(&[entry(1, 12, 1)]), Some(0)), (view_of(&[entry(LIAR, 12, 1)]), None)]
+    {
+        let mut member = restarted_after(5, &view);
+        member.enter(&both_entrances()[1]);
+        let kernel = &mut member.kernel;
+        kernel.compare_with_end(&unsigned, None);
+        kernel.compare_with_end(end.certificate(), Some(&View::empty(4)));
+        assert_eq!((kernel.unseen_end(), kernel.served_past_end()), (Some(0), None));
+        kernel.compare_with_end(end.certificate(), Some(&view_with(&[])));
+        assert_eq!((kernel.unseen_end(), kernel.served_past_end()), (None, found));
+    }
+}
+
+/// The view is lower than the hand-over, and all who kept the view of that have restarted since.
 #[test]
 #[should_panic(expected = "H12: it raised no alert")]
 fn known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service() {

@@ -24,12 +24,23 @@ fn save(script: &mut Script, pid: Pid) -> u64 {
     script.answer(update).saved.unwrap().0
 }
 
+fn restart_founder(script: &mut Script) {
+    script.restart(FOUNDER);
+    wait_until_ready(script, FOUNDER, 0);
+}
+
 /// The fleet has grown to four, and is paused. The founder is ready under the first roster again.
 /// Returns the last seq that it had saved in the fleet.
 fn revived_founder() -> (Script, u64) {
+    revived_after(0)
+}
+
+/// The same, with so many restarts between the backup and the first change. Each takes a few rounds.
+fn revived_after(restarts: usize) -> (Script, u64) {
     let mut script = Script::settled(Setup { spare: 3, ..Setup::new(4) });
     let (backup, mut roster) =
         (script.processes[FOUNDER].disk.durable.clone(), script.roster.clone());
+    (0..restarts).for_each(|_| restart_founder(&mut script));
     let mut last_seq = 0;
     for pid in OTHERS {
         roster = script.sign(&roster, &[Step::Add]).unwrap();
@@ -67,6 +78,15 @@ fn meet_the_fleet(script: &mut Script, last_seq: u64) {
 fn it_says_so_and_catches_up_as_after_a_start() {
     let (mut script, last_seq) = revived_founder();
     assert_eq!(number_at(save(&mut script, FOUNDER)), 0);
+    meet_the_fleet(&mut script, last_seq);
+}
+
+/// Its view is below the hand-over, and its values of the later rosters cover the lost one.
+#[test]
+fn so_does_one_whose_loss_only_the_hand_overs_view_shows() {
+    let (mut script, last_seq) = revived_after(6);
+    save(&mut script, FOUNDER);
+    restart_founder(&mut script);
     meet_the_fleet(&mut script, last_seq);
 }
 
