@@ -426,6 +426,46 @@ async fn a_restart_names_what_is_left_only_in_fragments_and_drops_none_unseen() 
     (0..4).for_each(|node| drop(cluster.begin(node, " all.json").unwrap()));
     cluster.start_all().await;
     assert_eq!(cluster.scan(3).await, [&before, &before, &after, ""]);
+    assert!(cluster.client(3).scan().await.unwrap().lost.is_empty());
+}
+
+#[tokio::test]
+async fn scans_mark_a_value_that_a_restart_lost_until_its_slot_is_written() {
+    let mut cluster = Cluster::running(4).await;
+    // As above, so that the survivor has a fragment of the last value.
+    cluster.kill(3);
+    let [before, after] = ["before", "after"].map(|it| it.repeat(4000));
+    for node in [0, 0, 1, 2] {
+        cluster.update(node, &before).await;
+    }
+    cluster.salvage(2, "1.json").unwrap();
+    cluster.update(2, &after).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    (1..4).for_each(|node| cluster.lose_data(node));
+    cluster.salvage_disk(0).await;
+    cluster.begin_from_first_two();
+    cluster.start_all().await;
+    assert_eq!(cluster.scan(3).await, [&before, &before, &before, ""]);
+    assert_eq!(cluster.client(3).scan().await.unwrap().lost, [2]);
+
+    // The salvages of a second disaster have no fragment of it.
+    (0..2).for_each(|node| cluster.salvage(node, &format!("{node}.json")).unwrap());
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.begin_from_first_two();
+    cluster.start_all().await;
+    let scan = |words| cluster.operate(&format!("scan {words} --node={}", cluster.url(3)));
+    assert_says(scan("--slot=2").unwrap_err(), "lost its newest value");
+    assert!(!scan("--slots=0-1 --json").unwrap().contains(r#""lost""#));
+    let verify = |saved: &str| {
+        fs::write(cluster.dir.path().join("saved.json"), saved).unwrap();
+        cluster.operate("verify saved.json --roster=roster.toml")
+    };
+    let saved = scan("--proof").unwrap();
+    verify(&saved).unwrap();
+    assert_says(verify(&saved.replace(r#""lost":[2],"#, "")).unwrap_err(), "which is [2]");
+
+    cluster.update(2, "again").await;
+    assert!(cluster.client(3).scan().await.unwrap().lost.is_empty());
 }
 
 #[tokio::test]

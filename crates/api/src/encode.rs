@@ -33,6 +33,8 @@ pub(crate) struct Preamble {
     retired: Vec<NodeId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     restarted: Option<u32>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    lost: Vec<NodeId>,
     /// Comes last, so that the encoded preamble ends with an empty list that can be reopened.
     slots: [(); 0],
 }
@@ -42,6 +44,7 @@ impl Preamble {
         let snapshot = &shown.snapshot;
         let id = hex::encode(snapshot.certificate.ballot.view.0);
         let number = number_at(snapshot.round());
+        let is_listed = |slot| shown.chosen.as_ref().is_none_or(|it| it.contains(slot));
         Self {
             round: snapshot.round(),
             id,
@@ -52,6 +55,8 @@ impl Preamble {
             proof: None,
             retired: roster.retired_by(number),
             restarted: roster.restarted_by(number),
+            lost: roster
+                .lost_by(number, |slot| is_listed(slot).then(|| snapshot.view.version(slot).seq)),
             slots: [],
         }
     }

@@ -83,6 +83,7 @@ fn site(view: &View, slot: &Slot) -> &'static str {
     match slot {
         _ if view.retired.contains(&slot.slot) => "retired",
         Slot { equivocated: true, .. } | Slot { void: true, .. } => "lying",
+        _ if view.lost.contains(&slot.slot) => "lost",
         _ => MEMBER,
     }
 }

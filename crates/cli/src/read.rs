@@ -41,6 +41,10 @@ impl Scan {
         let Some(number) = self.slot else { return print_table(&view) };
         let slot = view.slot(number).context("the node's answer lacks that slot")?;
         ensure!(!slot.void, "slot {number} is void: its key signed two values for one seq");
+        ensure!(
+            !view.lost.contains(&number),
+            "slot {number} lost its newest value in a restart: `scan --slots {number}` shows what is left"
+        );
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;
         if view.retired.contains(&number) {

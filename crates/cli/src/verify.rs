@@ -55,6 +55,8 @@ impl Verify {
                 update.as_ref().is_none_or(|it| may_hold(&view, &roster, it)),
                 "its `update` is not in its view"
             );
+            let lost = roster.lost_by(roster.number(), |slot| Some(view.slot(slot)?.seq));
+            ensure!(view.lost == lost, "its `lost` is not the roster's, which is {lost:?}");
             Ok((certificate, equivocations(&view, &roster)?))
         };
         let (certificate, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
@@ -114,6 +116,7 @@ struct Keys {
     since: IgnoredAny,
     retired: IgnoredAny,
     restarted: IgnoredAny,
+    lost: IgnoredAny,
     update: Option<AckKeys>,
     proof: Option<ProofKeys>,
     slots: Vec<SlotKeys>,

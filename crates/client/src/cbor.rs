@@ -26,6 +26,7 @@ pub(crate) struct Item<'a> {
     pub proof: Option<Proof>,
     pub retired: Vec<u16>,
     pub restarted: Option<u32>,
+    pub lost: Vec<u16>,
     pub slots: Option<Vec<ItemSlot<'a>>>,
     /// The slots whose values it hands over or names. `seqs` and `digests` have as many members.
     pub numbers: Vec<u16>,
@@ -139,6 +140,7 @@ impl<'a> Item<'a> {
                 b"update" => item.update = by_serde(from)?,
                 b"proof" => item.proof = by_serde(from)?,
                 b"retired" => item.retired = from.decode()?,
+                b"lost" => item.lost = from.decode()?,
                 b"restarted" => item.restarted = from.decode()?,
                 b"slots" => {
                     let slots = item.slots.insert(Vec::new());
@@ -186,6 +188,7 @@ impl<'a> Item<'a> {
             proof: self.proof.clone(),
             retired: self.retired.clone(),
             restarted: self.restarted,
+            lost: self.lost.clone(),
             slots: slots.iter().map(share).collect(),
         };
         Ok(Answer { view, since: self.since.map(Into::into), update: self.update })

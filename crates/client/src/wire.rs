@@ -209,6 +209,10 @@ pub struct View {
     /// it may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restarted: Option<u32>,
+    /// Slots whose newest value that restart lost. Each shows an earlier one until it is written, so
+    /// disregard it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<u16>,
     pub slots: Vec<Slot>,
 }
 

@@ -53,6 +53,8 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
     """The roster that the last restart after a disaster began. Earlier updates may be lost."""
     chosen: str | None = None
     """If present, `slots` lists only these. The round and the id are the whole view's."""
+    lost: tuple[int, ...] = ()
+    """Slots whose newest value that restart lost. Disregard the earlier values that they show."""
 
     def slot(self, number: int) -> Slot:
         """The slot with that number. Raises `KeyError` if it is not listed."""
@@ -107,7 +109,14 @@ class Answer(View, frozen=True):
                 raise msgspec.ValidationError("it builds on an unknown view")
             slots = _merged(held.slots, self.slots)
         return View(
-            self.round, self.id, slots, self.proof, self.retired, self.restarted, self.chosen
+            self.round,
+            self.id,
+            slots,
+            self.proof,
+            self.retired,
+            self.restarted,
+            self.chosen,
+            self.lost,
         )
 
 

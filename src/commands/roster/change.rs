@@ -496,10 +496,10 @@ fn edits(
             Ok(vec![Edit::Operator(key)])
         }
         Command::Restart { views, word, .. } => {
-            let edit;
-            Choice { edit, remarks: *remarks, joined: *joined, shown: *from } =
+            let edits;
+            Choice { edits, remarks: *remarks, joined: *joined, shown: *from } =
                 views.choose(roster, listed, fate, word)?;
-            Ok(vec![edit])
+            Ok(edits)
         }
     };
     let (Command::Retire { word, .. }

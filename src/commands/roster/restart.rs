@@ -11,8 +11,8 @@ use stillframe_config::Folder;
 use stillframe_core::handover::{Fate, restart_edit};
 use stillframe_core::lattice::slot_of;
 use stillframe_core::members::Members;
-use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
+use stillframe_core::roster::{Edit, lost_edits};
 use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::{begin_restart, keep_evidence};
 use stillframe_reserve::last_sold;
@@ -52,7 +52,7 @@ pub async fn salvage(connection: &Connection) -> Result<()> {
 
 /// What a restart begins from.
 pub struct Choice {
-    pub edit: Edit,
+    pub edits: Vec<Edit>,
     /// Lines for the summary: the file that every site needs, and what may be lost.
     pub remarks: String,
     /// That file's path and new text, if the others hold something that it lacks.
@@ -94,7 +94,7 @@ impl Views {
         let Some((newest, path)) = saved.iter().max_by_key(|(it, _)| rank(it)) else {
             let text = "  The cluster restarts with every slot empty.\n  \
                         LOST: every update that it has ever acknowledged.\n";
-            return Ok(Choice { edit, remarks: text.into(), joined: None, shown });
+            return Ok(Choice { edits: vec![edit], remarks: text.into(), joined: None, shown });
         };
         let (round, contents) = (all.safe_round(), all.contents(roster));
         let written =
@@ -111,8 +111,8 @@ impl Views {
         if !lost.is_empty() {
             remarks += &format!(
                 "  LOST: the newest update of slot(s) {}, of which those files hold too few \
-                 fragments. They go back to earlier values, while later updates of other slots \
-                 stay. Salvage more sites if any have data.\n",
+                 fragments. They go back to earlier values, which scans mark as `lost`, while later \
+                 updates of other slots stay. Salvage more sites if any have data.\n",
                 lost.join(", ")
             );
         }
@@ -126,7 +126,8 @@ impl Views {
             remarks +=
                 "  What only the other files hold is added to that one, so copy it afresh.\n";
         }
-        Ok(Choice { edit, remarks, joined, shown })
+        let edits = [vec![edit], lost_edits(&all.lost_values(listed))].concat();
+        Ok(Choice { edits, remarks, joined, shown })
     }
 }
 

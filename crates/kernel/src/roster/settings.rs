@@ -4,6 +4,7 @@
 //! with no new kind of edit, which a light site that has not been upgraded could not follow.
 
 use super::labels::is_label;
+use super::lost::LOST;
 use super::{Edition, Roster, RosterError};
 
 impl Edition {
@@ -11,7 +12,9 @@ impl Edition {
         if !is_label(name) || !is_label(value) {
             return Err(RosterError::BadSetting);
         }
-        self.settings.insert(name.into(), value.into());
+        if name != LOST {
+            self.settings.insert(name.into(), value.into());
+        }
         Ok(())
     }
 }

@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Coded, Salvage};
 use crate::crypto::Digest;
-use crate::lattice::{View, slot_of};
+use crate::lattice::{View, is_annex, slot_of};
 use crate::log::StoredSeal;
 use crate::members::Members;
 use crate::roster::number_at;
-use crate::{Quorate, Roster};
+use crate::{NodeId, Quorate, Roster};
 
-/// The slots in which the batch of `stored` is newer than `view`.
-fn newer(stored: &StoredSeal, view: &View, roster: &Roster) -> Members {
+/// The cells in which the batch of `stored` is newer than `view`.
+fn newer(stored: &StoredSeal, view: &View, roster: &Roster) -> Vec<NodeId> {
     let places = stored.places.list_cells(roster.slots()).unwrap_or_default();
     let raised = places.into_iter().filter(|(cell, seq)| *seq > view.version(*cell).seq);
-    raised.map(|(cell, _)| slot_of(cell)).collect()
+    raised.map(|(cell, _)| cell).collect()
 }
 
 fn root_of(stored: &StoredSeal) -> Option<Digest> {
@@ -45,16 +45,28 @@ impl Salvage {
 
     /// The slots whose newest update a decoded salvage holds only in fragments.
     pub fn lost(&self, roster: &Roster) -> Members {
-        self.lost_where(roster, |_| true)
+        self.lost_where(roster, |_| true).into_iter().map(slot_of).collect()
     }
 
-    fn lost_where(&self, roster: &Roster, has_root: impl Fn(Digest) -> bool) -> Members {
-        let (contents, mut slots) = (self.contents(roster), Members::default());
+    /// H8: the slots that a restart from it marks. Their newest value is in fragments, or was lost in
+    /// an earlier restart and has not turned up since.
+    pub fn lost_values(&self, roster: &Roster) -> Members {
+        let contents = self.contents(roster);
+        let earlier = self.newest().into_iter().flat_map(|it| {
+            let kept = |slot| {
+                Some(it.view.version(slot)).filter(|old| *old == contents.view().version(slot))
+            };
+            roster.lost_by(number_at(it.round()), |slot| Some(kept(slot)?.seq))
+        });
+        let cells = self.lost_where(roster, |_| true);
+        cells.into_iter().filter(|cell| !is_annex(*cell)).chain(earlier).collect()
+    }
+
+    fn lost_where(&self, roster: &Roster, has_root: impl Fn(Digest) -> bool) -> BTreeSet<NodeId> {
+        let contents = self.contents(roster);
         let seals = self.coded.iter().flat_map(|it| &it.seals);
-        for stored in seals.filter(|it| root_of(it).is_some_and(&has_root)) {
-            slots.extend(newer(stored, contents.view(), roster).iter());
-        }
-        slots
+        let seals = seals.filter(|it| root_of(it).is_some_and(&has_root));
+        seals.flat_map(|stored| newer(stored, contents.view(), roster)).collect()
     }
 
     /// The root of each seal, and of each shard with its index.
@@ -73,10 +85,9 @@ impl Salvage {
         let both = both.decoded_with_fragments(roster);
         let news = &both.fragments() - &self.fragments();
         let roots = BTreeSet::from_iter(news.into_iter().map(|it| it.0));
-        let mut slots = both.lost_where(roster, |root| roots.contains(&root));
+        let lost = both.lost_where(roster, |root| roots.contains(&root));
         let (own, joined) = (self.contents(roster), both.contents(roster));
         let later = joined.view().entries().filter(|it| own.view().is_raised_by(it));
-        slots.extend(later.map(|it| slot_of(it.slot)));
-        slots
+        later.map(|it| it.slot).chain(lost).map(slot_of).collect()
     }
 }
