@@ -90,3 +90,18 @@ fn ports_under_no_heading_become_no_regions() {
     let found = Cluster::empty(0).with_list("10.0.0.1,21500", "init --hosts=hosts.csv --dir=.");
     assert_says(found.unwrap_err(), "a region or a port");
 }
+
+#[test]
+fn a_region_keeps_the_rosters_spelling_in_lists_and_flags() {
+    let cluster = Cluster::init(4);
+    let moved = |slot, region| cluster.operate(&format!("roster move {slot} --region={region}"));
+    moved(0, "Zu\u{308}rich").unwrap();
+    moved(1, "z\u{fc}rich").unwrap();
+    let file = cluster.dir.path().join("roster.toml");
+    let members = || stillframe_config::read_roster(&file).unwrap().listing().members.clone();
+    let rows =
+        String::from_iter(members().iter().map(|it| format!("{},Z\u{fc}rich\n", it.address)));
+    let plan = cluster.plan(&format!("host,region\n{rows}")).unwrap();
+    assert!(plan.contains("Zu") && !plan.contains('\u{fc}') && !plan.contains("slot 0"), "{plan}");
+    assert_eq!(members()[0].region, members()[1].region);
+}

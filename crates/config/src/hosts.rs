@@ -272,6 +272,12 @@ pub fn parse(text: &str) -> Result<HostList> {
     Ok(HostList { odd: odd.collect(), hosts, ignored, unfit, skipped, unread })
 }
 
+/// The form that all spellings of a region share, whatever their spaces, case and encoding of accents.
+pub fn plain_region(region: &str) -> String {
+    let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
+    icu_normalizer::ComposingNormalizer::new_nfc().normalize(&region).into_owned()
+}
+
 fn is_full(name: &str) -> bool {
     let name = name.trim_end_matches('.');
     (name.contains(['.', ':']) && !is_dotted_filler(name)) || name.eq_ignore_ascii_case("localhost")
@@ -354,7 +360,7 @@ fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<
         !region.contains(char::REPLACEMENT_CHARACTER),
         "the region {region:?} is not UTF-8: save the list as \"CSV UTF-8\""
     );
-    let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
+    let region = plain_region(region);
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
     Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels })
 }

@@ -193,8 +193,7 @@ fn a_skipped_line_that_could_name_a_host_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "two regions")]
-fn known_issue_two_encodings_of_an_accent_make_two_regions() {
+fn an_accent_makes_one_region_however_it_is_encoded() {
     let hosts = parse("host,region\na.example,Z\u{fc}rich\nb.example,Zu\u{308}rich").unwrap().hosts;
-    assert_eq!(hosts[0].region, hosts[1].region, "two regions");
+    assert_eq!(hosts[0].region, hosts[1].region);
 }

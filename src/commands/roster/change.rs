@@ -532,8 +532,7 @@ fn choose_region(roster: &Roster, asked: &Option<String>) -> Result<String> {
             .map(|only| only.to_string())
             .with_context(|| format!("give --region: the cluster has {known:?}"));
     };
-    let same = known.iter().find(|known| known.to_lowercase() == asked.to_lowercase());
-    Ok(same.map_or(asked, |same| same).to_owned())
+    Ok(plan::spelling_of(asked, roster))
 }
 
 fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {

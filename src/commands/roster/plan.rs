@@ -1,6 +1,9 @@
 //! The changes that make a roster's voters those of a host list, in steps that each leave a margin.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
+use stillframe_config::hosts::{Place, plain_region};
 use stillframe_config::{Address, check_addresses};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::members::Members;
@@ -27,6 +30,7 @@ pub fn edits(
     let (mut edits, mut additions, mut missing) = (Vec::new(), Vec::new(), Vec::new());
     let mut new_slots = roster.slots() as NodeId..;
     for (Site { place, keys, key_file, keeps_port }, slot) in sites.iter().zip(&slots) {
+        let place = &Place { region: spelling_of(&place.region, roster), ..place.clone() };
         let Some(slot) = *slot else {
             missing.extend(keys.is_none().then_some(key_file.as_str()));
             additions.extend(keys.clone().map(|keys| Edit::Add(place.member(keys))));
@@ -55,7 +59,7 @@ pub fn edits(
             let port = old.address.parse::<Address>()?.port;
             new.address = Address { port, ..place.address.clone() }.to_string();
         }
-        if new.region == old.region.to_lowercase() {
+        if plain_region(&new.region) == plain_region(&old.region) {
             new.region.clone_from(&old.region);
         }
         edits.extend((new != *old).then_some(Edit::Replace(slot, new)));
@@ -83,6 +87,14 @@ pub fn edits(
         }
     }
     Ok(edits)
+}
+
+/// `region` as the voters have it, if any is there. Nodes compare regions byte for byte.
+pub fn spelling_of(region: &str, roster: &Roster) -> String {
+    let voters = roster.voters().iter().map(|id| &roster.listing().members[usize::from(id)]);
+    let (known, plain) =
+        (BTreeSet::from_iter(voters.map(|it| &it.region[..])), plain_region(region));
+    known.into_iter().find(|it| plain_region(it) == plain).unwrap_or(region).into()
 }
 
 /// The voter that each site already is: the one with its key, or else its name, or else its address.
