@@ -148,6 +148,10 @@ enum Column {
 
 impl Column {
     fn named(heading: &str) -> Option<Self> {
+        // Such a column is private.
+        if heading.starts_with('_') {
+            return None;
+        }
         // Digits are kept, since `host1` and `ip-10-0-0-1` are hosts.
         let word = heading.chars().filter(char::is_ascii_alphanumeric).collect::<String>();
         match word.to_ascii_lowercase().as_str() {

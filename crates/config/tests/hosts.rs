@@ -197,3 +197,9 @@ fn an_accent_makes_one_region_however_it_is_encoded() {
     let hosts = parse("host,region\na.example,Z\u{fc}rich\nb.example,Zu\u{308}rich").unwrap().hosts;
     assert_eq!(hosts[0].region, hosts[1].region);
 }
+
+#[test]
+fn a_private_column_is_not_read_whatever_its_name() {
+    let private = parse("host,_zone,_port,_count,_ip\na.example,secret,9,3,10.0.0.1").unwrap();
+    assert_eq!(private.hosts, parse("host\na.example").unwrap().hosts);
+}
