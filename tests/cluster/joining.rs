@@ -472,3 +472,18 @@ async fn a_site_that_runs_a_withdrawn_roster_does_not_become_the_second_voter() 
     assert_says(submitted.unwrap_err(), "a pair needs both");
     cluster.update(0, "it still serves").await;
 }
+
+#[tokio::test]
+async fn a_repeated_submit_does_not_deny_the_first() {
+    let mut cluster = Cluster::running(2).await;
+    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.operate("roster pool line --limit=2000 --free-from=100").unwrap();
+    // As after a `submit` that timed out.
+    let file = cluster.dir.path().join("roster.toml");
+    let roster = stillframe_config::read_roster(&file).unwrap();
+    stillframe_config::note_submitted(&file, &roster, None).unwrap();
+    cluster.kill(1);
+    let repeat = format!("roster submit --timeout-ms=3000 --node={}", cluster.url(0));
+    assert_says(cluster.operate(&repeat).unwrap_err(), "may come into force by an earlier try");
+}

@@ -9,7 +9,11 @@ use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{Objection, Seen, objection};
 
 /// C5: refuses the last change of `next` if a scan speaks against its `--free-from`.
-pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
+pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> Result<()> {
+    let outcome = match is_first_try {
+        true => "was not submitted",
+        false => "may come into force by an earlier try. It was not sent again",
+    };
     let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
     let has_word = edits.any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. })));
     let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
@@ -28,7 +32,7 @@ pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
         // The change is in force already.
         Ok(None) => return Ok(()),
         Err(error) => bail!(
-            "roster {} was not submitted, for --free-from could not be compared with the fleet's \
+            "roster {} {outcome}, for --free-from could not be compared with the fleet's \
              sales. Try again, or if you are sure of it, run `stillframe roster submit \
              --trust-free-from`. The scan failed: {error:#}",
             next.number()
@@ -38,7 +42,7 @@ pub async fn check_word(next: &Roster, client: &Client) -> Result<()> {
     for pool in next.pools().all() {
         if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
             bail!(
-                "roster {} was not submitted: --free-from {}={free} looks too early, for slot {} has \
+                "roster {} {outcome}: --free-from {}={free} looks too early, for slot {} has \
                  a claim on period {sold}. Run `stillframe roster withdraw`, and sign the change with \
                  a later period. If yours is right, run `stillframe roster submit --trust-free-from`",
                 next.number(),

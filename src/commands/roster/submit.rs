@@ -76,7 +76,7 @@ pub async fn one(
     let signer = Operator { file: File { roster: path.into() }, operator_key: None };
     let _turn = noted(signer.take_turn());
     let is_first_try = noted(note_submitted(path, next, None));
-    if let Err(error) = check(next, client, waived).await {
+    if let Err(error) = check(next, client, waived, is_first_try).await {
         if is_first_try {
             noted(note_refused(path, next));
         }
@@ -102,11 +102,11 @@ pub async fn one(
     Ok(status)
 }
 
-async fn check(next: &Roster, client: &Client, waived: Waived) -> Result<()> {
+async fn check(next: &Roster, client: &Client, waived: Waived, is_first_try: bool) -> Result<()> {
     if waived.asked != Some(next.number()) {
         check_switch(next, client).await?;
     }
-    if waived.word { Ok(()) } else { sales::check_word(next, client).await }
+    if waived.word { Ok(()) } else { sales::check_word(next, client, is_first_try).await }
 }
 
 /// H13: a switch of the wire version may have been signed long ago, and voters may have gone back since.
