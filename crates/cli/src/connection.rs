@@ -35,7 +35,7 @@ impl Connection {
         Ok(slots.into_iter().fold(self.client()?, Client::with_slots))
     }
 
-    pub(crate) fn timeout(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
     }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use stillframe_cli::{Connection, note, say};
 use stillframe_core::{NodeId, Roster};
+use stillframe_node::can_dial_a_correct_one;
+use tokio::time::timeout;
 
 use super::signed::Signed;
 
@@ -26,8 +28,11 @@ pub async fn await_them(
     let digests = Vec::from_iter(roster.digests().take(first as usize - 1));
     let is_recent = |it: &&_| Signed::after_digest(**it, key_path).is_younger_than(FOLLOW_WITHIN);
     let oldest = first - 1 - digests.iter().rev().take_while(is_recent).count() as u32;
-    let mut held = (oldest..roster.number()).flat_map(|number| roster.earlier(number));
-    if held.any(|it| may_strand(&it, roster, hidden)) {
+    let mut must_wait = false;
+    for held in (oldest..roster.number()).flat_map(|number| roster.earlier(number)) {
+        must_wait = must_wait || may_strand(&held, roster, hidden, connection.timeout()).await;
+    }
+    if must_wait {
         let text = format!(
             "Waiting {} s for idle light sites and observers to follow. Keep the retired sites running, \
              and moved ones at their old addresses.",
@@ -43,10 +48,17 @@ pub async fn await_them(
 }
 
 /// Whether a guest that is still under `before` loses a voter that it can dial, and may be left no correct one.
-fn may_strand(before: &Roster, after: &Roster, hidden: &[NodeId]) -> bool {
+async fn may_strand(
+    before: &Roster,
+    after: &Roster,
+    hidden: &[NodeId],
+    patience: Duration,
+) -> bool {
     let public = before.voters().iter().filter(|id| !hidden.contains(id));
     let (staying, lost): (Vec<_>, Vec<_>) = public.partition(|id| stays(before, after, *id));
-    before.guests().next().is_some() && !lost.is_empty() && staying.len() <= before.faults()
+    // A node learns who is hidden only some seconds after it, or that voter, has started.
+    let has_door = timeout(patience.min(FOLLOW_WITHIN), can_dial_a_correct_one(before, &staying));
+    before.guests().next().is_some() && !lost.is_empty() && has_door.await != Ok(true)
 }
 
 /// Whether `id` votes under both, with one key and address. Only then can a site that has `before` find it.

@@ -56,6 +56,7 @@ pub use self::greeter::{Greeter, Meeting};
 use self::history::Ahead;
 use self::link::{LinkId, Links};
 pub(crate) use self::packets::{LEAST_SEGMENT_BYTES, SAFE_SEGMENT_BYTES};
+pub use self::probe::can_dial_a_correct_one;
 pub(crate) use self::probe::probe;
 use self::queue::Gauge;
 use self::resolver::Resolver;

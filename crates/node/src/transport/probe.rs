@@ -7,8 +7,10 @@ use anyhow::Result;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use stillframe_config::Config;
-use stillframe_core::Roster;
+use stillframe_config::keys::random;
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::roster::{Member, SigningKey};
+use stillframe_core::{NodeId, Roster};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
@@ -26,6 +28,20 @@ pub(crate) fn probe(
 ) -> Result<impl Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + use<>> {
     let tls = TlsConnector::from(Tls::new(&config.roster, &config.keys)?.client);
     Ok(move |site, roster| is_at_its_address(tls.clone(), site, roster).boxed())
+}
+
+/// Whether more than f of these `voters` take a call from this machine. It has no time limit of its own.
+pub async fn can_dial_a_correct_one(roster: &Roster, voters: &[NodeId]) -> bool {
+    let Ok(tls) = Tls::new(roster, &SecretKeys::from_seed(&random())) else { return false };
+    let tls = TlsConnector::from(tls.client);
+    let sites = voters.iter().map(|id| roster.listing().members[usize::from(*id)].clone());
+    let mut calls = JoinSet::from_iter(sites.map(|it| is_at_its_address(tls.clone(), it, None)));
+    let mut answers = 0;
+    while answers <= roster.faults() {
+        let Some(call) = calls.join_next().await else { return false };
+        answers += usize::from(call.unwrap_or(false));
+    }
+    true
 }
 
 async fn is_at_its_address(tls: TlsConnector, site: Member, roster: Option<Arc<Roster>>) -> bool {
