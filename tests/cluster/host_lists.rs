@@ -102,6 +102,18 @@ fn a_region_keeps_the_rosters_spelling_in_lists_and_flags() {
     let rows =
         String::from_iter(members().iter().map(|it| format!("{},Z\u{fc}rich\n", it.address)));
     let plan = cluster.plan(&format!("host,region\n{rows}")).unwrap();
-    assert!(plan.contains("Zu") && !plan.contains('\u{fc}') && !plan.contains("slot 0"), "{plan}");
+    assert!(plan.matches("in \"Zu").count() == 2 && !plan.contains("slot 0"), "{plan}");
     assert_eq!(members()[0].region, members()[1].region);
+}
+
+#[test]
+fn one_key_file_of_a_site_does_not_hide_another() {
+    let cluster = Cluster::init(1);
+    let (top, port) = (cluster.dir.path(), cluster.ports.peer(0));
+    cluster.operate("keygen --dir=keys").unwrap();
+    cluster.copy("node-0/public.key", &format!("keys/127.0.0.1-{port}.key"));
+    fs::rename(top.join("keys/public.key"), top.join("keys/127.0.0.1.key")).unwrap();
+    let plan =
+        cluster.with_list("host\n127.0.0.1\n", "roster apply hosts.csv --keys=keys --dry-run");
+    assert_says(plan.unwrap_err(), "hold different keys");
 }

@@ -141,8 +141,13 @@ pub fn read(
         let long = format!("{host}-{port}.key");
         let is_alone = places.iter().filter(|other| other.address.host == *host).count() == 1;
         let key_file = if is_alone { format!("{host}.key") } else { long.clone() };
-        let keys = files.get(&long).or(files.get(&key_file)).map(|path| keys::read_public(path));
-        Ok(Site { place: place.clone(), keys: keys.transpose()?, key_file, keeps_port })
+        let found = [&long, &key_file].into_iter().flat_map(|name| files.get(name));
+        let mut keys = found.map(|path| keys::read_public(path)).collect::<Result<Vec<_>>>()?;
+        ensure!(
+            keys.first() == keys.last(),
+            "{long} and {key_file} hold different keys: remove the old one"
+        );
+        Ok(Site { place: place.clone(), keys: keys.pop(), key_file, keeps_port })
     };
     let sites = places.iter().zip(portless).map(site).collect::<Result<_>>()?;
     Ok(List { sites, unread: unread.first().copied() })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::nat::{Errand, Nat, Router};
-use stillframe_core::{Roster, Tuning};
+use stillframe_core::{Roster, Time, Tuning};
 use stillframe_sim::ms;
 
 /// Whether site 0 ever takes itself for hidden. The outsider, site 6, can never dial it.
@@ -14,6 +14,10 @@ fn hides(neighbours_dial: bool) -> bool {
 
 /// The same, if the first so many of seven sites are on its `network`. It meets those and site 6, which all promise to dial it.
 fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
+    hides_within(60, network, |peer, _| dials(peer))
+}
+
+fn hides_within(seconds: u64, network: u8, dials: impl Fn(u16, Time) -> bool) -> bool {
     let keys = |id: u8| SecretKeys::from_seed(&[id + 1; 32]);
     let mut listing = Roster::stand_in(7, 1).0.listing().clone();
     for (id, member) in (0..).zip(&mut listing.members) {
@@ -23,7 +27,7 @@ fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
     let roster = Arc::new(Roster::new(listing, None).unwrap());
     let mut router = Router::new(roster, 0, keys(0), Tuning::default(), [0; 32]);
     (1..network.into()).chain([6]).for_each(|peer| router.handle_meeting(ms(0), peer));
-    for now in (0..600).map(|step| ms(step * 100)) {
+    for now in (0..seconds * 10).map(|step| ms(step * 100)) {
         router.advance(now);
         while let Some(errand) = router.poll_errand() {
             match errand {
@@ -31,7 +35,7 @@ fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
                 Errand::Send(to, message) if Nat::within(&message) == Some(&Nat::Test) => {
                     for peer in to {
                         router.handle_message(now, peer, Nat::Testing);
-                        if dials(peer) {
+                        if dials(peer, now) {
                             router.handle_dialled(now, peer);
                         }
                     }
@@ -63,4 +67,13 @@ fn known_issue_neighbours_make_a_hidden_site_public() {
 fn known_issue_a_broken_promise_makes_a_public_site_hidden() {
     assert!(!hides_among(1, |_| true));
     assert!(!hides_among(1, |_| false), "it counts as hidden");
+}
+
+/// No site is hidden, so the gaps between tests of its port have grown.
+#[test]
+#[should_panic(expected = "it still counts as a relay")]
+fn known_issue_a_port_that_closes_in_a_public_fleet_goes_unnoticed() {
+    let notices = |second: u64| hides_within(second + 120, 6, |_, now| now < ms(second * 1000));
+    assert!(notices(10));
+    assert!(notices(600), "it still counts as a relay");
 }
