@@ -10,7 +10,7 @@ Model testers left these untried. Another ran them on real processes, but for th
 | `roster admit --light` gives each key a pool's whole rating, and does not say so | Real. The plan now says so (`admitting_a_light_site_says_how_much_of_a_pool_it_gets`). The rating stays, since a pool's default is for every site |
 | A heading of `# host,port` turns ports into regions | Refused already. With no heading at all it was real, and is now refused. `ports_under_no_heading_become_no_regions` |
 | `Err:502` in a host list becomes a host and a port | Refused already. `err:502` and `Fehler:502` pass, but no spreadsheet is known to write those |
-| An accent that is composed in one row and decomposed in another makes two regions | Real, and open. It costs only speed. Normalizing a list's regions was undone: a model tester showed that the same bytes then differed from those of `--region`, or of an older roster |
+| An accent that is composed in one row and decomposed in another makes two regions | Real, and [fixed](bugs/accents-make-two-regions.md) |
 | A joining site reads `node.toml` only once it has been added | Real, and fixed: it checks the file before it waits. `a_site_with_bad_settings_does_not_begin_to_wait` |
 | `roster salvage` at an observer says that it holds no view | Real. A guest keeps no salvage, and now says to ask a voter. Its `scan --proof` will do for a restart |
 | A site that has waited 14 minutes misses the 20 s for joining, if f voters are down | Held: all started within 10 s |
@@ -19,7 +19,7 @@ Model testers left these untried. Another ran them on real processes, but for th
 | `roster restart` counts annexes as slots | Fixed already: it says 6 |
 | Upgrades were not tried behind NAT | Held, among ten sites under load |
 | A void slot was not tried across the switch from 0.3.0 | Held |
-| A stranger's false proofs may delay a node that catches up by visits | Not run: no program of the project sends such proofs. All visitors share one check every 20 ms |
+| A stranger's false proofs may delay a node that catches up by visits | Real in the simulator, and [fixed](bugs/stranger-takes-visitors-turn.md). No program of the project sends such proofs, so it was not run on real processes |
 | A node with its own `poll_block` never gets ready | [Fixed](bugs/own-poll-block-never-ready.md) |
 | A second `apply` with a later `--free-from` keeps the earlier period | [Fixed](bugs/second-apply-keeps-early-period.md) |
 | A dead battery behind a bridge seems live | [Fixed](bugs/dead-battery-seems-live.md) |

@@ -61,5 +61,15 @@ Members send the hand-over that they entered on to a peer that is one roster beh
 
 **Cost.** One more signature for each such note, and a pairing for its reader.
 
-**Left.** A node that gets only the hand-over's height, and is below that, or that has missed two changes. Its disk is then the same as a backup that was made while the roster held, and an alert would accuse each plain restore (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`).
-Keeping every hand-over's view for good would not end it: later values under the old roster can cover a lost one too, and a scan leaves no trace.
+## Keeping the hand-over's view
+
+That left a node which was below the hand-over's height, or had missed two changes.
+
+**Fix.** A process keeps the hand-overs that it entered on with their views, up to 32,768 slots in all. A node that has left a roster without its hand-over keeps its own last view, asks one voter after another, and compares the two. It uses notes that 0.4.0 already reads.
+
+**Tests.** `so_does_one_whose_loss_only_the_hand_overs_view_shows`, `a_member_that_missed_the_hand_over_compares_with_its_true_view_later`.
+
+**Cost.** Up to 1.3 MB of memory, or twice that with claims. A voter that missed a change fetches one view, of 24 KB among 600, or asks 16 voters in vain.
+
+**Left.** The views are only in memory, so there is no alert if all who are asked have restarted since the change (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`). Saving them would take a new disk format, and was not built.
+Nor would it end the bug: later values under the old roster can cover a lost one too, and a scan leaves no trace. The node's disk is then the same as a backup that was made while the roster held.

@@ -26,7 +26,8 @@ So in a fleet with guests and at most f+1 public voters, each change that takes 
 Idle guests polled every 10 s, and the commands did not wait. `dead_gateway_strands_idle_guest` failed in three runs of three, as did a tester's `apply` that replaced all public voters in 8 s. Only four moves that took 28 s held.
 Any gap loses to a faster operator, and this one has six times the idle polls. It was undone.
 
-## Just after a blackout (open)
+## Just after a blackout
 
 A model tester found that a node lists no hidden site in its first 2 s or so. A `submit` at that moment skips the wait, and stranded a light site in six runs of six.
-No fix has been tried. The command could count only voters that answer a call. `submit_after_blackout_spares_no_guest` is expected to fail.
+The commands now skip the wait only if more than f of the voters that stay also prove their keys on a call from the operator's machine. `submit_after_blackout_spares_no_guest` holds.
+The cost is that an operator who cannot dial that many peer ports waits 75 s whenever a fleet with guests loses a public voter.

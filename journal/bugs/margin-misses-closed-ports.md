@@ -13,3 +13,4 @@
 **Cost.** Five handshakes every 32 s at each public site of such a fleet: by reckoning, 1 to 2 GB a month.
 
 **Left.** In a fleet with no hidden member the gaps still grow to an hour. Ports limit its margin only if about two thirds close within that time, and the first site that finds out has all the rest test theirs.
+`known_issue_a_port_that_closes_in_a_public_fleet_goes_unnoticed` is expected to fail. Testing every 32 s there too would put that cost on every site.

@@ -24,3 +24,17 @@ But late owners make small cuts all the time, and each then writes a whole wave.
 | `-n 100 --cellular 10` | 105 | 487 |
 
 The last is 42 GB a day among only 100 sites, where the manual asks for flash rated for 35. Worn cards would cause the very disaster, so it was reverted. That test is still expected to fail.
+
+## A mark in scans
+
+**Fix (H8).** The signed restart lists the slots whose newest value is only in fragments, and scans name them in `lost` until they are written. Both clients have the field, `scan` shows it, `scan --slot` refuses such a slot, and `verify` checks the list.
+The list travels as a setting of the roster, which 0.4.0 keeps and ignores, so no message or record changed. The view is as before, so every surviving claim counts.
+
+**Why not a void.** This was read from the code, and not built. A seal signs a hash of its entries, but a fragment keeps only their slots and seqs, which nothing can check until the values are decoded.
+So one liar's salvage could erase every slot. A void would also erase an acknowledged value for the sake of one that was only sealed.
+
+**Test.** `scans_mark_a_value_that_a_restart_lost_until_its_slot_is_written`.
+
+**Cost.** A liar's salvage, or an update that was never acknowledged, can have a slot marked until its next value. A proof with marks needs this release both at the node and in `verify`.
+
+**Left.** The earlier value is still shown, so a program that ignores `lost` sees the mix, as `restart_keeps_effect_without_cause` does. An update of which no salvage has a seal gets no mark.

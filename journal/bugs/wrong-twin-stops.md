@@ -18,3 +18,5 @@ A second took any time with no fresh view for an absence. A model tester showed 
 
 That left out a voter that was cut off. A model tester restarted its standby, which thus forgot that it had signed, and both exited in 12 tries of 12.
 Now a process that misses a quorum of its peers, or all, counts as absent too (`restarted_standby_stops_with_original`). A first try needed all, and another tester cut off two sites together. So after that many peers were down, a copy that writes at once can still take its place.
+
+**Left.** Both still exit if the original needs over 10 s for its first view. `slow_voter_stops_with_its_standby` shows that on a line of 100 kbit/s. A longer wait was not built: there may be no view until one of the two has stopped.
