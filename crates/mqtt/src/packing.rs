@@ -64,10 +64,14 @@ impl Packer {
 
     /// For a slot that now holds `saved`. Only the messages that came in this run are written again.
     pub fn begin_again(self, saved: Topics) -> Self {
-        let all = [&self.acknowledged].into_iter().chain(&self.unknown).flatten();
-        let own = all.filter(|(topic, it)| !self.is_inherited(topic, it)).chain(&self.waiting);
+        let own = self.messages().filter(|(topic, it)| !self.is_inherited(topic, it));
         let waiting = own.map(|(topic, it)| (topic.clone(), it.clone())).collect();
         Self { waiting, ..Self::new(saved) }
+    }
+
+    /// All that a write may have, the oldest first.
+    fn messages(&self) -> impl Iterator<Item = (&String, &Message)> {
+        [&self.acknowledged].into_iter().chain(&self.unknown).chain([&self.waiting]).flatten()
     }
 
     fn is_inherited(&self, topic: &str, message: &Message) -> bool {
@@ -76,7 +80,12 @@ impl Packer {
     }
 
     pub fn has_inherited(&self) -> bool {
-        self.acknowledged.iter().any(|(topic, it)| self.is_inherited(topic, it))
+        self.messages().any(|(topic, it)| self.is_inherited(topic, it))
+    }
+
+    /// Whether the slot may have a message of this topic.
+    fn may_hold(&self, topic: &str) -> bool {
+        self.unknown.iter().chain([&self.acknowledged]).any(|it| it.contains_key(topic))
     }
 
     /// The limit to try after a refusal that names none. It spares all that may have been saved.
@@ -107,8 +116,8 @@ impl Packer {
         by_size.sort_unstable();
         while let Some((size, topic)) = by_size.pop().filter(|_| used > limit) {
             topics.remove(topic);
-            used -= size;
-            left_out.push((topic.clone(), size));
+            used -= size - usize::from(topics.is_empty());
+            self.waiting.entry(topic.clone()).or_insert_with(|| base[topic].clone());
         }
 
         let mut news = Vec::from_iter(self.waiting.iter().map(|(topic, message)| {
@@ -117,18 +126,29 @@ impl Packer {
         news.sort_by_key(|&(old, new, _)| (old == 0, new as isize - old as isize));
         // A retained message grows by its time when it is next sent live. No new topic takes that room.
         let mut promised: usize = topics.values().map(Message::missing_time_bytes).sum();
+        // Spares a search of the slot for each of many topics that wait.
+        let mut hopeless_lack = usize::MAX;
         for (_, new, topic) in news {
             let message = &self.waiting[topic];
             let old = topics.get(topic).map_or(0, |old| size(topic, old));
+            // A cleared topic that has given up its room stays out.
+            if old == 0 && message.is_empty() && self.may_hold(topic) {
+                continue;
+            }
             let kept = if old == 0 { promised + message.missing_time_bytes() } else { 0 };
             let lack = (used + new + kept).saturating_sub(old + limit);
-            used -= remove_cleared(&mut topics, lack, topic);
+            if lack < hopeless_lack {
+                used -= remove_cleared(&mut topics, lack, topic);
+            }
             let after = used + new - old - usize::from(topics.is_empty());
             if after + kept <= limit {
-                (used, promised) = (after, promised.max(kept));
+                (used, promised, hopeless_lack) = (after, promised.max(kept), usize::MAX);
                 topics.insert(topic.clone(), message.clone());
             } else {
                 left_out.push((topic.clone(), new));
+                if old == 0 {
+                    hopeless_lack = hopeless_lack.min(lack);
+                }
             }
         }
         self.trim_waiting(&topics);
@@ -138,8 +158,8 @@ impl Packer {
     /// A message waits for as long as the slot may hold its topic, since the write of `packed` can fail.
     /// Other topics show nothing wrong, so only a slot's worth of the shortest wait for room.
     fn trim_waiting(&mut self, packed: &Topics) {
-        let writes = || self.unknown.iter().chain([&self.acknowledged, packed]);
-        let outside = self.waiting.iter().filter(|it| !writes().any(|all| all.contains_key(it.0)));
+        let is_outside = |topic: &str| !packed.contains_key(topic) && !self.may_hold(topic);
+        let outside = self.waiting.iter().filter(|(topic, _)| is_outside(topic));
         let mut outside =
             Vec::from_iter(outside.map(|(name, it)| (it.is_empty(), size(name, it), name.clone())));
         outside.sort_unstable();
@@ -229,6 +249,60 @@ mod tests {
 
         packer.add((0..100).flat_map(|it| topics(&[(&it.to_string(), 6000)])).collect());
         assert_eq!((packer.pack(256).left_out.len(), packer.waiting.len()), (100, 10));
+    }
+
+    #[test]
+    fn a_topic_that_a_lower_limit_put_out_returns_but_not_under_a_new_key() {
+        for has_new_key in [false, true] {
+            let mut packer = Packer::new(topics(&[("long", 400)]));
+            let packed = packer.pack(bytes(&packer.acknowledged) - 1);
+            assert_eq!(left_out(&packed), ["long"]);
+            packer.note_saved(packed.topics);
+            assert!(packer.has_inherited());
+            if has_new_key {
+                packer = packer.begin_again(Topics::new());
+            }
+            assert_eq!(packer.pack(999).topics.is_empty(), has_new_key);
+        }
+    }
+
+    #[test]
+    fn a_cleared_topic_that_has_given_up_its_room_raises_no_error() {
+        let mut packer = Packer::new(topics(&[("offer", 6)]));
+        packer.add(topics(&[("offer", 0), ("long", 400)]));
+        let packed = packer.pack(500);
+        packer.note_unknown_outcome(packed.topics);
+        assert!(packer.pack(500).left_out.is_empty());
+    }
+
+    /// Writes are refused, lost, or saved with or without an answer, while the node's limit changes.
+    #[test]
+    fn each_topic_is_right_or_named_after_any_writes() {
+        for seed in 0..500 {
+            let mut dice = fastrand::Rng::with_seed(seed);
+            let (mut packer, mut newest) = (Packer::new(Topics::new()), Topics::new());
+            for _ in 0..60 {
+                for _ in 0..dice.usize(..4) {
+                    let length = dice.usize(..2) * dice.usize(..150);
+                    let news = topics(&[(&dice.u8(..8).to_string(), length)]);
+                    newest.extend(news.clone());
+                    packer.add(news);
+                }
+                let limit = dice.usize(150..500);
+                let packed = packer.pack(limit);
+                assert!(encode_now(&packed.topics, true).len() <= limit, "seed {seed}: too long");
+                for (topic, message) in &newest {
+                    let shown = packed.topics.get(topic);
+                    let is_right = shown.map_or(message.is_empty(), |it| it == message);
+                    assert!(is_right || left_out(&packed).contains(&&**topic), "seed {seed}");
+                }
+                match dice.u8(..3) {
+                    0 => drop(packer.note_saved(packed.topics)),
+                    1 => packer.note_unknown_outcome(packed.topics),
+                    _ => {}
+                }
+            }
+        }
     }
 
     #[test]
