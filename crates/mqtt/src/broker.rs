@@ -56,7 +56,9 @@ impl Broker {
     ) -> Result<()> {
         let (url, mut trouble, mut has_connected) = (&self.url, Trouble::default(), false);
         let (mut diary, notes) = Diary::open(&self.url, node);
-        let mut session = Session::new(self.filters.clone(), saved, Memory::new(&notes));
+        let mut memory = Memory::new(&notes);
+        Clock::read().inspect(|it| memory.set_clock(*it));
+        let mut session = Session::new(self.filters.clone(), saved, memory);
         drop(notes);
         loop {
             let error = match login.connect().await {
@@ -89,7 +91,7 @@ impl Broker {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut can_send, mut list) = (true, None);
-        Clock::read().inspect(|it| session.memory.set_clock(*it));
+        Clock::read().inspect(|it| session.set_clock(*it));
         session.begin(now_ms());
         loop {
             // The notes go first, so that a later run knows the past of whatever is in the slot.
@@ -122,27 +124,27 @@ impl Broker {
             // A flood must not starve the slot's writer, which shares this task.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
-                            _ = ticks.tick() => {
-                                diary.sync();
-                                Clock::read().inspect(|it| session.memory.set_clock(*it));
-            session.tick(now_ms());
-                            }
-                            Some(names) = async { Some(list.as_mut()?.await) } => {
-                                list = None;
-                                session.handle_list(names.ok());
-                            }
-                            saved = mailbox.opened() => session.handle_opening(&saved),
-                            packet = link.receive() => match packet {
-                                Ok(packet) => session.handle(packet, now_ms())?,
-                                Err(error) => {
-                                    // The listing may be the cause, if the broker gives a user only one connection.
-                                    if let Some(list) = list {
-                                        session.handle_late_list(list.await.ok());
-                                    }
-                                    return Ok(error);
-                                }
-                            },
+                _ = ticks.tick() => {
+                    diary.sync();
+                    Clock::read().inspect(|it| session.set_clock(*it));
+                    session.tick(now_ms());
+                }
+                Some(names) = async { Some(list.as_mut()?.await) } => {
+                    list = None;
+                    session.handle_list(names.ok());
+                }
+                saved = mailbox.opened() => session.handle_opening(&saved),
+                packet = link.receive() => match packet {
+                    Ok(packet) => session.handle(packet, now_ms())?,
+                    Err(error) => {
+                        // The listing may be the cause, if the broker gives a user only one connection.
+                        if let Some(list) = list {
+                            session.handle_late_list(list.await.ok());
                         }
+                        return Ok(error);
+                    }
+                },
+            }
         }
     }
 

@@ -34,14 +34,30 @@ impl Diary {
         let words = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
         let notes = words.as_chunks().0.to_vec();
         let mut diary = Self { path, file: None, unwritten: Vec::new(), is_synced: true };
-        diary.replace(&notes);
+        // This needs no room, so a disk that is full for now does not end the diary.
+        let file = diary.prepare().and_then(|path| {
+            let file = File::options().append(true).create(true).open(path)?;
+            file.set_len(size_of_val(&notes[..]) as u64)?;
+            Ok(Arc::new(file))
+        });
+        match file {
+            Ok(file) => diary.file = Some(file),
+            // The file may be another user's.
+            Err(_) => diary.replace(&notes),
+        }
         (diary, notes)
+    }
+
+    /// Makes the file's folder, and returns the file's path.
+    fn prepare(&self) -> io::Result<&PathBuf> {
+        let path = self.path.as_ref().ok_or(io::Error::other("this user has no home"))?;
+        path.parent().map(fs::create_dir_all).transpose()?;
+        Ok(path)
     }
 
     pub fn replace(&mut self, notes: &[Note]) {
         let write = || {
-            let path = self.path.as_ref().ok_or(io::Error::other("this user has no home"))?;
-            path.parent().map(fs::create_dir_all).transpose()?;
+            let path = self.prepare()?;
             let mut file = File::create(path.with_extension("new"))?;
             file.write_all(&encode(notes))?;
             file.sync_data()?;
@@ -101,6 +117,16 @@ mod tests {
         diary.file = writable;
         diary.append(&[[4, 5, 6]]);
         assert_eq!(Diary::open_at(Some(path)).1, [[1, 2, 3], [4, 5, 6]]);
+    }
+
+    #[test]
+    fn a_diary_opens_where_no_copy_of_it_can_be_made() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Diary::open_at(Some(folder.path().join("diary")));
+        open().0.append(&[[1, 2, 3]]);
+        fs::create_dir(folder.path().join("diary.new")).unwrap();
+        open().0.append(&[[4, 5, 6]]);
+        assert_eq!(open().1, [[1, 2, 3], [4, 5, 6]]);
     }
 
     #[test]

@@ -36,7 +36,9 @@ pub(crate) struct Memory {
     topics: HashMap<u64, Retained>,
     notes: Vec<Note>,
     saved: usize,
-    clock: Option<Clock>,
+    pub clock: Option<Clock>,
+    /// The last run was in another boot, so a power cut may have ended it.
+    pub has_rebooted: bool,
 }
 
 /// The same in every run.
@@ -76,6 +78,7 @@ impl Memory {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
+        self.has_rebooted |= self.clock.is_some_and(|it| it.boot != clock.boot);
         if !self.clock.is_some_and(|it| it.is_like(clock)) {
             // Each setting has a payload of its own, so that none counts as a repeat.
             self.note(CLOCK, Event::News, clock.boot ^ clock.boot_ms, clock.boot_ms);

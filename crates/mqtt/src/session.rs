@@ -19,6 +19,7 @@ use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonC
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::backlog::{Backlog, Queue};
+use crate::clock::Clock;
 use crate::filter;
 use crate::memory::{ALL, Event, Memory, hash, hash_json};
 use crate::retained::{ANY, EMPTY, Fingerprint, Verdict};
@@ -94,6 +95,10 @@ struct Topic {
     is_kept: bool,
     /// What the broker retains can never fit, so it is not worth a narrow survey.
     is_oversized: bool,
+    /// It has had one all the same, since a small message may have replaced that.
+    has_had_second_look: bool,
+    /// So many of this connection's backlogs had ended before its last live message, and hide no later one.
+    past_backlogs: usize,
     /// This connection has had a message of it.
     is_heard: bool,
     /// It has had none since the last full survey began, so its retained message may have been cleared.
@@ -113,7 +118,9 @@ struct Link {
     is_subscribed: bool,
     last_id: u16,
     backlog: Backlog,
-    has_had_backlog: bool,
+    backlogs: usize,
+    /// How many of them came before the last survey that met none, and so have ended.
+    past_backlogs: usize,
     /// The least time in which a subscription has been answered.
     trip_ms: Option<u64>,
     survey: Option<Survey>,
@@ -153,6 +160,7 @@ struct Survey {
     /// Those of which nothing is retained, unless a message of theirs comes before its end.
     topics: BTreeSet<String>,
     sent_ms: u64,
+    backlogs_before: usize,
     is_granted: bool,
     /// A tick's ping has followed it, whose answer cannot overtake its end.
     is_chased: bool,
@@ -176,11 +184,11 @@ impl Session {
             if !message.is_retained {
                 let before = if message.predates_marks { EMPTY } else { ANY };
                 self.memory.note(name, Event::News, before, at_ms);
+            } else if !self.memory.has_rebooted {
+                // A power cut loses only the last notes, whose message may have had no survey yet.
+                self.memory.note(name, Event::Held, payload, 0);
             }
             self.memory.note(name, Event::News, payload, at_ms);
-            if message.is_retained {
-                self.memory.note(name, Event::Held, payload, self.memory.of(name).surveyed_ms);
-            }
         }
         let topic =
             Topic { shown: Some(payload), is_kept: message.is_retained, ..Topic::default() };
@@ -204,6 +212,14 @@ impl Session {
         self.survey();
     }
 
+    /// Call it before each connection and each tick.
+    pub fn set_clock(&mut self, clock: Clock) {
+        if let Some(earlier) = self.memory.clock.filter(|it| !it.is_like(clock)) {
+            self.heard_ms = clock.at_or_before(self.heard_ms, earlier).unwrap_or_default();
+        }
+        self.memory.set_clock(clock);
+    }
+
     /// The broker has accepted a new connection.
     pub fn begin(&mut self, now_ms: u64) {
         self.now_ms = now_ms;
@@ -212,7 +228,7 @@ impl Session {
         self.hang_ups = if was_asking { self.hang_ups + 1 } else { 0 };
         self.link = Link { needs_full_survey: true, ..Link::default() };
         for topic in self.topics.values_mut() {
-            (topic.is_heard, topic.is_surveyed) = (false, false);
+            (topic.is_heard, topic.is_surveyed, topic.past_backlogs) = (false, false, 0);
         }
         self.survey();
         if let Some(names) = self.late_list.take() {
@@ -326,7 +342,7 @@ impl Session {
     /// Notes that the memory is up to date, if every topic has been judged on this connection.
     fn date(&mut self) {
         // A topic that never rests gets no survey of its own.
-        let is_judged = |it: &Topic| it.is_surveyed || it.is_heard && !self.link.has_had_backlog;
+        let is_judged = |it: &Topic| it.is_surveyed || it.is_heard && self.link.backlogs == 0;
         if self.is_open && self.link.is_subscribed && self.topics.values().all(is_judged) {
             self.link.is_dated = true;
             self.memory.note(ALL, Event::Held, EMPTY, self.heard_ms);
@@ -374,7 +390,7 @@ impl Session {
         }
         link.has_had_oversized |= message.retain && message.payload.len() > VALUE_BYTES_MAX;
         if let Some(is_live) = link.backlog.note_message(bytes, !message.retain) {
-            link.has_had_backlog = true;
+            link.backlogs += 1;
             link.uptime.iter_mut().for_each(|it| it.may_be_dropped = true);
             // A full survey that is a backlog by itself would only be one again.
             link.needs_full_survey |= is_live;
@@ -412,17 +428,21 @@ impl Session {
         self.link.survey.iter_mut().for_each(|survey| _ = survey.topics.remove(&name));
         let is_news = if retain {
             topic.is_oversized = !fits;
-            let may_be_missed = !topic.is_heard || self.link.has_had_backlog;
+            topic.has_had_second_look &= !fits;
+            let may_be_missed = !topic.is_heard || self.link.backlogs > topic.past_backlogs;
             self.handle_retained(&name, fingerprint, may_be_missed)
         } else {
             // The broker may go on retaining what it had before this message.
             if let Some(before) = topic.undecided.take().or((!topic.is_surveyed).then_some(EMPTY)) {
                 self.memory.note(&name, Event::News, before, now_ms);
             }
-            topic.is_heard = true;
+            (topic.is_heard, topic.past_backlogs) = (true, self.link.past_backlogs);
             topic.live_this_tick += 1;
             let is_cheap =
                 topic.live_this_tick <= PROMPT_MESSAGES_MAX && payload.len() <= PROMPT_BYTES_MAX;
+            if fits && topic.is_oversized {
+                topic.is_oversized = std::mem::replace(&mut topic.has_had_second_look, true);
+            }
             if fits && !topic.is_oversized {
                 if is_cheap {
                     self.link.resting.remove(&name);
@@ -551,12 +571,17 @@ impl Session {
         self.outputs.extend([subscribe, Output::Send(Packet::Unsubscribe(unsubscribe))]);
         link.was_last_full = is_full;
         let (topics, sent_ms) = (BTreeSet::from_iter(topics), self.now_ms);
-        link.survey = Some(Survey { ids, is_full, topics, sent_ms, ..Survey::default() });
+        let backlogs_before = link.backlogs;
+        link.survey =
+            Some(Survey { ids, is_full, topics, sent_ms, backlogs_before, ..Survey::default() });
     }
 
     fn end_survey(&mut self) {
         let Some(survey) = self.link.survey.take() else { return };
         let may_lack_answers = survey.queue.is_long();
+        if !may_lack_answers && survey.backlogs_before == self.link.backlogs {
+            self.link.past_backlogs = self.link.backlogs;
+        }
         for name in &survey.topics {
             let topic = self.topics.entry(name.clone()).or_default();
             let is_missing = topic.is_missing;

@@ -491,15 +491,8 @@ fn a_stale_diary_is_no_worse_than_none() {
 
 #[test]
 fn a_clock_that_has_gone_back_hides_no_crash() {
-    const HOUR_MS: u64 = 3_600_000;
     for (boots, back_ms) in [(false, 40_000), (true, 40_000), (true, 0)] {
-        let mut world = World { now_ms: 2 * HOUR_MS, ..World::connected() };
-        world.session.memory.set_clock(Clock { boot: 7, boot_ms: HOUR_MS });
-        for payload in ["500 kW", "0 kW"] {
-            world.save_broker();
-            world.publish("mode", payload, true);
-            world.settle();
-        }
+        let mut world = after_a_boot(&["500 kW", "0 kW"]);
         world.now_ms -= back_ms;
         world.crash_broker();
         // The clock stood still in the power cut, and the broker's machine was up first.
@@ -507,8 +500,93 @@ fn a_clock_that_has_gone_back_hides_no_crash() {
         let (boot, boot_ms) = if boots { (8, world.now_ms) } else { (7, HOUR_MS - back_ms) };
         world.now_ms += 45_000;
         world.restart_bridge();
-        world.session.memory.set_clock(Clock { boot, boot_ms });
+        world.session.set_clock(Clock { boot, boot_ms });
         world.settle();
         assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("0 kW", true));
+    }
+}
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// Like [`after`], an hour into boot 7 of the bridge's machine.
+fn after_a_boot(messages: &[&str]) -> World {
+    let mut world = World { now_ms: 2 * HOUR_MS, ..World::connected() };
+    world.session.set_clock(Clock { boot: 7, boot_ms: HOUR_MS });
+    for payload in messages {
+        world.save_broker();
+        world.publish("mode", payload, true);
+        world.settle();
+    }
+    world
+}
+
+#[test]
+fn nor_does_one_that_goes_back_while_the_bridge_waits_for_its_broker() {
+    let mut world = after_a_boot(&["500 kW", "0 kW"]);
+    world.now_ms -= 40_000;
+    world.session.set_clock(Clock { boot: 7, boot_ms: HOUR_MS - 40_000 });
+    world.crash_broker();
+    world.now_ms += 45_000;
+    world.settle();
+    assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("0 kW", true));
+}
+
+#[test]
+#[should_panic = "it went back"]
+fn known_issue_a_clock_that_stands_still_in_a_long_power_cut_hides_a_crash() {
+    let mut world = after_a_boot(&["500 kW", "0 kW"]);
+    world.crash_broker();
+    // The broker's machine has been back for half an hour, which the bridge's clock has not counted.
+    world.started_ms -= HOUR_MS / 2;
+    world.restart_bridge();
+    world.session.set_clock(Clock { boot: 8, boot_ms: world.now_ms });
+    world.settle();
+    assert_eq!(world.shown("mode"), "0 kW", "it went back");
+}
+
+#[test]
+fn notes_that_a_power_cut_has_lost_do_not_let_an_old_message_back() {
+    let mut world = after_a_boot(&["idle"]);
+    let mut synced = Memory::new(&world.diary);
+    world.publish("mode", "fault", false);
+    world.bridge_reads();
+    world.now_ms += HOUR_MS;
+    synced.set_clock(Clock { boot: 8, boot_ms: world.now_ms });
+    world.session = Session::new(vec!["#".into()], &world.slot, synced);
+    world.cut();
+    world.open(world.slot.clone());
+    world.settle();
+    assert_eq!((world.shown("mode"), world.doubts.contains("mode")), ("fault", true));
+}
+
+#[test]
+fn an_old_message_that_the_first_survey_lost_does_not_replace_a_later_one() {
+    let mut world = World::default();
+    (0..QUEUE_PACKETS_MAX).for_each(|it| world.publish(&it.to_string(), &"x".repeat(200), true));
+    world.publish("mode", "idle", true);
+    world.restart_bridge();
+    world.settle();
+    assert_eq!(world.shown("mode"), "");
+    world.publish("mode", "fault", false);
+    world.settle();
+    assert_eq!(world.shown("mode"), "fault");
+}
+
+#[test]
+fn a_topic_is_surveyed_again_once_a_small_message_has_replaced_a_huge_one() {
+    for (retain, shown) in [(true, ""), (false, "on")] {
+        let mut world = World::default();
+        world.publish("mode", &"x".repeat(2 * VALUE_BYTES_MAX), true);
+        world.restart_bridge();
+        for payload in ["on", "off", "on"] {
+            world.settle();
+            world.publish("mode", payload, retain);
+        }
+        world.settle();
+        assert!(retain || world.fetched["mode"] == 2);
+        world.cut();
+        world.publish("mode", "", true);
+        world.settle();
+        assert_eq!(world.shown("mode"), shown);
     }
 }

@@ -1,0 +1,13 @@
+# An old message that the first survey lost replaced a later one
+
+**Found by** a model tester, from the code. It was repeated only in the model of a broker.
+
+**How it showed.** The broker dropped a retained `idle` from its full queue. Much later an unretained `fault` came, and the topic went back to `idle`, with no error.
+
+**Cause.** After one backlog, any unknown retained payload counted as news for the rest of the connection.
+
+**Fix.** A survey that meets no backlog shows that the earlier ones have ended. They then hide nothing that follows a later live message.
+
+**Test.** `an_old_message_that_the_first_survey_lost_does_not_replace_a_later_one`.
+
+**Cost.** None. If the live message comes during a backlog, a payload that the topic has not had is still taken: it may well be the later one.
