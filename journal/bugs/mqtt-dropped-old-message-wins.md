@@ -10,4 +10,6 @@
 
 **Test.** `an_old_message_that_the_first_survey_lost_does_not_replace_a_later_one`.
 
-**Cost.** None. If the live message comes during a backlog, a payload that the topic has not had is still taken: it may well be the later one.
+**Cost.** None.
+
+**Left.** If the live message comes during the backlog, the dropped one still replaces it (`known_issue_a_dropped_message_replaces_a_later_one_of_the_same_backlog`). The bridge gets the same packets as when the dropped one was the later, so it cannot tell the two apart. Of 40,000 seeds of the model, one shows this (25,418). Five more doubt a clearing needlessly, with an error (the first is 2,960). Those have not been traced.

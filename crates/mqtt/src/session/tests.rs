@@ -590,3 +590,15 @@ fn a_topic_is_surveyed_again_once_a_small_message_has_replaced_a_huge_one() {
         assert_eq!(world.shown("mode"), shown);
     }
 }
+
+#[test]
+#[should_panic = "it went back"]
+fn known_issue_a_dropped_message_replaces_a_later_one_of_the_same_backlog() {
+    let mut world = World::connected();
+    world.flood();
+    world.publish("mode", "idle", true);
+    world.bridge_reads();
+    world.publish("mode", "fault", false);
+    world.settle();
+    assert_ne!(world.shown("mode"), "idle", "it went back");
+}
