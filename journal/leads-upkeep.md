@@ -28,3 +28,5 @@ Model testers left these untried. Another ran them on real processes, but for th
 | A site that switched early, and went back to 0.3.0, later counts as a copy | [Fixed](bugs/early-switch-stalls-upgrade.md) |
 | The margin stays high after public sites close their ports | [Fixed](bugs/margin-misses-closed-ports.md) where any site is hidden |
 | A hidden voter that is off while all public ones move needs a new file | [Open](bugs/hidden-voter-misses-moved-sites.md) |
+| Mosquitto's `acl_file` grants a forbidden filter, and sends nothing | [Fixed](bugs/mqtt-forbidden-filter.md). The note was seen with a real broker |
+| An old `HOST-PORT.key` hides a new `HOST.key` | Real, and [fixed](bugs/key-file-hides-another.md) |

@@ -10,4 +10,6 @@
 
 **Cost.** One more sector or block for each checkpoint, and no more syncs.
 
-**Left.** By reading, crashes in two checkpoints running leave an anchor that nothing names. `trust-copy` then refuses, and nothing is lost.
+**Two crashes.** Crashes in two checkpoints running still left an anchor that nothing named, as a model tester saw once. A checkpoint now first removes the anchor that the spare names (`nor_by_crashes_in_two_checkpoints_running`).
+
+**Left.** Where names cannot be exchanged, a crash just after the rename leaves such an anchor too (`known_issue_a_crash_after_a_plain_rename_outdates_a_copy`). By reading, so can a power cut before the spare's header is synced. `trust-copy` then refuses, and nothing is lost.

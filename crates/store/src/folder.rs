@@ -11,7 +11,9 @@ use rustix::io::Errno;
 use stillframe_config::keys::random;
 
 use crate::anchor::{Anchor, label};
-use crate::format::{Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains};
+use crate::format::{
+    BLOCK_BYTES, Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains,
+};
 use crate::milestone::Milestones;
 use crate::receipt::{self, Receipt};
 use crate::tail::Tail;
@@ -164,11 +166,16 @@ impl Locked {
 
     /// This is all that release 0.4.0 left. A crash in a checkpoint leaves a second anchor too, whose log is the spare.
     fn has_later_anchor(&self, found: &Recovered) -> bool {
-        let spare = fs::read(self.path.join(NEXT)).ok();
-        let spare = spare.and_then(|it| Header::decode(&it)).map(|(_, header)| label(&header));
+        let spare = self.header_of(NEXT).map(|header| label(&header));
         let (own, milestones) = (label(&found.header), Milestones::read(&self.path));
         Anchor::labels(&self.path)
             .any(|it| it != own && !milestones.is_before(&it, &own) && Some(it) != spare)
+    }
+
+    fn header_of(&self, name: &str) -> Option<Header> {
+        let (file, mut bytes) = (File::open(self.path.join(name)).ok()?, Vec::new());
+        file.take(BLOCK_BYTES as u64).read_to_end(&mut bytes).ok()?;
+        Header::decode(&bytes).map(|(_, header)| header)
     }
 
     /// Makes [`Locked::is_outdated`] hold of every log here, or ends that.
@@ -221,6 +228,12 @@ impl Locked {
         records: &[&[u8]],
         is_copy: bool,
     ) -> io::Result<Tail> {
+        // A crash may have left the spare's anchor, which nothing names once the spare is written again.
+        if let Some(left) = self.header_of(NEXT).filter(|it| Some(*it) != self.header_of(LOG))
+            && fs::remove_file(Anchor::path(&self.path, &left)).is_ok()
+        {
+            self.handle.sync_all()?;
+        }
         let (next, mut options) = (self.path.join(NEXT), OpenOptions::new());
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
         // The spare names the anchor before that exists, or a crash would leave what looks like a later run.

@@ -170,6 +170,29 @@ fn nor_by_a_crash_just_after_a_checkpoint_has_made_its_anchor() {
 }
 
 #[test]
+fn nor_by_crashes_in_two_checkpoints_running() {
+    let (top, _) = backed_up();
+    for _ in 0..2 {
+        Locked::take(&top.path().join("data"))
+            .unwrap()
+            .prepare(IDENTITY, &[b"lost"], false)
+            .unwrap();
+    }
+    shell(&top, "cp -r data copy");
+    assert!(!is_outdated(&top, "copy"));
+}
+
+/// The file system cannot exchange names, so no spare is left to name the old anchor.
+#[test]
+#[should_panic(expected = "the newest copy is refused")]
+fn known_issue_a_crash_after_a_plain_rename_outdates_a_copy() {
+    let (top, _) = backed_up();
+    Locked::take(&top.path().join("data")).unwrap().prepare(IDENTITY, &[b"kept"], false).unwrap();
+    shell(&top, "mv data/log.next data/log; cp -r data copy");
+    assert!(!is_outdated(&top, "copy"), "the newest copy is refused");
+}
+
+#[test]
 fn a_copy_is_not_outdated_by_the_first_log_of_its_new_folder() {
     let (top, _) = backed_up();
     Log::create(Locked::take(&top.path().join("new")).unwrap(), IDENTITY, &[b"born"]).unwrap();
