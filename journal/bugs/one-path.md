@@ -39,4 +39,8 @@ replays: it only draws a probe.
 all counted as hidden because of one far outsider, sent everything through it, and timed out with no fault. And when one site moved off a network, the rest were still asked to dial but their dials no longer counted, so
 all were hidden until they restarted. Neighbours test each other again (`crates/sim/tests/nat/neighbours.rs`). That costs only a hopeful margin, since a way that fails is replaced.
 
+**A second attempt failed.** The commit "Try asking only outsiders to dial a site whose neighbours are no quorum" spared a network that is a quorum by itself, and `known_issue_neighbours_make_a_hidden_site_public` held.
+But in `cargo test -p stillframe-sim --test nat liars_outside`, two liars outside then hid a site that every correct one could dial, which they cannot do today. They can do so to the whole network, and leave the fleet no correct relay.
+Not built: a margin that leaves private addresses out. It would be too low for good wherever a tunnel joins such networks.
+
 **Left.** Sites on one private network count as public if their neighbours outvote the outsiders, so the margin is too hopeful there. A way has one relay at most.

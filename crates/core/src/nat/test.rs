@@ -52,14 +52,7 @@ fn is_elsewhere(cx: &Context, peer: NodeId) -> bool {
         let address = &cx.roster.listing().members[usize::from(id)].address;
         address.rsplit_once(':').map_or(&address[..], |(host, _)| host)
     };
-    let network = |id| {
-        let address = host(id).parse::<std::net::Ipv4Addr>().ok().filter(|it| it.is_private());
-        address.map(|it| it.to_bits() >> 8)
-    };
-    let is_neighbour = |id: &NodeId| network(cx.me).is_some() && network(*id) == network(cx.me);
-    // Neighbours that are no quorum need the outsiders, so only those are asked.
-    let suffice = cx.roster.voters().iter().filter(is_neighbour).count() >= cx.roster.quorum();
-    host(peer) != host(cx.me) && (suffice || !is_neighbour(&peer))
+    host(peer) != host(cx.me)
 }
 
 impl Test {

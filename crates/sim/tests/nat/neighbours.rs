@@ -18,11 +18,6 @@ fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
 }
 
 fn hides_within(seconds: u64, network: u8, dials: impl Fn(u16, Time) -> bool) -> bool {
-    hides_beside(seconds, network, 6, dials)
-}
-
-/// The same, if it meets every outsider from `first` on.
-fn hides_beside(seconds: u64, network: u8, first: u16, dials: impl Fn(u16, Time) -> bool) -> bool {
     let keys = |id: u8| SecretKeys::from_seed(&[id + 1; 32]);
     let mut listing = Roster::stand_in(7, 1).0.listing().clone();
     for (id, member) in (0..).zip(&mut listing.members) {
@@ -31,7 +26,7 @@ fn hides_beside(seconds: u64, network: u8, first: u16, dials: impl Fn(u16, Time)
     }
     let roster = Arc::new(Roster::new(listing, None).unwrap());
     let mut router = Router::new(roster, 0, keys(0), Tuning::default(), [0; 32]);
-    (1..network.into()).chain(first..7).for_each(|peer| router.handle_meeting(ms(0), peer));
+    (1..network.into()).chain([6]).for_each(|peer| router.handle_meeting(ms(0), peer));
     for now in (0..seconds * 10).map(|step| ms(step * 100)) {
         router.advance(now);
         while let Some(errand) = router.poll_errand() {
@@ -60,6 +55,7 @@ fn one_outsider_does_not_make_a_site_hidden_that_all_its_neighbours_can_dial() {
 
 /// Sites 4 and 5 are behind another NAT, so there is no quorum without site 6.
 #[test]
+#[should_panic(expected = "it counts as a relay")]
 fn known_issue_neighbours_make_a_hidden_site_public() {
     assert!(hides_among(4, |_| false));
     assert!(hides_among(4, |peer| peer < 4), "it counts as a relay");
@@ -80,10 +76,4 @@ fn known_issue_a_port_that_closes_in_a_public_fleet_goes_unnoticed() {
     let notices = |second: u64| hides_within(second + 120, 6, |_, now| now < ms(second * 1000));
     assert!(notices(10));
     assert!(notices(600), "it still counts as a relay");
-}
-
-/// Site 4 is hidden, and dials in through a tunnel. Sites 5 and 6 lie, so only the network has correct relays.
-#[test]
-fn liars_outside_hide_no_site_that_every_correct_one_can_dial() {
-    assert!(!hides_beside(60, 4, 4, |peer, _| peer < 5));
 }
