@@ -34,7 +34,10 @@ impl LastSeq {
         let note = fs::read(&path).ok().and_then(|it| borsh::from_slice::<(Seq, Digest)>(&it).ok());
         let (seq, name) = note.unwrap_or_default();
         let opened = open();
-        let is_from_here = opened.as_ref().is_some_and(|it| it.1 == name);
+        // A restore into the same file sets one of its times back, which a write never does.
+        let is_as_written = fs::metadata(&path)
+            .is_ok_and(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()));
+        let is_from_here = is_as_written && opened.as_ref().is_some_and(|it| it.1 == name);
         (Self(opened), Noted { seq, is_from_here })
     }
 
@@ -54,4 +57,14 @@ fn a_copied_note_is_known_to_be_from_elsewhere() {
     fs::copy(own.data().join("last-seq"), copy.data().join("last-seq")).unwrap();
     let notes = [own, copy, empty].map(|it| LastSeq::open(&it).1);
     assert_eq!(notes.map(|it| (it.seq, it.is_from_here)), [(10, true), (10, false), (0, false)]);
+}
+
+#[test]
+fn a_note_that_is_restored_in_place_is_not_taken_for_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder(dir.path().into());
+    let note = LastSeq::open(&folder).0;
+    note.set(10);
+    note.0.unwrap().0.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(!LastSeq::open(&folder).1.is_from_here);
 }
