@@ -9,7 +9,7 @@ Of a correct light site's and observer's calls, 11 of 25 timed out.
 | The processor ran out before the budgets did. The whole thread then rested, which delayed all alike at every step | No budget grows while the thread rests |
 | Each message waited for a piece from every flooding connection | Connections that never pause queue as one |
 
-**Test.** `a_small_answer_does_not_wait_for_every_greedy_seats_large_one` fails without the first fix, and `no_budget_grows_while_the_gateway_rests` without the second. Only the script showed the third.
+**Test.** `a_small_answer_does_not_wait_for_every_greedy_seats_large_one` fails without the first fix, and `no_budget_for_bytes_grows_while_the_gateway_rests` without the second. Only the script showed the third.
 
 **Cost.** About 40 bytes at a gateway for each guest that it has served.
 

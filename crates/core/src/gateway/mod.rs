@@ -301,10 +301,13 @@ impl Gateway {
         }
     }
 
-    /// The driver has had to rest for so long, for want of processor time. The budgets do not grow meanwhile, so
-    /// guests wait in their fair order here, and not all alike for the driver.
+    /// The driver has had to rest for so long, for want of processor time. The budgets for bytes do not grow
+    /// meanwhile, so guests wait in their fair order here, and not all alike for the driver. Polls and entries cost
+    /// the driver little, and a guest waits for every other's turn at those, so they keep their pace.
     pub fn handle_rest(&mut self, now: Time, rest: Duration) {
-        self.budgets.iter_mut().for_each(|(it, _)| it.spend(now.saturating_sub(rest), rest));
+        for ration in [Ration::Bytes, Ration::BytesForRetired] {
+            self.budgets[ration as usize].0.spend(now.saturating_sub(rest), rest);
+        }
         // No link is to blame for that time.
         for seat in self.seats.values_mut().filter(|it| it.unsent_bytes > 0) {
             seat.sent_at = now.min(seat.sent_at + rest);

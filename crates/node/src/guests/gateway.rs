@@ -132,6 +132,14 @@ impl GatewayThread {
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut invited, mut news) = (0, None, Vec::new());
         loop {
+            let turn = async {
+                hall.effort.next_turn().await;
+                tokio::select! {
+                    _ = arrivals.recv_many(&mut news, 1024) => {}
+                    () = bell.0.notified() => {}
+                    () = sleep(gateway.deadline().saturating_sub(clock.now())) => {}
+                }
+            };
             tokio::select! {
                 socket = sockets.recv(), if tasks.len() < sockets_max => {
                     let Some(socket) = socket else { return };
@@ -140,10 +148,9 @@ impl GatewayThread {
                     continue;
                 }
                 Some(_) = tasks.join_next() => continue,
-                _ = arrivals.recv_many(&mut news, 1024) => {}
-                () = bell.0.notified() => {}
-                () = sleep(gateway.deadline().saturating_sub(clock.now())) => {}
+                () = turn => {}
             }
+            news.extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
             let (now, before) = (clock.now(), processor_time());
             for (seat, event) in news.drain(..) {
                 match event {
@@ -173,8 +180,8 @@ impl GatewayThread {
                     }
                 }
             }
-            let rest = hall.effort.rested.take();
-            hall.listed.skip(rest);
+            let rest = hall.effort.take_rest();
+            hall.eager_turns.skip(rest);
             gateway.handle_rest(now, rest);
             gateway.advance(now);
             while let Some(output) = gateway.poll_output() {
@@ -200,7 +207,7 @@ impl GatewayThread {
                 }
             }
             hall.metrics.guests.set(gateway.seats() as i64);
-            hall.effort.pay(before);
+            hall.effort.pay_for_turn(before, rest);
         }
     }
 }

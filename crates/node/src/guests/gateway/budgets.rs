@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use stillframe_core::SeatId;
+use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -74,8 +75,9 @@ impl Pauses {
 /// are no part of it, or a crowd at the door would leave nothing for those who have come in.
 pub struct Effort {
     paid_at: Cell<Instant>,
-    /// How long it has rested since this was last taken.
-    pub rested: Cell<Duration>,
+    /// The sum of what [`Effort::take_rest`] has returned.
+    rested: Cell<Duration>,
+    turn_at: Cell<Instant>,
 }
 
 pub fn processor_time() -> Duration {
@@ -84,16 +86,40 @@ pub fn processor_time() -> Duration {
 
 impl Effort {
     pub fn new() -> Self {
-        Self { paid_at: Instant::now().into(), rested: Cell::default() }
+        let now = Instant::now();
+        Self { paid_at: now.into(), rested: Cell::default(), turn_at: now.into() }
     }
 
     /// Pays for the thread's work since its [`processor_time`] was `before`, and rests if it must.
-    pub fn pay(&self, before: Duration) {
+    fn pay(&self, before: Duration) {
         let (used, now) = (processor_time() - before, Instant::now());
         self.paid_at.update(|at| at.max(now) + used * CORE_DIVIDED_BY);
-        let rest = self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED);
-        std::thread::sleep(rest);
+        std::thread::sleep(self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED));
+    }
+
+    /// The same for a turn of the gateway's core, which followed so much `rest`. A turn looks at every seat, however
+    /// little has happened. So a thread that is short of time puts the next off, until turns take a quarter of its share.
+    pub fn pay_for_turn(&self, before: Duration, rest: Duration) {
+        let used = processor_time() - before;
+        if rest > used {
+            // A turn that reaches the cap has mostly made answers, and fewer turns would save nothing.
+            let gap = (used * 4 * CORE_DIVIDED_BY).min(EFFORT_SAVED / CORE_DIVIDED_BY);
+            self.turn_at.set(Instant::now() + gap);
+        }
+        self.pay(before);
+    }
+
+    pub async fn next_turn(&self) {
+        sleep_until(self.turn_at.get()).await;
+    }
+
+    /// For how long, since the last call, the thread has had work and has not run. It was resting, or a full
+    /// machine had no core for it.
+    pub fn take_rest(&self) -> Duration {
+        let busy = Handle::current().metrics().worker_total_busy_duration(0);
+        let rest = busy.saturating_sub(processor_time() + self.rested.get());
         self.rested.update(|it| it + rest);
+        rest
     }
 
     /// Runs `work`, and pays for each of its steps.
@@ -132,4 +158,20 @@ impl Unfinished {
     pub fn end(&mut self, seat: SeatId) {
         self.bytes -= self.seats.remove(&seat).map_or(0, |(bytes, _)| bytes);
     }
+}
+
+/// A blocking sleep stands for a machine that has no core free.
+#[tokio::test]
+async fn a_wait_for_a_core_counts_once_as_rest_and_puts_the_next_turn_off() {
+    let (effort, wait) = (Effort::new(), Duration::from_millis(400));
+    std::thread::sleep(wait);
+    tokio::time::sleep(wait / 100).await;
+    let rest = effort.take_rest();
+    assert!(rest > wait / 2 && effort.take_rest().is_zero(), "{rest:?}");
+    let (before, began, turn) = (processor_time(), Instant::now(), Duration::from_millis(1));
+    while processor_time() < before + turn {}
+    effort.pay_for_turn(before, Duration::ZERO);
+    assert!(effort.turn_at.get() < began);
+    effort.pay_for_turn(before, rest);
+    assert!(effort.turn_at.get() > began + turn * 4 * CORE_DIVIDED_BY);
 }

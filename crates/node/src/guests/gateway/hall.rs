@@ -54,10 +54,12 @@ pub enum Event {
 pub struct Hall {
     porch: Porch,
     events: mpsc::UnboundedSender<(SeatId, Event)>,
-    pub listed: Turns,
+    listed: Turns,
     retired: Turns,
     /// Connections that send without pause join the rest one at a time, so they all count as one. The lock is fair.
     eager: Mutex<()>,
+    /// They need one of these too. None becomes due while the thread rests, so only they are read more slowly.
+    pub eager_turns: Turns,
     unfinished: RefCell<Unfinished>,
     pub effort: Effort,
     pub metrics: Metrics,
@@ -78,6 +80,7 @@ impl Hall {
                 PIECE_COSTS * RETIRED_DIVIDED_BY,
             ),
             eager: Mutex::default(),
+            eager_turns: Turns::new(PIECES_SAVED, PIECE_COSTS),
             unfinished: RefCell::default(),
             effort: Effort::new(),
             metrics,
@@ -138,6 +141,9 @@ impl Hall {
             let is_listed = *payer.borrow() == Payer::Listed;
             let is_eager = is_listed && !pauses.borrow_mut().allow_piece();
             let _place = if is_eager { Some(self.eager.lock().await) } else { None };
+            if is_eager {
+                self.eager_turns.take().await;
+            }
             if is_listed { &self.listed } else { &self.retired }.take().await;
             pauses.borrow_mut().begin();
         };

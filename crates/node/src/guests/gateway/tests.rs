@@ -56,7 +56,11 @@ impl Voter {
     }
 
     fn settle(&mut self) {
-        for _ in 0..1000 {
+        self.run(1000);
+    }
+
+    fn run(&mut self, hundredths: usize) {
+        for _ in 0..hundredths {
             self.now += Duration::from_millis(10);
             self.site.advance(self.now);
             while let Some(output) = self.site.poll_output() {

@@ -164,7 +164,7 @@ fn a_small_answer_does_not_wait_for_every_greedy_seats_large_one() {
 
 /// It works for one second of a hundred, and has saved up for another.
 #[test]
-fn no_budget_grows_while_the_gateway_rests() {
+fn no_budget_for_bytes_grows_while_the_gateway_rests() {
     let (mut voter, step, mut sent) = (Voter::new(), Duration::from_millis(100), 0);
     let mut gateway = voter.site.gateway(Waker::noop().clone());
     OBSERVERS.for_each(|seed| seat(&voter, &mut gateway, seed, watch(0)));
@@ -175,6 +175,26 @@ fn no_budget_grows_while_the_gateway_rests() {
         sent += turn(&voter, &mut gateway).values().sum::<usize>();
     }
     assert!((10_000_000..40_000_000).contains(&sent), "{sent} bytes");
+}
+
+/// They are more than the budget can save up for.
+#[test]
+fn polls_keep_their_pace_while_the_gateway_rests() {
+    let (mut voter, step) = (Voter::new(), Duration::from_millis(100));
+    voter.change(admit(100..400, None));
+    let mut gateway = voter.site.gateway(Waker::noop().clone());
+    let errand = Errand::Poll { nonce: Default::default(), effort: 0, singly: false };
+    let (slots, held, marked) = Default::default();
+    let poll = Ask { number: 1, roster: 1, errand, slots: Some(slots), held, marked };
+    (100..400)
+        .for_each(|seed| seat(&voter, &mut gateway, seed, ToGateway::Ask(poll.clone().into())));
+    let mut answered = BTreeMap::new();
+    for _ in 0..30 {
+        voter.run(10);
+        gateway.handle_rest(voter.now, step * 99 / 100);
+        answered.extend(turn(&voter, &mut gateway));
+    }
+    assert_eq!(answered.len(), 300);
 }
 
 /// An ask for all slots, after one change.
