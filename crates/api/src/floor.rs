@@ -8,26 +8,20 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use base64_simd::STANDARD as BASE64;
 use stillframe_client::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
 use stillframe_core::Snapshot;
-use stillframe_core::crypto::encode;
-use stillframe_core::lattice::{Certificate, Round};
-use stillframe_core::roster::number_at;
+use stillframe_core::lattice::Round;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ArrayBuilder, HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
 
 use crate::app::App;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
-use crate::handle::{Handle, Stopped};
+use crate::handle::Stopped;
 use crate::line::Turn;
 
 /// The header of an answer that names its cluster and its round.
-pub(crate) type Naming = [(&'static str, String); 2];
-
-/// An answer gives the node's newest certificate here, and a request the one that came with its floor.
-const CERTIFICATE_HEADER: &str = "stillframe-certificate";
+pub(crate) type Naming = [(&'static str, String); 1];
 
 /// Adds the header to the routes that take a [`Demand`].
 pub(crate) fn describe(api: &mut OpenApi) {
@@ -56,7 +50,6 @@ pub(crate) fn describe(api: &mut OpenApi) {
 /// The lowest round that a request accepts.
 pub(crate) struct Demand {
     floor: Floor,
-    handle: Handle,
     /// The round of a fresh view that was too low, while the node has not got further.
     stuck_at: Option<Round>,
 }
@@ -75,24 +68,8 @@ impl FromRequestParts<Arc<App>> for Demand {
             return Err(Failure::bad_request(format!("a request has at most {FLOORS_MAX} floors")));
         }
         let floor = Floor { cluster: app.cluster, round: Floor::round_in(&floors, app.cluster) };
-        let shown = parts.headers.get(CERTIFICATE_HEADER);
-        if floor.round > app.handle.highest_round()
-            && shown.is_some_and(|it| refutes(it.as_bytes(), floor.round, &app.handle))
-        {
-            let message = "The certificate that came with the floor does not bear it out.";
-            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "false_floor", message));
-        }
-        Ok(Self { floor, handle: app.handle.clone(), stuck_at: None })
+        Ok(Self { floor, stuck_at: None })
     }
-}
-
-/// Whether no correct node gave this certificate with that floor. One of a later roster cannot be checked.
-fn refutes(text: &[u8], floor: Round, handle: &Handle) -> bool {
-    let bytes = BASE64.decode_to_vec(text).unwrap_or_default();
-    let Ok(certificate) = borsh::from_slice::<Certificate>(&bytes) else { return true };
-    let (round, roster) = (certificate.ballot.round, handle.roster());
-    round.saturating_add(2) < floor
-        || number_at(round) == roster.number() && !certificate.is_valid(&roster)
 }
 
 impl Demand {
@@ -101,11 +78,7 @@ impl Demand {
     }
 
     pub fn naming(&self, round: Round) -> Naming {
-        let certificate = encode(&self.handle.newest().borrow().snapshot.certificate);
-        [
-            (FLOOR_HEADER, Floor { round, ..self.floor }.to_string()),
-            (CERTIFICATE_HEADER, BASE64.encode_to_string(certificate)),
-        ]
+        [(FLOOR_HEADER, Floor { round, ..self.floor }.to_string())]
     }
 
     /// For an answer whose head leaves before its views: names the highest round that the node has.

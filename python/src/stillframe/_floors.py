@@ -13,7 +13,6 @@ has a cluster's id, and then each slot's seq. Programs that race there write onl
 import itertools
 import os
 import re
-import shutil
 import struct
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -25,7 +24,6 @@ from yarl import URL
 from ._types import Ack, Slot, View
 
 HEADER = "stillframe-floor"
-CERTIFICATE_HEADER = "stillframe-certificate"
 BEHIND = "behind"
 
 _CLUSTERS_MAX = 8
@@ -44,7 +42,6 @@ class Floors:
 
     def __init__(self, url: URL, saves: bool) -> None:
         self._folder = _folder_of(url) if saves else None
-        self.certificate: str | None = None
         self.seqs: Seqs = ("", {})
         if self._folder and (saved := _list(self._folder)):
             self.seqs = saved[0][0], dict(enumerate(_read_seqs(self._folder, saved[0][0])))
@@ -84,13 +81,7 @@ class Floors:
         return None
 
     def headers(self) -> dict[str, str]:
-        shown = {CERTIFICATE_HEADER: self.certificate} if self.certificate else {}
-        return {HEADER: ",".join(map(_text, self.known.items())), **shown} if self.known else {}
-
-    def forget(self) -> None:
-        self.known, self.seqs, self.certificate = {}, ("", {}), None
-        if self._folder:
-            shutil.rmtree(self._folder, ignore_errors=True)
+        return {HEADER: ",".join(map(_text, self.known.items()))} if self.known else {}
 
     def advice(self) -> str:
         delete = f"delete {self._folder} and " if self._folder else ""

@@ -16,7 +16,7 @@ from yarl import URL
 from ._cbor import Views
 from ._deadline import Deadline, node_timeout_ms
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
-from ._floors import BEHIND, CERTIFICATE_HEADER, Floor, Floors, Seqs, named_in
+from ._floors import BEHIND, Floor, Floors, Seqs, named_in
 from ._types import Problem, View
 
 T = TypeVar("T")
@@ -127,7 +127,6 @@ class Transport:
             raise self.failure(response.status, problem, value)
         try:
             self.accept(named_in(response.headers), floors, value)
-            self.floors.certificate = response.headers.get(CERTIFICATE_HEADER)
         except Exception:
             response.close()
             raise
@@ -136,8 +135,6 @@ class Transport:
     def failure(self, status: int, problem: Problem, value: bytes | None = None) -> StillframeError:
         """What the node's refusal means for a request that sent `value`."""
         code, message = problem.error, problem.message
-        if code == "false_floor":
-            self.floors.forget()
         if code == BEHIND:
             message += f" {self.floors.advice()}"
         # Another call takes another ticket.
