@@ -14,4 +14,14 @@ If no disk takes it, the guest warns, shows the mark all the same, and tries aga
 
 **Cost.** One synced write for each answer that brings a new proof.
 
-**Left.** A guest that can write to no disk starts as a new one after a boot, and no certificate covers marks, so a gateway can withhold them (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). Asking a quorum for marks at each start was not built, and would miss a proof that only a liar had shown.
+## A guest that can write to no disk
+
+It starts as a new one after a boot, and no certificate covers marks, so its gateway could withhold them.
+
+**Fix.** A guest whose folder takes no file at its start asks a quorum of voters for their proofs, each on a link of its own. It shows no view until they have answered, or it has tried them all, since most may be behind NAT. The ask is an ordinary one, so no message changes.
+
+**Test.** `gateway_withholds_mark`, in which the gateway tells the lie `forget`.
+
+**Cost.** Among 600 voters such a guest makes 400 connections at each start, and would wait three minutes if nearly all voters dropped its packets. That is by arithmetic: only four were run. It is too much for every guest, so one with a writable folder does not ask.
+
+**Left.** If only a liar had shown the proof, no correct process or disk has it after the boot (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). A lying gateway can also still withhold it from a guest whose disk the boot has mended.

@@ -243,6 +243,7 @@ async fn a_guest_keeps_a_mark_until_the_next_boot_although_it_can_write_to_no_di
     guest_keeps_a_mark(&format!("{memory} && {NO_WRITABLE_DISK}"), "true").await;
 }
 
+/// No voter has the proof at its second start, as if only a liar had shown it.
 #[tokio::test]
 #[should_panic(expected = "the guest has lost the mark")]
 async fn known_issue_a_guest_that_can_write_nowhere_loses_a_mark() {

@@ -60,6 +60,16 @@ pub fn add_anywhere(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation])
     })
 }
 
+/// Whether a guest's own folders would take a proof. Its refuges do not count, since a container's `/var/tmp` may not last.
+pub fn can_save(folder: &Folder) -> bool {
+    let takes_bytes = |place: &Path| {
+        let probe = place.join(".probe");
+        let is_written = std::fs::write(&probe, "\n").is_ok();
+        std::fs::remove_file(probe).is_ok() && is_written
+    };
+    takes_bytes(&folder.0) || takes_bytes(&folder.data())
+}
+
 /// One proof for each slot whose present key has signed two values for one seq.
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,

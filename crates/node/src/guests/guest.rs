@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Command, Inbox, Purpose};
 use stillframe_config::GuestConfig;
 use stillframe_config::keys::random;
+use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
 use stillframe_core::message::guest::{Ask, Errand, ToGateway};
@@ -20,6 +21,7 @@ use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
+use super::canvass::Canvass;
 use super::last_seq::LastSeq;
 use super::link::{Arrival, Dialler, Link};
 use super::routes::Routes;
@@ -88,6 +90,7 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         statuses: Vec::new(),
         for_updates: HashMap::new(),
         saved_marks: Members::default(),
+        canvass: (!evidence::can_save(&config.folder)).then(Canvass::default),
         requests,
         reporter,
         config,
@@ -141,6 +144,8 @@ struct Driver {
     for_updates: HashMap<RequestId, Option<Members>>,
     /// The slots against whose present keys the folder has a proof of equivocation.
     saved_marks: Members,
+    /// Only while a guest that cannot save proofs has yet to ask the voters for theirs.
+    canvass: Option<Canvass>,
     requests: RequestMetrics,
     reporter: Reporter,
     config: GuestConfig,
@@ -160,7 +165,14 @@ impl Driver {
             self.core.advance(self.clock.now());
             self.inbox.set_pause(self.core.pause(self.clock.now()));
             while let Some(output) = self.core.poll_output() {
-                self.carry_out(output)?;
+                let output = match &mut self.canvass {
+                    Some(canvass) => canvass.sift(output),
+                    None => Some(output),
+                };
+                output.map_or(Ok(()), |it| self.carry_out(it))?;
+            }
+            if let Some((canvass, _)) = self.canvass.as_mut().zip(self.core.scanned_seq()) {
+                canvass.ask(self.core.roster(), &self.dialler);
             }
             let start_at = self.start.as_ref().map_or(Time::MAX, Start::deadline);
             let deadline = self.core.deadline().min(status_at).min(start_at);
@@ -176,6 +188,7 @@ impl Driver {
                     Arrival::Message(message) => self.core.handle_message(self.clock.now(), link, message),
                     Arrival::Closed => self.core.handle_closed(link),
                 },
+                Some(proofs) = async { self.canvass.as_mut()?.proofs().await } => self.end_canvass(proofs)?,
                 () = tokio::time::sleep(deadline.saturating_sub(self.clock.now())) => {}
             }
         }
@@ -227,6 +240,7 @@ impl Driver {
                 self.for_updates.remove(&request);
                 self.requests.abandoned.inc_by(self.asked.remove(&request).is_some().into());
                 self.core.handle_cancel(request);
+                self.canvass.iter_mut().for_each(|it| it.cancel(request));
             }
             Command::Status { request } => self.statuses.push(request),
             Command::Submit(_) => unreachable!("only a voter's server takes a change"),
@@ -246,7 +260,13 @@ impl Driver {
             return due_at.min(self.reporter.deadline());
         }
         self.inbox.set_unlisted(self.core.unlisted_in());
-        self.statuses.drain(..).for_each(|it| self.inbox.status(it, self.core.status(now)));
+        for request in self.statuses.drain(..) {
+            let mut status = self.core.status(now);
+            if self.canvass.is_some() {
+                (status.ready, status.standing) = (false, Standing::CatchingUp);
+            }
+            self.inbox.status(request, status);
+        }
         self.reporter.deadline()
     }
 
@@ -307,6 +327,14 @@ impl Driver {
         let name = |id| roster.listing().members[usize::from(id)].address.clone();
         let names = roster.voters().iter().map(name).collect();
         spawn_local(async move { routes.learn(names, lookup_host).await });
+    }
+
+    /// Shows the marks, and only then the views that have waited for them.
+    fn end_canvass(&mut self, proofs: Vec<Equivocation>) -> Result<()> {
+        self.core.recall(proofs);
+        let mut outputs = Vec::from_iter(std::iter::from_fn(|| self.core.poll_output()));
+        outputs.extend(self.canvass.take().into_iter().flat_map(|it| it.views));
+        outputs.into_iter().try_for_each(|it| self.carry_out(it))
     }
 
     fn recall_marks(&mut self) {

@@ -35,6 +35,7 @@ pub enum Arrival {
 }
 
 /// What all of a guest's links share.
+#[derive(Clone)]
 pub struct Dialler {
     pub tls: TlsConnector,
     pub arrivals: mpsc::Sender<(LinkId, Arrival)>,

@@ -4,6 +4,7 @@
 //! socket to the voter's `gateway` thread, so no guest's byte is read where rounds or scans are served.
 
 mod admission;
+mod canvass;
 mod doors;
 mod frames;
 mod gateway;
