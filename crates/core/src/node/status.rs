@@ -84,6 +84,7 @@ impl Node {
             let is_still = |id: &NodeId| is_known || peers.absent.contains(*id);
             let unheard = absent.iter().filter(is_still).collect();
             self.base.peers.judge(&self.base.cx, unheard, &notices.late);
+            self.base.peers.silent = absent;
         }
         let (awaits_view, polled_at) = (notices.awaits_view, notices.unanswered_since);
         drop(notices);

@@ -96,9 +96,12 @@ impl Sources {
         let old = self.rows[row].id;
         base.peers.strike(old, base.cx.now);
         let others = base.sources(base.cx.me, row).filter(|id| *id != old);
-        let Some(id) = others.min_by_key(|id| (unfitness(base, *id), base.demerits(*id))) else {
-            return;
+        let rank = |&id: &NodeId| {
+            let may_be_dead_too = base.peers.seems_dead(old) && base.peers.silent.contains(id);
+            (unfitness(base, id) > 1, may_be_dead_too, unfitness(base, id), base.demerits(id))
         };
+        let others = others.filter(|id| !base.peers.seems_dead(*id));
+        let Some(id) = others.min_by_key(rank) else { return };
         let cx = &mut base.cx;
         self.rows[row] = Source { id, missed_in: None };
         self.former.insert(row, old);
@@ -107,13 +110,18 @@ impl Sources {
         cx.send(id, Message::Subscribe { on: true });
     }
 
-    /// Leaves sources that are absent, slow, hidden or have lied, where there is a better one.
+    /// Leaves sources that are absent, slow, hidden or have lied, where there is a better one. Any that answers polls is
+    /// better than a dead one, whatever its strikes.
     fn leave_unfit(&mut self, base: &mut Base) {
         for row in 0..self.rows.len() {
             let (me, id) = (base.cx.me, self.rows[row].id);
             let own = unfitness(base, id);
             let is_better = |other| {
+                if base.peers.seems_dead(id) && !base.peers.silent.contains(other) {
+                    return unfitness(base, other) < 2;
+                }
                 unfitness(base, other) < own
+                    && !base.peers.seems_dead(other)
                     && base.demerits(other) < base.demerits(id) + u32::from(own > 1) * 3
             };
             // Too few must not have to carry a whole row for members that only serve slowly.
@@ -123,8 +131,7 @@ impl Sources {
                     > members.len()
             };
             if id != me
-                && own > 0
-                && (own > 1 || has_room())
+                && (own > 1 || base.peers.seems_dead(id) || own > 0 && has_room())
                 && base.sources(me, row).any(is_better)
             {
                 self.leave(base, row);

@@ -9,6 +9,7 @@ mod light_copies;
 mod owners;
 #[path = "../script/mod.rs"]
 mod script;
+mod sources;
 mod starts;
 mod starved;
 
