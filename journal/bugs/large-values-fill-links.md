@@ -45,3 +45,10 @@ and this build 17 and 13. None failed. So the release has a good mode that this 
 | They are 1.3 queues apart | 21, 14, never, 23, 18, 14 |
 
 Just before, seeds 0 to 3 took 18, 23, 39 and 23 s, so those fixes may have cost something here. Three queues would slow every fleet on full links, and still misses the test's 12 s.
+
+**Has it grown since 0.4.0?** Not clearly. These are the longest updates of seeds 0 to 23, in seconds. Every update ended.
+
+| Build | The median seed | Mean | Worst |
+|---|---|---|---|
+| 0.4.0 | 18 | 22.5 | 61 |
+| 38aa9b0d | 21 | 23.2 | 51 |

@@ -228,3 +228,11 @@ fn large_values_that_keep_changing_come_one_at_a_time() {
     let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 130_000, 2..8));
     assert!(took.iter().all(|it| *it < ms(90_000)), "{took:?}");
 }
+
+#[test]
+#[should_panic(expected = "a scan took")]
+fn known_issue_a_view_of_large_values_takes_twice_its_links_time() {
+    let took = scan_after_large_values(0, 200_000, 2..8);
+    assert!(took < ms(60_000), "the known issue has grown to {took:?}");
+    assert!(took < ms(20_000), "a scan took {took:?}");
+}
