@@ -11,7 +11,7 @@ use crate::{busy, spread_out};
 
 const MEMBER: NodeId = 7;
 
-/// The member has left the row's other sources so many `times`, and `others` die with the last.
+/// The member has left the row's other sources so many `times`, and `others` die first.
 fn dead_source_is_left(times: usize, others: &[usize]) {
     let mut script = Script::settled(spread_out(13, 3, 10));
     script.load(&Vec::from_iter(0..13), busy(0.0));
@@ -35,10 +35,11 @@ fn dead_source_is_left(times: usize, others: &[usize]) {
     (0..times).for_each(|_| only_present(&|id| id != doomed && id != chosen.get()));
     only_present(&|id| id == doomed);
     only_present(&|_| true);
+    others.iter().for_each(|pid| script.crash(*pid));
+    script.wait(ms(4000));
     assert_eq!(chosen.get(), doomed);
 
     script.crash(doomed.into());
-    others.iter().for_each(|pid| script.crash(*pid));
     script.wait(ms(4000));
     assert_ne!(chosen.get(), doomed, "it stays with the dead one");
 }
