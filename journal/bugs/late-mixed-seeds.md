@@ -15,3 +15,11 @@ Each test was seen to fail without its fix.
 **Cost.** A link that is only slow may carry one piece twice. A voter whose link is still thin after an outage leaves a second later.
 
 **Left.** In seed 1086 the voter was hidden, and its word that it was away did not reach another hidden one. We think that it had just restarted, and did not know yet that it needed a relay. That was not changed.
+
+## Still open
+
+| Seed | An update took | Cause | State |
+|---|---|---|---|
+| 200006 | 8.3 s | A voter came back, and sent its entries to only two of its three row mates. The third had been away too. A voter reads no subscription while it is away | The seed passes if a node subscribes again to each neighbour that returns. That came too late for the other tests and seeds, so it is left to try, and has not failed |
+| 305 | 5.7 s | Four voters that had returned did not vouch for the cutter that the rest followed, so each round took over a second. We suspect that they kept an incumbent of their own, since its cuts were the same | No fix was tried |
+| 200244 | 5.4 s | Not traced | It passes since [dead sources are left](dead-source-is-kept.md), which may only have changed its course |

@@ -200,6 +200,13 @@ fn old_fleets_recover_from_thin_links_and_long_outages() {
     assert!(failures.len() <= 4 && failures.iter().all(is_known), "{failures:?}");
 }
 
+/// A change to the core may give this seed another course, and no script sets its case up yet.
+#[test]
+#[should_panic(expected = "seed 305: late")]
+fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
+    passes(&Plan::mixed(305));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

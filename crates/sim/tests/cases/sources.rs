@@ -1,4 +1,4 @@
-//! A member's source dies, and others of that row live. Mixed seed 271 found this.
+//! A member's source dies or comes back. Mixed seed 271 found the deaths.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -52,4 +52,25 @@ fn a_dead_source_is_left_whatever_is_held_against_the_others() {
 #[test]
 fn a_dead_source_is_left_while_over_f_members_are_silent() {
     dead_source_is_left(0, &[5, 6, 8, 9, 10, 11, 12]);
+}
+
+/// Mixed seed 200006 found this. A member that is away reads no subscription.
+#[test]
+#[should_panic(expected = "it was not asked")]
+fn known_issue_a_row_mate_that_returns_is_not_asked_again_for_its_values() {
+    let mut script = Script::settled(spread_out(13, 3, 10));
+    let grid = script.grid();
+    let mate = *grid.row_members(grid.row_of(MEMBER)).iter().find(|id| **id != MEMBER).unwrap();
+    let is_asked = Rc::new(Cell::new(false));
+    let seen = is_asked.clone();
+    script.send(mate.into(), &[MEMBER], Message::Away(true));
+    script.wait(ms(30));
+    script.filter(move |parcel, to| {
+        let subscribes = matches!(parcel.message, Message::Subscribe { on: true });
+        seen.set(seen.get() || subscribes && (parcel.from, to) == (MEMBER, mate));
+        Verdict::Pass
+    });
+    script.send(mate.into(), &[MEMBER], Message::Away(false));
+    script.wait(ms(30));
+    assert!(is_asked.get(), "it was not asked");
 }
