@@ -71,5 +71,5 @@ That left a node which was below the hand-over's height, or had missed two chang
 
 **Cost.** Up to 1.3 MB of memory, or twice that with claims. A voter that missed a change fetches one view, of 24 KB among 600, or asks 16 voters in vain.
 
-**Left.** The views are only in memory, so there is no alert if all who are asked have restarted since the change (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`). Saving them would take a new disk format, and was not built.
+**Left.** The views are only in memory, so there is no alert if all who are asked have restarted or joined since the change (`known_issue_a_restart_and_a_later_value_hide_an_ended_rosters_service`). Saving them would take a new disk format, and was not built.
 Nor would it end the bug: later values under the old roster can cover a lost one too, and a scan leaves no trace. The node's disk is then the same as a backup that was made while the roster held.

@@ -24,23 +24,12 @@ fn save(script: &mut Script, pid: Pid) -> u64 {
     script.answer(update).saved.unwrap().0
 }
 
-fn restart_founder(script: &mut Script) {
-    script.restart(FOUNDER);
-    wait_until_ready(script, FOUNDER, 0);
-}
-
 /// The fleet has grown to four, and is paused. The founder is ready under the first roster again.
 /// Returns the last seq that it had saved in the fleet.
 fn revived_founder() -> (Script, u64) {
-    revived_after(0)
-}
-
-/// The same, with so many restarts between the backup and the first change. Each takes a few rounds.
-fn revived_after(restarts: usize) -> (Script, u64) {
     let mut script = Script::settled(Setup { spare: 3, ..Setup::new(4) });
     let (backup, mut roster) =
         (script.processes[FOUNDER].disk.durable.clone(), script.roster.clone());
-    (0..restarts).for_each(|_| restart_founder(&mut script));
     let mut last_seq = 0;
     for pid in OTHERS {
         roster = script.sign(&roster, &[Step::Add]).unwrap();
@@ -81,13 +70,42 @@ fn it_says_so_and_catches_up_as_after_a_start() {
     meet_the_fleet(&mut script, last_seq);
 }
 
-/// Its view is below the hand-over, and its values of the later rosters cover the lost one.
+/// Three of four founders are restored. Their view is below the hand-over, and a later value covers the
+/// lost one. Only the fourth founder has the hand-over's view.
 #[test]
 fn so_does_one_whose_loss_only_the_hand_overs_view_shows() {
-    let (mut script, last_seq) = revived_after(6);
+    let mut script = Script::settled(Setup { spare: 6, ..Setup::new(10) });
+    let backups = [0, 1, 2].map(|pid| script.processes[pid].disk.durable.clone());
+    (0..40).for_each(|_| _ = save(&mut script, 3));
+    let mut roster = script.roster.clone();
+    for pid in 4..10 {
+        roster = script.sign(&roster, &[Step::Add]).unwrap();
+        script.install(&roster);
+        script.submit(3, &roster);
+        wait_until_ready(&mut script, pid, roster.number());
+    }
     save(&mut script, FOUNDER);
-    restart_founder(&mut script);
-    meet_the_fleet(&mut script, last_seq);
+
+    (3..10).for_each(|pid| script.set_paused(pid, true));
+    script.block(Verdict::Drop, |from, to, _| (from < 3) != (to < 3));
+    for (pid, backup) in backups.into_iter().enumerate() {
+        script.watch.dishonest.insert(pid as u16);
+        script.swap_disk(pid, backup);
+    }
+    script.wait(ms(1000));
+    for pid in 0..3 {
+        (script.processes[pid].listed, script.processes[pid].proof) = (script.roster.clone(), None);
+        script.start(pid);
+    }
+    wait_until_ready(&mut script, FOUNDER, 0);
+    (0..3).for_each(|_| assert_eq!(number_at(save(&mut script, FOUNDER)), 0));
+
+    (1..3).for_each(|pid| script.crash(pid));
+    script.restart(FOUNDER);
+    (3..10).for_each(|pid| script.set_paused(pid, false));
+    script.unblock();
+    wait_until_ready(&mut script, FOUNDER, roster.number());
+    assert_eq!(script.status(FOUNDER).unwrap().served_past_end, Some(0));
 }
 
 #[test]
