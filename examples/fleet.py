@@ -73,5 +73,7 @@ class Fleet:
             return "retired"
         if slot.void or slot.equivocated or slot.slot in self.equivocators:
             return "lying"
+        if slot.slot in self.view.lost:
+            return "silent"
         age = time.monotonic() - self._changed.get(slot.slot, -math.inf)
         return "live" if age < SILENT_SECONDS else "silent"

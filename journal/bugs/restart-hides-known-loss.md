@@ -35,6 +35,15 @@ So one liar's salvage could erase every slot. A void would also erase an acknowl
 
 **Test.** `scans_mark_a_value_that_a_restart_lost_until_its_slot_is_written`.
 
-**Cost.** A liar's salvage, or an update that was never acknowledged, can have a slot marked until its next value. A proof with marks needs this release both at the node and in `verify`.
+**Cost.** A liar's salvage, or an update that was never acknowledged, can have a slot marked until its next value. A proof with marks needs this release's `verify`.
 
 **Left.** The earlier value is still shown, so a program that ignores `lost` sees the mix, as `restart_keeps_effect_without_cause` does. An update of which no salvage has a seal gets no mark.
+
+## What a model tester found in the marks
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A bridge that started again showed a withdrawn offer, with no mark | It signed the slot's value again | It inherits nothing from a marked slot, so topics that are not retained are gone until they are sent | `nothing_is_inherited_from_a_slot_that_is_marked_lost` |
+| A second restart, with a value between the kept and the lost one, had no mark | Any rise of the slot cleared it | Only a value from after the restart does. So a salvage of a site that has begun keeps the mark even on the true newest value | `a_second_restart_keeps_the_mark_although_a_value_between_turns_up` |
+| `verify` refused a true proof from a node of 0.4.0 | It demanded the list | It takes a proof with none, and names the marked slots itself | The test of the marks |
+| By reading, the example agent took a value that had gone back for live | It ignored the list | Such a site is `silent` | In `test_agent.py` |

@@ -80,6 +80,9 @@ def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
     fleet, slot = Fleet(), Slot(0, 4, b"new")
     for shown in Slot(0, 2, b"old"), slot:
         fleet.observe(View(shown.seq, "", (shown,)), time.monotonic())
+    fleet.view = msgspec.structs.replace(fleet.view, lost=(slot.slot,))
+    assert fleet.state(slot) == "silent"
+    fleet.view = msgspec.structs.replace(fleet.view, lost=())
     assert fleet.state(slot) == "live"
     assert fleet.state(msgspec.structs.replace(slot, equivocated=True)) == "lying"
     assert fleet.state(msgspec.structs.replace(slot, void=True, value=None)) == "lying"

@@ -462,7 +462,10 @@ async fn scans_mark_a_value_that_a_restart_lost_until_its_slot_is_written() {
     };
     let saved = scan("--proof").unwrap();
     verify(&saved).unwrap();
-    assert_says(verify(&saved.replace(r#""lost":[2],"#, "")).unwrap_err(), "which is [2]");
+    let with = |lost| verify(&saved.replace(r#""lost":[2],"#, lost));
+    assert_says(with(r#""lost":[1],"#).unwrap_err(), "which is [2]");
+    // As a node of release 0.4.0 gives it.
+    assert_says(with("").unwrap(), "Disregard slot 2");
 
     cluster.update(2, "again").await;
     assert!(cluster.client(3).scan().await.unwrap().lost.is_empty());

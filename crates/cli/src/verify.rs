@@ -49,14 +49,18 @@ impl Verify {
              has signed. `stillframe roster restart --dry-run` checks what a restart can use of it"
         );
         let roster = earlier_for(&view, &roster).unwrap_or(roster);
+        let lost = roster.lost_by(roster.number(), |slot| Some(view.slot(slot)?.seq));
         let check = || {
             let certificate = certificate_of(&view, &roster)?;
             ensure!(
                 update.as_ref().is_none_or(|it| may_hold(&view, &roster, it)),
                 "its `update` is not in its view"
             );
-            let lost = roster.lost_by(roster.number(), |slot| Some(view.slot(slot)?.seq));
-            ensure!(view.lost == lost, "its `lost` is not the roster's, which is {lost:?}");
+            // A node of release 0.4.0 lists none.
+            ensure!(
+                view.lost.is_empty() || view.lost == lost,
+                "its `lost` is not the roster's, which is {lost:?}"
+            );
             Ok((certificate, equivocations(&view, &roster)?))
         };
         let (certificate, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
@@ -70,13 +74,14 @@ impl Verify {
                 "verified": true, "round": round, "id": view.id, "slots": slots, "chosen": view.chosen,
 
                 "signers": signers, "quorum": quorum, "cluster": cluster, "roster": number,
-                "equivocations": Vec::from_iter(caught),
+                "equivocations": Vec::from_iter(caught), "lost": lost,
             }));
         }
         let accuse = |Entry { slot, seq, .. }: &Entry| {
             format!("Proven: the key of slot {slot} signed two values for seq {seq}.\n")
         };
-        let caught: String = caught.iter().map(accuse).collect();
+        let warn = |slot| format!("Disregard slot {slot}: a restart lost its newest value.\n");
+        let caught: String = caught.iter().map(accuse).chain(lost.iter().map(warn)).collect();
         let what = match &view.chosen {
             Some(chosen) => {
                 format!("a view of round {round} that has these {slots} slots ({chosen})")

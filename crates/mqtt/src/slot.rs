@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use stillframe_cli::{note, say};
 use stillframe_client::wire::{Kind, VALUE_BYTES_MAX};
-use stillframe_client::{Choice, Client, Error};
+use stillframe_client::{Choice, Client, Error, View};
 
 use crate::Trouble;
 use crate::mailbox::Mailbox;
@@ -84,12 +84,9 @@ impl Slot {
         Ok(self.own_value(own).await?.map(|(_, held)| value::decode(&held)).unwrap_or_default())
     }
 
-    /// The slot's seq and value, unless an earlier key signed it. That one may have been a thief's.
     async fn own_value(&self, own: u16) -> Result<Option<(u64, Vec<u8>)>, Error> {
         let view = self.client.clone().with_slots(Choice::from_iter([own])).scan().await?;
-        let first = self.first_seq().await?;
-        let slot = view.slot(own).filter(|slot| slot.seq >= first);
-        Ok(slot.and_then(|slot| Some((slot.seq, slot.value.as_deref()?.to_vec()))))
+        Ok(heritage(&view, own, self.first_seq().await?))
     }
 
     /// Runs until the site has another `key`, which must not sign what an earlier run has left.
@@ -170,10 +167,26 @@ async fn persist<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Result<T
     }
 }
 
+/// The slot's seq and value, unless a restart has lost a later one. Nor if it is below `first_seq`, since
+/// an earlier key may have been a thief's.
+fn heritage(view: &View, own: u16, first_seq: u64) -> Option<(u64, Vec<u8>)> {
+    let slot = view.slot(own).filter(|slot| slot.seq >= first_seq && !view.lost.contains(&own))?;
+    Some((slot.seq, slot.value.as_deref()?.to_vec()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::value::Message;
+
+    #[test]
+    fn nothing_is_inherited_from_a_slot_that_is_marked_lost() {
+        let slot =
+            stillframe_client::Slot { seq: 4, value: Some("500".into()), ..Default::default() };
+        let view = |lost| View { lost, slots: vec![slot.clone()], ..View::default() };
+        assert_eq!(heritage(&view(vec![]), 0, 0), Some((4, b"500".to_vec())));
+        assert_eq!(heritage(&view(vec![0]), 0, 0), None);
+    }
 
     #[test]
     fn one_refusal_is_enough_to_fill_a_light_site() {

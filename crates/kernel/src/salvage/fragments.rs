@@ -49,14 +49,11 @@ impl Salvage {
     }
 
     /// H8: the slots that a restart from it marks. Their newest value is in fragments, or was lost in
-    /// an earlier restart and has not turned up since.
+    /// an earlier restart. A value from before that one may turn up, but need not be the newest.
     pub fn lost_values(&self, roster: &Roster) -> Members {
         let contents = self.contents(roster);
         let earlier = self.newest().into_iter().flat_map(|it| {
-            let kept = |slot| {
-                Some(it.view.version(slot)).filter(|old| *old == contents.view().version(slot))
-            };
-            roster.lost_by(number_at(it.round()), |slot| Some(kept(slot)?.seq))
+            roster.lost_by(number_at(it.round()), |slot| Some(contents.view().version(slot).seq))
         });
         let cells = self.lost_where(roster, |_| true);
         cells.into_iter().filter(|cell| !is_annex(*cell)).chain(earlier).collect()

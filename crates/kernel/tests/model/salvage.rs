@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use stillframe_kernel::crypto::{Digest, SecretKeys};
-use stillframe_kernel::lattice::{Entry, Round, View};
-use stillframe_kernel::roster::Edit;
+use stillframe_kernel::lattice::{Certificate, Entry, Round, View};
+use stillframe_kernel::roster::{Edit, lost_edits};
 use stillframe_kernel::{
     Entrance, Filled, Freshness, Kernel, Nonce, Quorate, Salvage, Snapshot, Storage,
 };
@@ -141,6 +141,23 @@ fn no_restart_begins_on_a_disk_that_would_add_to_it() {
         assert_eq!(refusal(&own), None);
         assert_eq!(own.lost(world::roster(0)).contains(LIAR), is_coded);
     }
+}
+
+#[test]
+fn a_second_restart_keeps_the_mark_although_a_value_between_turns_up() {
+    let mut member = Member::voting(1, 4);
+    member.certify(entry(LIAR, 14, 1), false);
+    let (early, marked) = (member.saved(), [LIAR].into_iter().collect());
+    let edits = [vec![restart_edit(world::roster(0), &early)], lost_edits(&marked)].concat();
+    let signed = world::roster(0).propose(edits).sign(&SecretKeys::from_seed(&[0; 32]));
+    let roster = world::roster(0).follow(&[signed]).unwrap();
+    let mut begun = Snapshot::clone(early.newest().unwrap());
+    begun.certificate = Certificate::restart(&roster).unwrap();
+
+    member.certify(entry(LIAR, 16, 2), false);
+    let mut all = member.saved();
+    all.extend(&Arc::new(begun).into());
+    assert_eq!((all.contents(&roster).view().seq(LIAR), all.lost_values(&roster)), (16, marked));
 }
 
 #[test]
