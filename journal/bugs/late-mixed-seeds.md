@@ -16,10 +16,16 @@ Each test was seen to fail without its fix.
 
 **Left.** In seed 1086 the voter was hidden, and its word that it was away did not reach another hidden one. We think that it had just restarted, and did not know yet that it needed a relay. That was not changed.
 
+## A subscription that was missed
+
+In seed 200006 an update took 8.3 s. A voter came back, and sent its entries to only two of its three row mates. The third had been away too, and a voter reads no subscription while it is away.
+
+**Fix.** A node subscribes again to each neighbour that returns, which costs one small message. **Test.** `a_row_mate_that_returns_is_asked_again_for_its_values`.
+
 ## Still open
 
-| Seed | An update took | Cause | State |
+| Seed | A call took | Cause | State |
 |---|---|---|---|
-| 200006 | 8.3 s | A voter came back, and sent its entries to only two of its three row mates. The third had been away too. A voter reads no subscription while it is away | The seed passes if a node subscribes again to each neighbour that returns. That came too late for the other tests and seeds, so it is left to try, and has not failed |
 | 305 | 5.7 s | Four voters that had returned did not vouch for the cutter that the rest followed, so each round took over a second. We suspect that they kept an incumbent of their own, since its cuts were the same | No fix was tried |
 | 200244 | 5.4 s | Not traced | It passes since [dead sources are left](dead-source-is-kept.md), which may only have changed its course |
+| 1202, 1389, 1400 | 8.2, 6.0, 5.2 s | Not traced. With 305, they are all the late ones from 0 to 2,499 | No fix was tried |

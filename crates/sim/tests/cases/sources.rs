@@ -56,8 +56,7 @@ fn a_dead_source_is_left_while_over_f_members_are_silent() {
 
 /// Mixed seed 200006 found this. A member that is away reads no subscription.
 #[test]
-#[should_panic(expected = "it was not asked")]
-fn known_issue_a_row_mate_that_returns_is_not_asked_again_for_its_values() {
+fn a_row_mate_that_returns_is_asked_again_for_its_values() {
     let mut script = Script::settled(spread_out(13, 3, 10));
     let grid = script.grid();
     let mate = *grid.row_members(grid.row_of(MEMBER)).iter().find(|id| **id != MEMBER).unwrap();
