@@ -14,4 +14,6 @@
 
 **Cost.** A scan for each watch, and another for each 5 quiet seconds. A program now gets an error in an outage, as it did when its node stopped: a library that connected again in silence would look just as quiet as before. Python's watches are iterators, and no longer generators.
 
+**A second model tester** found that the command printed nothing if it began in an outage, and it now says why. A Python watch also ended in silence after a cancelled read, as in 0.4.0, and now connects again (`test_a_watch_goes_on_after_a_read_that_timed_out`). The command and the libraries of 0.4.0 take the end for a node that has stopped. That is kept, since nothing else can tell them that their view is stale.
+
 **No fix is possible** for the seconds before the end, since any pushed view can be overtaken on its way.

@@ -8,6 +8,8 @@
 
 **Fix.** That note makes every payload a possible repeat.
 
+**A regression.** A second model tester found that the like note for a lost diary then counted too, and for ever: a new payload was doubted after each restart of the broker. Now only a full memory's note counts (`a_diary_that_was_lost_once_puts_no_later_payload_in_doubt`).
+
 **Test.** `a_crash_brings_back_no_payload_that_the_memory_has_dropped`.
 
 **Cost.** If such a topic gets a new message between a restart of the broker and the bridge's return, the slot keeps the last until the next comes. An error names the topic.

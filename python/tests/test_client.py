@@ -165,6 +165,19 @@ def test_a_watch_connects_again_after_an_error(cluster: Cluster, node: stillfram
         asyncio.run(watch())
 
 
+def test_a_watch_goes_on_after_a_read_that_timed_out(cluster: Cluster) -> None:
+    async def watch() -> None:
+        async with stillframe.AsyncClient(cluster.urls[0]) as node, aclosing(node.watch()) as views:
+            with pytest.raises(TimeoutError):
+                async with asyncio.timeout(0.5):
+                    _ = [it async for it in views]
+            await node.update("after")
+            assert (await anext(views)).slots[0].value == b"after"
+        assert await anext(views, None) is None
+
+    asyncio.run(watch())
+
+
 def test_closing_ends_a_watch_in_another_thread(node: stillframe.Client) -> None:
     watching = threading.Event()
 

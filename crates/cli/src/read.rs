@@ -84,8 +84,11 @@ impl Watch {
         let mut views =
             self.connection.reader(self.slots)?.watch(Duration::from_millis(interval)).await?;
         let (mut output, mut last) = (output()?, None);
-        for _ in 0..self.count.unwrap_or(u64::MAX) {
-            let view = next_view(&mut views).await?;
+        for shown in 0..self.count.unwrap_or(u64::MAX) {
+            let view = match shown {
+                0 => first_view(&mut views).await?,
+                _ => next_view(&mut views).await?,
+            };
             match display::screen() {
                 _ if self.connection.json => {
                     let base = if self.changes { last.replace(view.clone()) } else { None };
@@ -110,6 +113,16 @@ impl Watch {
         }
         Ok(())
     }
+}
+
+/// A voter with no quorum keeps a new watch waiting, so this says why nothing is printed.
+async fn first_view(views: &mut stillframe_client::Watch) -> Result<View, Error> {
+    let mut view = std::pin::pin!(next_view(views));
+    if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(5), &mut view).await {
+        return outcome;
+    }
+    writeln!(std::io::stderr(), "No view has come yet: the node may have no quorum. Waiting.").ok();
+    view.await
 }
 
 /// Waits for as long as the node has no quorum, and says so. It fails if the node is gone.

@@ -27,6 +27,8 @@ pub(crate) enum Verdict {
 #[derive(Default)]
 pub(crate) struct Retained {
     pub newest: Fingerprint,
+    /// A full memory has left [`ANY`], with no time, in place of its oldest notes.
+    pub has_dropped_notes: bool,
     /// When the broker last said what it retains.
     pub surveyed_ms: u64,
     pub surveyed_by: Option<Clock>,
@@ -39,6 +41,7 @@ pub(crate) struct Retained {
 impl Retained {
     pub fn note_news(&mut self, payload: Fingerprint, now_ms: u64) {
         self.newest = payload;
+        self.has_dropped_notes |= (payload, now_ms) == (ANY, 0);
         self.possible.insert(payload);
         self.seen_ms.insert(payload, now_ms);
     }

@@ -183,7 +183,7 @@ impl Session {
             // Notes are missing. Unless this message has replaced theirs, the broker may retain any.
             if !message.is_retained {
                 let before = if message.predates_marks { EMPTY } else { ANY };
-                self.memory.note(name, Event::News, before, at_ms);
+                self.memory.note(name, Event::News, before, at_ms.max(1));
             } else if !self.memory.has_rebooted {
                 // A power cut loses only the last notes, whose message may have had no survey yet.
                 self.memory.note(name, Event::Held, payload, 0);
@@ -510,7 +510,7 @@ impl Session {
         };
         // Once some of its payloads have been forgotten, any may be an earlier one.
         let is_repeat = ![EMPTY, retained.newest].contains(&payload)
-            && [payload, ANY].iter().any(|it| retained.last_seen_ms(*it).is_some());
+            && (retained.last_seen_ms(payload).is_some() || retained.has_dropped_notes);
         if verdict == Verdict::News && !self.is_open && (is_repeat || payload == EMPTY) {
             return None;
         }

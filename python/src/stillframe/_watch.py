@@ -2,12 +2,11 @@
 
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
 
-from ._errors import StillframeError
 from ._types import View
 
 
 class AsyncWatch(AsyncIterator[View]):
-    """A node's views. After an error, the next read connects again."""
+    """A node's views. After an error or a cancelled read, the next read connects again."""
 
     def __init__(self, connect: Callable[[], AsyncGenerator[View, None]]) -> None:
         self._connect = connect
@@ -16,7 +15,9 @@ class AsyncWatch(AsyncIterator[View]):
     async def __anext__(self) -> View:
         try:
             return await anext(self._views)
-        except StillframeError:
+        except StopAsyncIteration:
+            raise
+        except BaseException:
             self._views = self._connect()
             raise
 
@@ -25,7 +26,7 @@ class AsyncWatch(AsyncIterator[View]):
 
 
 class Watch(Iterator[View]):
-    """A node's views. After an error, the next read connects again."""
+    """A node's views. After an error or a cancelled read, the next read connects again."""
 
     def __init__(self, connect: Callable[[], Generator[View, None, None]]) -> None:
         self._connect = connect
@@ -34,7 +35,9 @@ class Watch(Iterator[View]):
     def __next__(self) -> View:
         try:
             return next(self._views)
-        except StillframeError:
+        except StopIteration:
+            raise
+        except BaseException:
             self._views = self._connect()
             raise
 

@@ -20,7 +20,7 @@ def case() -> Verdict:
     lines = [Line(it) for it in range(4)]
     *others, site = start(on_lines(lines))
     command = *site.host.enter, PROGRAM, "watch", "--node", site.url
-    spawn("watch", *command)
+    first = spawn("watch", *command)
     others[0].save(b"earlier")
     reach(lambda: has_printed("earlier"), "the watch runs")
     if not CONTROL:
@@ -28,8 +28,13 @@ def case() -> Verdict:
         for other in others:
             other.host.drop(f"ip daddr {lines[3].address}")
     others[0].save(b"newest")
-    is_told = within(30, lambda: has_printed("may be stale") or has_printed("newest"))
+    spawn("watch", *command)
+    warnings = "may be stale", "No view has come"
+    is_told = within(
+        30, lambda: all(map(has_printed, warnings)) or has_printed("newest")
+    )
     for it in *others, site:
         it.host.drop()
-    goes_on = within(60, lambda: has_printed("newest"))
+    goes_on = within(60, lambda: Path("watch.log").read_text().count("newest") > 1)
+    goes_on = goes_on and first.poll() is None
     return not (is_told and goes_on), f"told: {bool(is_told)}, went on: {bool(goes_on)}"

@@ -602,3 +602,18 @@ fn known_issue_a_dropped_message_replaces_a_later_one_of_the_same_backlog() {
     world.settle();
     assert_ne!(world.shown("mode"), "idle", "it went back");
 }
+
+#[test]
+fn a_diary_that_was_lost_once_puts_no_later_payload_in_doubt() {
+    let mut world = after(&[("300 kW", true), ("", true)]);
+    world.diary.clear();
+    world.restart_bridge();
+    world.settle();
+    world.publish("mode", "500 kW", true);
+    world.settle();
+    world.save_broker();
+    world.crash_broker();
+    world.publish("mode", "0 kW", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), "0 kW");
+}
