@@ -12,8 +12,10 @@
 
 **Tests.** `a_watch_fails_once_its_node_is_cut_off_and_goes_on_only_with_a_fresh_view`, `a_watch_at_a_node_that_is_cut_off_begins_with_no_old_view`, `test_a_watch_connects_again_after_an_error`, `cut_off_watch_looks_quiet`.
 
-**Cost.** A scan for each watch, and another for each 5 quiet seconds. A program now gets an error in an outage, as it did when its node stopped: a library that connected again in silence would look just as quiet as before. Python's watches are iterators, and no longer generators.
+**Cost.** A scan for each watch, and another for each 5 quiet seconds. A program now gets an error in an outage, as it did when its node stopped: a library that connected again in silence would look just as quiet as before. It gets one too if a thin link holds views and scans up for 10 s, as 180 KB did on 64 kbit/s. A longer timeout puts that off. Python's watches are iterators, and no longer generators.
 
-**A second model tester** found that the command printed nothing if it began in an outage, and it now says why. A Python watch also ended in silence after a cancelled read, as in 0.4.0, and now connects again (`test_a_watch_goes_on_after_a_read_that_timed_out`). The command and the libraries of 0.4.0 take the end for a node that has stopped. That is kept, since nothing else can tell them that their view is stale.
+**A second model tester** found that the command printed nothing if it began in an outage, and it now says why. A Python watch also ended in silence after a cancelled read, as in 0.4.0, and now connects again (`test_a_watch_goes_on_after_a_read_that_timed_out`). The command and the libraries of 0.4.0 took the end for a node that had stopped, and exited. So a node now ends only a watch with the header `Stillframe-Reconnects`, which both clients send.
+
+**Left.** Any other watch still just goes quiet (`known_issue_a_bare_watch_at_a_node_that_is_cut_off_looks_quiet`). A program of 0.4.0 understands only a view, a heartbeat and the end.
 
 **No fix is possible** for the seconds before the end, since any pushed view can be overtaken on its way.

@@ -23,8 +23,9 @@ pub(crate) struct Terms {
     /// The least gap between two views.
     pub interval: Duration,
     pub floor: Round,
-    /// How long a scan may take. It gets at least until the next heartbeat.
-    pub limit: Duration,
+    /// How long a quiet watch's scan may take, though it gets at least until the next heartbeat.
+    /// There is none for a client that has not said that it connects again: those of 0.4.0 would exit.
+    pub limit: Option<Duration>,
 }
 
 pub(crate) enum Item {
@@ -95,9 +96,11 @@ impl Follower {
     }
 
     fn beat(&mut self) -> Option<Item> {
-        if self.sent.is_some() && self.scan.is_empty() {
-            let limit = self.terms.limit.max(HEARTBEAT_GAP);
-            let scan = timeout(limit, catch_up(self.handle.clone()));
+        if let Some(limit) = self.terms.limit
+            && self.sent.is_some()
+            && self.scan.is_empty()
+        {
+            let scan = timeout(limit.max(HEARTBEAT_GAP), catch_up(self.handle.clone()));
             self.scan.spawn(async { scan.await.ok()? });
         }
         let newest = self.newest.borrow();

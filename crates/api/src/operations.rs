@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
-use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
+use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem, RECONNECTS_HEADER};
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
@@ -277,9 +277,13 @@ pub(crate) async fn update_then_scan(
 #[utoipa::path(
     get,
     path = "/v1/watch",
-    params(WatchQuery),
+    params(
+        WatchQuery,
+        ("stillframe-reconnects" = Option<String>, Header,
+            description = "With any value, the stream ends if the node loses its quorum"),
+    ),
     responses(
-        (status = 200, description = "A stream of views, each covering the last. It ends if the node loses its quorum",
+        (status = 200, description = "A stream of views, each covering the last",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
@@ -288,6 +292,7 @@ pub(crate) async fn update_then_scan(
 pub(crate) async fn watch(
     State(app): State<Arc<App>>,
     Params(query): Params<WatchQuery>,
+    headers: HeaderMap,
     mut demand: Demand,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
@@ -304,6 +309,7 @@ pub(crate) async fn watch(
         demand.check(limit)?;
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
+    let limit = headers.contains_key(RECONNECTS_HEADER).then_some(limit);
     let terms = Terms { chosen, interval, floor: demand.round(), limit };
     Ok((
         demand.naming_so_far(&app),

@@ -29,6 +29,8 @@ DEFAULT_TIMEOUT = 5.0
 
 # Three of the node's heartbeats.
 _WATCH_SILENCE_SECONDS_MAX = 15.0
+# Has the node end a watch when it loses its quorum.
+_RECONNECTS = {"stillframe-reconnects": "true"}
 
 Value = bytes | bytearray | memoryview | str
 Stamp = tuple[int, int]
@@ -185,7 +187,8 @@ class AsyncClient:
         floors = self._transport.floors
         # No other async generator may be open here: a closing event loop closes them all at once.
         with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
-            async with await self._transport.open("GET", "v1/watch", limits, query) as response:
+            opening = self._transport.open("GET", "v1/watch", limits, query, headers=_RECONNECTS)
+            async with await opening as response:
                 cluster, _ = named_in(response.headers) or ("", 0)
                 floor, seqs = floors.known.get(cluster, 0), floors.seqs
                 with closing(NewestView(response.content.iter_any())) as views:

@@ -96,6 +96,19 @@ async fn a_watch_fails_once_its_node_is_cut_off_and_goes_on_only_with_a_fresh_vi
     assert_shows(&node.serving(&second, watch.next()).await.unwrap(), &second);
 }
 
+/// Clients of 0.4.0 send no header, and would take an end for a node that has stopped.
+#[tokio::test]
+#[should_panic(expected = "the watch looks quiet")]
+async fn known_issue_a_bare_watch_at_a_node_that_is_cut_off_looks_quiet() {
+    let mut node = Served::start(4).await;
+    let view = refilled(&node.genesis, 8);
+    node.inbox.advanced(view.clone());
+    let watch = crate::fixture::send(node.address, "GET /v1/watch", b"");
+    let (mut stream, mut sink) = (node.showing(&view, watch).await, tokio::io::sink());
+    let end = timeout(Duration::from_secs(13), tokio::io::copy(&mut stream, &mut sink)).await;
+    assert!(end.is_ok(), "the watch looks quiet");
+}
+
 #[tokio::test]
 async fn a_watch_at_a_node_that_is_cut_off_begins_with_no_old_view() {
     let mut node = Served::start(4).await;
