@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use stillframe_core::Message;
 use stillframe_core::lattice::{Equivocation, Published, Seq};
 use stillframe_core::message::Proof;
@@ -15,18 +16,22 @@ pub(crate) struct Scrawl {
     signed: Seq,
 }
 
+/// Signs `body` once a round until a view shows it. `signed` is the last seq that this has used.
+pub(super) fn insist_on(cx: &mut Context, signed: &mut Seq, body: Bytes) {
+    if *cx.snapshot.newest(cx.me).1 != body && std::mem::replace(signed, cx.seq()) < cx.seq() {
+        let entry = Published::sign(&cx.roster, &cx.keys, cx.me, cx.seq(), body);
+        cx.publish(&entry, |_| true);
+    }
+}
+
 impl Lie for Scrawl {
     fn act(&mut self, cx: &mut Context) {
         if !cx.every(Duration::from_millis(100)) {
             return;
         }
         let Ok(path) = std::env::var("SCRAWL") else { return };
-        if let Ok(body) = std::fs::read(&path)
-            && *cx.snapshot.newest(cx.me).1 != body
-            && std::mem::replace(&mut self.signed, cx.seq()) < cx.seq()
-        {
-            let entry = Published::sign(&cx.roster, &cx.keys, cx.me, cx.seq(), body.into());
-            cx.publish(&entry, |_| true);
+        if let Ok(body) = std::fs::read(&path) {
+            insist_on(cx, &mut self.signed, body.into());
         }
         if std::fs::exists(path + ".twice").unwrap_or(false) {
             let [first, second] = [(); 2].map(|()| cx.entry(2).signed_entry());

@@ -3,19 +3,18 @@
 use stillframe_core::NodeId;
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::process::Pid;
-use stillframe_sim::{Verdict, ms};
+use stillframe_sim::{Verdict, World, ms};
 
 use crate::judge::{FAR, fleet, write};
-use crate::script::Script;
 
 /// One member begins to tell `lie`. Returns it, and the others.
-fn tell(script: &mut Script, lie: &str) -> (Pid, Vec<Pid>) {
-    let (roster, tuning) = (script.roster.clone(), script.setup.tuning.clone());
+pub fn tell(world: &mut World, lie: &str) -> (Pid, Vec<Pid>) {
+    let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot = Plot::new(roster, tuning, &lie.parse().unwrap(), 1, 0);
     let liar = Pid::from(plot.liars().iter().next().unwrap());
-    let (keys, told) = (script.keys[liar].clone(), script.told.clone());
-    script.turn_liar(liar, |node| Box::new(Liar::new(node, liar as NodeId, keys, &plot, told)));
-    (liar, (0..script.setup.members).filter(|pid| *pid != liar).collect())
+    let (keys, told) = (world.keys[liar].clone(), world.told.clone());
+    world.turn_liar(liar, |node| Box::new(Liar::new(node, liar as NodeId, keys, &plot, told)));
+    (liar, (0..world.setup.members).filter(|pid| *pid != liar).collect())
 }
 
 #[test]

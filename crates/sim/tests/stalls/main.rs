@@ -8,6 +8,7 @@ mod churn;
 mod climb;
 mod hand_overs;
 mod judge;
+mod marks;
 mod outages;
 mod pins;
 mod pool;
