@@ -6,7 +6,7 @@
 
 **Fix.** It passes only a view that has room, and a node signs a receipt on no other. It keeps its last receipts for repeats.
 
-**Tests.** `a_sites_own_mark_of_a_grant_proves_nothing`, `test_a_repeat_in_a_full_pool_gets_the_first_receipt`.
+**Tests.** `a_sites_own_mark_of_a_grant_proves_nothing`, `test_a_repeat_in_a_full_pool_gets_the_first_receipt`, and with the lie `self-grant`, `a_liars_receipt_for_its_own_grant_verifies_only_if_the_pool_had_room`.
 
 **Cost.** 0.4.0 also signed for a repeated call on a view with no room, and its `verify` added `NO ROOM`. Such a receipt is now refused, with advice to check the first call's. Every receipt of 0.4.0 that shows room still verifies.
 
