@@ -29,3 +29,5 @@ In seed 200006 an update took 8.3 s. A voter came back, and sent its entries to 
 | 305 | 5.7 s | Four voters that had returned did not vouch for the cutter that the rest followed, so each round took over a second. We suspect that they kept an incumbent of their own, since its cuts were the same | No fix was tried |
 | 200244 | 5.4 s | Not traced | It passes since [dead sources are left](dead-source-is-kept.md), which may only have changed its course |
 | 1202, 1389, 1400 | 8.2, 6.0, 5.2 s | Not traced. With 305, they are all the late ones from 0 to 2,499 | No fix was tried |
+
+Seed 1737 failed as `early`, by a fault of the set-up. An aged fleet began with one certificate, so the check took a live cut of that very round for one whose round had not begun. The check now gets the certificates of the rounds before it too.

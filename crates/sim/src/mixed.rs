@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stillframe_core::kernel::Kernel;
-use stillframe_core::lattice::{Ballot, Certificate, Round};
+use stillframe_core::lattice::{Ballot, Certificate, LIVE_ROUNDS, Round};
 use stillframe_core::members::Members;
 use stillframe_core::message::Subject;
 use stillframe_core::{NodeId, Tuning};
@@ -199,12 +199,18 @@ impl Mix {
 impl World {
     /// Gives every member the disk of a fleet that has run for `round` rounds. Call it before anything has started.
     pub fn age(&mut self, round: Round) {
-        let ballot = Ballot { round, ..Certificate::genesis(&self.roster).ballot };
-        let topic = Subject::Ballot(ballot).topic(&self.roster);
-        let vote = |id: NodeId| self.keys[usize::from(id)].share(id, topic);
-        let votes = Vec::from_iter(self.roster.voters().iter().map(vote));
-        let certificate = Certificate { ballot, votes: self.roster.add_up(votes.iter()) };
-        self.watch.certified_view(&self.roster, &certificate);
+        let certify = |round| {
+            let ballot = Ballot { round, ..Certificate::genesis(&self.roster).ballot };
+            let topic = Subject::Ballot(ballot).topic(&self.roster);
+            let vote = |id: NodeId| self.keys[usize::from(id)].share(id, topic);
+            let votes = Vec::from_iter(self.roster.voters().iter().map(vote));
+            Certificate { ballot, votes: self.roster.add_up(votes.iter()) }
+        };
+        // Cuts of the last few rounds are still live, so the checks must know that those have begun.
+        for ended in round.saturating_sub(LIVE_ROUNDS)..=round {
+            self.watch.certified_view(&self.roster, &certify(ended));
+        }
+        let certificate = certify(round);
         for process in &mut self.processes {
             process.disk.durable = vec![Kernel::aged_record(certificate.clone()).into()];
         }

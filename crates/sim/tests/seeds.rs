@@ -200,6 +200,12 @@ fn old_fleets_recover_from_thin_links_and_long_outages() {
     assert!(failures.len() <= 4 && failures.iter().all(is_known), "{failures:?}");
 }
 
+/// A liar offers a cut of the round that an aged fleet begins after.
+#[test]
+fn an_aged_fleet_may_vouch_for_a_cut_of_its_last_round() {
+    passes(&Plan::mixed(1737));
+}
+
 /// A change to the core may give this seed another course, and no script sets its case up yet.
 #[test]
 #[should_panic(expected = "seed 305: late")]
