@@ -17,6 +17,19 @@ The host was busier during the first pair. In the other two, acknowledgments tak
 
 Three more pairs compared 0.4.0 with e08769b3, and every run passed. Scan p50 was 4.8, 4.6 and 4.7 ms against 4.7, 4.6 and 4.8, and p99 was 11.5, 11.2 and 11.8 against 12.4, 12.4 and 12.7. Both used about 0.171 cores a node. The acknowledgments' figures were not kept.
 
+The last three pairs were with 0bb52851. Again no call failed, and every history passed.
+
+| Run | Scan p50 / p99 | Acknowledgment p50 / p99 | Cores a node |
+|---|---|---|---|
+| 0.4.0 | 4.9 / 12.2 | 89.0 / 131.3 | 0.174 |
+| Fixed | 5.1 / 15.7 | 93.0 / 140.9 | 0.177 |
+| 0.4.0 | 5.2 / 12.6 | 91.5 / 134.9 | 0.177 |
+| Fixed | 5.3 / 16.0 | 93.8 / 140.3 | 0.179 |
+| 0.4.0 | 5.2 / 16.9 | 88.5 / 147.0 | 0.174 |
+| Fixed | 5.0 / 15.0 | 92.0 / 138.8 | 0.174 |
+
+Scan p99 is a quarter higher in two pairs, and lower in the third. Three runs cannot tell whether that is a cost, and it was not traced.
+
 ## Changed checks, and their second readers
 
 Model testers read most of the changed tests, and what they found weaker was restored. A further model, which had written none of them, read these:
@@ -38,7 +51,7 @@ Model testers read most of the changed tests, and what they found weaker was res
 
 Two stay weaker than in 0.3.0, and only a change to the product can restore them. A hub serves 125 of 10,000 voters, and not 76. The audit counts thin voters among the f when it changes the roster, as the manual does.
 
-No second reader has seen [the longer span of the check of wear](tests-that-failed-by-chance.md#the-check-of-wear-had-little-room).
+Another found [the longer span of the check of wear](tests-that-failed-by-chance.md#the-check-of-wear-had-little-room) as strict: its limits and load are unchanged, though one burst now counts for less.
 
 ## Weakened rules
 

@@ -14,18 +14,16 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 
 | Bug | A fix to try | Its cost |
 |---|---|---|
-| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. A mark in the slot was tried, and failed | A new format |
-| [An effect without its cause](bugs/restart-hides-known-loss.md) | A void, or another mark, in a slot whose update is known to be lost | A void erases the earlier value |
-| [A guest's mark](bugs/guest-takes-mark-back.md) | Ask a quorum for marks at each start | It misses a proof that only a liar has shown |
-| [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Keep each hand-over's view | It only narrows the bug |
-| [A light spare's slot that never had a value](bugs/late-update-undoes-standbys.md) | Wait there too | A slower first start |
-| [A false floor](bugs/false-floor.md) | Check a certificate | |
-| A watch at a node that is cut off | End it, and have the clients connect again | |
-| [An opening's late entry](bugs/opening-undoes-late-entry.md) | None is known, but only one has been argued against | |
+| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. That holds in an abstract model | A new hash of views, wire version and disk format |
+| [An effect without its cause](bugs/restart-hides-known-loss.md) | Store each fragment's digests, so that a void could be checked. Without them, one liar's salvage could void every slot | A disk format, and a void erases the earlier value |
+| [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Save each hand-over's view on disk | A disk format |
+| [A false floor](bugs/false-floor.md) | A client that holds the roster, and checks certificates itself | Every client needs the roster |
+| [A clock that stands still hides a broker's crash](bugs/mqtt-clock-hides-crash.md) | Save the broker's start at each connection | |
+| [A needless doubt of the bridge](bugs/mqtt-needless-doubt.md) | Trace it first | |
 
 Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--free-from`](bugs/slip-frees-sold-periods.md) and [an opening's late entry](bugs/opening-undoes-late-entry.md) have been built since, and leave less of each. The fixes for [a liar's old rating](bugs/claims-rest-on-words.md#binding-a-liars-list) and [a late bare update](bugs/late-update-undoes-newer.md#an-update-with-no-ticket) were tried, and failed.
 
-## Fixes for disks and liars that have been built
+## Fixes that have been built
 
 | Bug | The fix | Result |
 |---|---|---|
@@ -39,3 +37,10 @@ Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--f
 | [A site that `begin` refused](bugs/restart-passes-over-a-site.md) | It signs its value again | Failed: it revives what was given up |
 | [A pause that no clock counts](bugs/forgotten-vote.md) | Poll before each acknowledgment | Failed: thin voters time out |
 | [A liar's own entries](bugs/liars-own-entries.md) | Check every signature, and count certified entries | Failed: scan p99 is four times as long, and correct sites are refused |
+| [An effect without its cause](bugs/restart-hides-known-loss.md) | Scans list the slot under `lost` | Kept. A program that ignores the list still sees the mix |
+| [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Keep each hand-over's view in memory | Kept. Open if no voter that is asked has run since the change |
+| [A light spare's slot that never had a value](bugs/late-update-undoes-standbys.md) | Wait there too | Fixed |
+| [Two copies of a light site](bugs/second-copy-erases-grant.md) | Gateways show each the other's entry | Kept. Open if they lie or miss the view |
+| [A watch at a node that is cut off](bugs/cut-off-watch-looks-quiet.md) | End it, and connect again | Kept. Open for clients that do not say that they connect again |
+| [A guest's mark](bugs/guest-takes-mark-back.md) | Ask a quorum at each start | Kept, for guests whose folder takes no file |
+| [A false floor](bugs/false-floor.md) | The node checks a certificate | Failed: a liar sends none, as 0.4.0 does |

@@ -24,6 +24,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [guest-takes-mark-back](guest-takes-mark-back.md) | A guest took a liar's mark back when it restarted |
 | [locked-folder-forgets-roster](locked-folder-forgets-roster.md) | A node that could write only to `data/` served an earlier roster |
 | [lost-sector-passes-for-torn](lost-sector-passes-for-torn.md) | A synced sector that was lost together with the receipt passed for a torn tail |
+| [mqtt-forgets-payloads](mqtt-forgets-payloads.md) | A busy bridge let a crash of the broker set a topic back |
+| [mqtt-stale-diary](mqtt-stale-diary.md) | A moment's full disk misled the bridge's next run |
 | [new-program-accepts-slot-going-back](new-program-accepts-slot-going-back.md) | A new program accepted a slot that had gone back |
 | [old-disks-from-before-a-change](old-disks-from-before-a-change.md) | Over f disks from before a change keep the fleet down until a restart |
 | [older-log-drops-proof](older-log-drops-proof.md) | A start with an older log dropped the proof that a member lied |
@@ -32,6 +34,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [replaced-writer-returns](replaced-writer-returns.md) | A replaced writer's step was saved after a disaster |
 | [restart-forgets-conviction](restart-forgets-conviction.md) | A restart after a disaster forgot that a key had equivocated |
 | [restore-keeps-anchor](restore-keeps-anchor.md) | A restored or shortened log was believed |
+| [restored-note-fails-first-update](restored-note-fails-first-update.md) | A restored light site took its own value for a spare's |
 | [running-node-misses-replaced-log](running-node-misses-replaced-log.md) | A node acknowledged into a log that had been deleted |
 | [stamps-after-disaster](stamps-after-disaster.md) | A site that followed a restart after a disaster refused every stamp |
 | [stamps-forgotten](stamps-forgotten.md) | A node forgot its stamps and fences when it restarted |
@@ -81,9 +84,12 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-cleared-message-stays](mqtt-cleared-message-stays.md) | A retained message that was cleared in an outage stayed |
 | [mqtt-first-survey](mqtt-first-survey.md) | Topics behind a huge retained message were never saved |
 | [mqtt-frozen-topic](mqtt-frozen-topic.md) | A full slot showed an old charge, and no error named it |
+| [mqtt-huge-message-ends-surveys](mqtt-huge-message-ends-surveys.md) | One huge message ended its topic's surveys |
 | [mqtt-last-five-seconds](mqtt-last-five-seconds.md) | The last changes before an outage were misjudged |
+| [mqtt-left-out-topic](mqtt-left-out-topic.md) | A topic that had once not fitted stayed out |
 | [mqtt-new-key-drops-messages](mqtt-new-key-drops-messages.md) | A new key lost messages, or signed old topics |
 | [mqtt-old-message-returns](mqtt-old-message-returns.md) | A reconnection set a topic back to an old retained message |
+| [mqtt-one-byte-over-limit](mqtt-one-byte-over-limit.md) | A write could be one byte over a lowered limit |
 | [mqtt-opening-hides-news](mqtt-opening-hides-news.md) | After a reboot the slot kept `on`, though the broker retained `off` |
 | [mqtt-outage-erases-topic](mqtt-outage-erases-topic.md) | An outage of the broker erased a full slot's largest topic |
 | [mqtt-proxy-erases-topics](mqtt-proxy-erases-topics.md) | A proxy's 413 erased saved topics |
@@ -99,7 +105,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
-| [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call drops periods from a list that 0.4.0 filled (open) |
+| [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
 | [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
@@ -113,6 +119,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [second-settle-keeps-first-period](second-settle-keeps-first-period.md) | A second `settle` carried out the period that it was to correct |
 | [second-site-on-empty-volume](second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
 | [seqs-run-out](seqs-run-out.md) | Nothing checked that a roster's seqs run out |
+| [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
@@ -160,6 +167,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [init-again-half-a-cluster](init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [interrupted-keygen](interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
+| [mqtt-refused-write-loses-clearing](mqtt-refused-write-loses-clearing.md) | A refused write lost a clearing |
 | [parallel-changes-lose-one](parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
 | [ready-before-disk-is-sound](ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [shown-before-saved](shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
@@ -184,6 +192,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [light-site-started-twice](light-site-started-twice.md) | A light site that was started twice lost its key |
 | [merged-while-given-back](merged-while-given-back.md) | A give-back got 404, and had freed its claim |
 | [mqtt-deaf-while-opening](mqtt-deaf-while-opening.md) | A restarted bridge did not listen while it opened the slot |
+| [mqtt-dropped-old-message-wins](mqtt-dropped-old-message-wins.md) | An old message that the first survey lost replaced a later one |
 | [mqtt-goes-back-after-two-failures](mqtt-goes-back-after-two-failures.md) | A topic went back after two failed writes |
 | [mqtt-lost-acknowledgment](mqtt-lost-acknowledgment.md) | A topic went back after a lost acknowledgment |
 | [mqtt-restart-undoes-write](mqtt-restart-undoes-write.md) | A restarted bridge undid its last write |
@@ -272,9 +281,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-owner-misses-rounds](large-owner-misses-rounds.md) | An owner of large values missed many rounds |
 | [large-salvage-times-out](large-salvage-times-out.md) | A large salvage missed the timeout of 5 s |
 | [large-value-waits-for-turn](large-value-waits-for-turn.md) | A large value waited past the timeout for its turn, on idle links |
+| [large-values-outlast-every-wait](large-values-outlast-every-wait.md) | A thin voter that had missed large values never caught up |
 | [late-echoes-slow-every-search](late-echoes-slow-every-search.md) | Liars' late echoes slowed the search for every other member |
 | [late-watch-returns-old-view](late-watch-returns-old-view.md) | A Rust watch that was read late returned an old view |
 | [light-site-keeps-old-gap](light-site-keeps-old-gap.md) | A light site went on refusing by a gap that had been cut |
+| [mqtt-clock-hides-crash](mqtt-clock-hides-crash.md) | A clock that had gone back hid a broker's crash |
 | [mqtt-cut-ignores-alarm](mqtt-cut-ignores-alarm.md) | An old restart of the broker made the bridge ignore an alarm |
 | [mqtt-exits-before-clock-is-set](mqtt-exits-before-clock-is-set.md) | The bridge exited if it started before the clock was set |
 | [opening-never-ends-at-slow-site](opening-never-ends-at-slow-site.md) | No program could open a slow light site's slot |
@@ -336,6 +347,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
 | [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones (open) |
 | [mqtt-cleared-topics-fill-slot](mqtt-cleared-topics-fill-slot.md) | Cleared topics filled the slot |
+| [mqtt-old-names-delay-clearing](mqtt-old-names-delay-clearing.md) | Old names delayed a clearing |
+| [mqtt-short-lived-names](mqtt-short-lived-names.md) | Short-lived names kept every new topic out |
 | [mqtt-surveys-starve](mqtt-surveys-starve.md) | Busy topics kept later names from their survey |
 | [newest-update-times-out-in-queue](newest-update-times-out-in-queue.md) | The newest updates timed out in the Rust client's queue |
 | [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
@@ -371,6 +384,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [admission-strands-thin-site](admission-strands-thin-site.md) | A light site on a thin line never got past a large change |
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
+| [dead-source-is-kept](dead-source-is-kept.md) | A node kept a dead source of values |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
 | [guest-ignores-later-addresses](guest-ignores-later-addresses.md) | A guest ignored the later addresses in its file |
 | [guest-needs-dns-for-next-voter](guest-needs-dns-for-next-voter.md) | A guest needed DNS to find its next voter |
@@ -382,6 +396,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [idle-guests-miss-a-change](idle-guests-miss-a-change.md) | Idle guests were lost when the voters were replaced |
 | [joiner-knocks-at-one-door](joiner-knocks-at-one-door.md) | A joining site waited for hidden voters, and never asked the heirs of those it knew |
 | [joining-site-awaits-own-vote](joining-site-awaits-own-vote.md) | A joining site waited for a certificate that needed its vote |
+| [line-passes-only-udp](line-passes-only-udp.md) | A site whose line passes only UDP finishes nothing |
 | [lossy-links-with-f-down](lossy-links-with-f-down.md) | With f sites down, links that lost a tenth stalled updates |
 | [lossy-udp](lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
 | [lost-return-stops-scans](lost-return-stops-scans.md) | Peers missed a voter's word that it was back |
@@ -424,7 +439,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
 | [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
-| [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that is cut off looks quiet |
+| [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that was cut off looked quiet, and a plain HTTP one still does |
 | [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
 | [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
 | [demoted-voter-is-called-retired](demoted-voter-is-called-retired.md) | A demoted voter said that its key was retired |
@@ -445,8 +460,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [page-stays-green](page-stays-green.md) | The page stayed green after its node went silent |
 | [readiness-outlasts-quorum](readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
 | [ready-while-timing-out](ready-while-timing-out.md) | A node said that it served while every operation there timed out |
+| [repeat-denies-submission](repeat-denies-submission.md) | A repeated `submit` said that the change was not submitted |
 | [restarted-site-stays-hidden](restarted-site-stays-hidden.md) | A site that restarted with its port open was taken for hidden for a minute |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
+| [slow-disk-is-not-listed-as-slow](slow-disk-is-not-listed-as-slow.md) | A member on a slow disk was seldom listed as slow |
 | [slow-syncs-raise-no-alert](slow-syncs-raise-no-alert.md) | Syncs of 0.8 s raised no alert |
 | [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log |
 | [submit-counts-dead-site](submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
@@ -456,6 +473,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [accents-make-two-regions](accents-make-two-regions.md) | Two encodings of an accent made two regions |
 | [admit-orders-by-length](admit-orders-by-length.md) | `admit` ordered keys by the length of their names |
 | [apply-erases-all-names](apply-erases-all-names.md) | One bad cell made `apply` erase every name |
 | [dead-addresses-pass-for-public](dead-addresses-pass-for-public.md) | `apply` swapped a fleet for sites that nobody could dial |
@@ -464,6 +482,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [evidence-out-of-order](evidence-out-of-order.md) | `verify` refused a true proof whose evidence was out of order |
 | [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
 | [host-list-still-loses-rows](host-list-still-loses-rows.md) | Ditto marks and other errors still lost rows of a host list |
+| [key-file-hides-another](key-file-hides-another.md) | An old key file hid a new one |
 | [large-period-cannot-be-used](large-period-cannot-be-used.md) | A large period was granted, but was of no use in a receipt or a command |
 | [lines-exit-status](lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [lost-output-passes-for-success](lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |
@@ -473,6 +492,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-signs-thiefs-topics](mqtt-signs-thiefs-topics.md) | After a new key, the bridge signed a thief's topics |
 | [old-file-called-forged](old-file-called-forged.md) | A genuine old roster file was called forged |
 | [page-search-opens-wrong-site](page-search-opens-wrong-site.md) | The page's search opened the wrong site |
+| [private-column-is-read](private-column-is-read.md) | A private column was read as the region or the port |
 | [real-hosts-refused](real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [salvage-ignores-unknown-keys](salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [slip-frees-sold-periods](slip-frees-sold-periods.md) | A slip in `--free-from` freed periods that were sold |
@@ -489,6 +509,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [answer-from-other-address](answer-from-other-address.md) | A host with two addresses answered datagrams from the wrong one |
+| [child-keeps-folder-locked](child-keeps-folder-locked.md) | The store's tests met their own locks |
 | [closed-output-aborts](closed-output-aborts.md) | Commands aborted on a closed output, some after they had changed files |
 | [goaway-fails-unsent-requests](goaway-fails-unsent-requests.md) | The Rust client failed requests that a closing connection had turned away |
 | [large-alignment-stops-node](large-alignment-stops-node.md) | A file system that wants over 4 KiB of alignment stopped the node |
@@ -524,6 +545,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
-| [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [bare-quorum-with-starved-voters](bare-quorum-with-starved-voters.md) | A bare quorum of 600 with starved voters stalled for 4.5 s (mostly fixed) |
+| [mqtt-needless-doubt](mqtt-needless-doubt.md) | The bridge doubts a topic needlessly |
+| [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
