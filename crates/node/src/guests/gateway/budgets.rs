@@ -26,16 +26,21 @@ pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
 pub struct Turns {
     began: Cell<Instant>,
     budget: Mutex<Budget>,
+    taken_at: Cell<Instant>,
+    /// How long the budget takes to fill.
+    filling: Duration,
 }
 
 impl Turns {
     pub fn new(saved: u32, gap: Duration) -> Self {
-        Self { began: Instant::now().into(), budget: Budget::new(saved, gap).into() }
+        let (now, budget) = (Instant::now(), Budget::new(saved, gap).into());
+        Self { began: now.into(), budget, taken_at: now.into(), filling: gap * saved }
     }
 
-    /// No turn has become due during `rest`.
+    /// No turn has become due during `rest`. Its part before the last turn has earned one full budget at most,
+    /// so no more is taken back for that.
     pub fn skip(&self, rest: Duration) {
-        self.began.update(|at| at + rest);
+        self.began.update(|at| at + rest.min(self.taken_at.get().elapsed() + self.filling));
     }
 
     pub async fn take(&self) {
@@ -43,6 +48,7 @@ impl Turns {
         while !budget.take(self.began.get().elapsed()) {
             sleep_until(self.began.get() + budget.ready_at()).await;
         }
+        self.taken_at.set(Instant::now());
     }
 }
 
@@ -75,8 +81,11 @@ impl Pauses {
 /// are no part of it, or a crowd at the door would leave nothing for those who have come in.
 pub struct Effort {
     paid_at: Cell<Instant>,
-    /// The sum of what [`Effort::take_rest`] has returned.
+    /// The sum of what [`Effort::take_rest`] has returned or dropped.
     rested: Cell<Duration>,
+    /// When that was last called, and for how long the thread has chosen to sleep since.
+    rest_taken_at: Cell<Instant>,
+    slept: Cell<Duration>,
     turn_at: Cell<Instant>,
 }
 
@@ -87,14 +96,17 @@ pub fn processor_time() -> Duration {
 impl Effort {
     pub fn new() -> Self {
         let now = Instant::now();
-        Self { paid_at: now.into(), rested: Cell::default(), turn_at: now.into() }
+        let (rested, slept) = Default::default();
+        Self { paid_at: now.into(), rested, rest_taken_at: now.into(), slept, turn_at: now.into() }
     }
 
     /// Pays for the thread's work since its [`processor_time`] was `before`, and rests if it must.
     fn pay(&self, before: Duration) {
         let (used, now) = (processor_time() - before, Instant::now());
         self.paid_at.update(|at| at.max(now) + used * CORE_DIVIDED_BY);
-        std::thread::sleep(self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED));
+        let rest = self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED);
+        std::thread::sleep(rest);
+        self.slept.update(|it| it + rest);
     }
 
     /// The same for a turn of the gateway's core, which followed so much `rest`. A turn looks at every seat, however
@@ -115,11 +127,15 @@ impl Effort {
 
     /// For how long, since the last call, the thread has had work and has not run. It was resting, or a full
     /// machine had no core for it.
+    ///
+    /// The runtime tells its busy time only when it parks. What it tells too late is dropped, since budgets have
+    /// been spent meanwhile, and guests would wait for that long again.
     pub fn take_rest(&self) -> Duration {
         let busy = Handle::current().metrics().worker_total_busy_duration(0);
         let rest = busy.saturating_sub(processor_time() + self.rested.get());
+        let (rest, now) = (rest.max(self.slept.take()), Instant::now());
         self.rested.update(|it| it + rest);
-        rest
+        rest.min(now - self.rest_taken_at.replace(now))
     }
 
     /// Runs `work`, and pays for each of its steps.
@@ -174,4 +190,40 @@ async fn a_wait_for_a_core_counts_once_as_rest_and_puts_the_next_turn_off() {
     assert!(effort.turn_at.get() < began);
     effort.pay_for_turn(before, rest);
     assert!(effort.turn_at.get() > began + turn * 4 * CORE_DIVIDED_BY);
+}
+
+/// The runtime tells of the pause only once it has parked, and a turn comes before that.
+#[tokio::test]
+async fn a_pause_is_not_counted_after_the_turn_that_followed_it() {
+    let (effort, pause) = (Effort::new(), Duration::from_millis(400));
+    std::thread::sleep(pause);
+    let resumed_at = Instant::now();
+    effort.take_rest();
+    tokio::time::sleep(pause / 100).await;
+    let rest = effort.take_rest();
+    assert!(rest <= resumed_at.elapsed(), "{rest:?}");
+}
+
+#[tokio::test]
+async fn the_threads_own_rest_counts_before_the_runtime_has_parked() {
+    let (effort, debt) = (Effort::new(), Duration::from_millis(100));
+    let paid_at = Instant::now() + debt;
+    tokio::time::pause();
+    effort.paid_at.set(paid_at + EFFORT_SAVED);
+    let due = paid_at - Instant::now();
+    effort.pay(processor_time());
+    // One poll moves the clock, and does not park.
+    let mut advance = pin!(tokio::time::advance(debt));
+    poll_fn(|cx| std::task::Poll::Ready(advance.as_mut().poll(cx).is_ready())).await;
+    assert!(effort.take_rest() >= due);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_that_is_skipped_late_holds_up_no_turn_for_as_long_again() {
+    let (gap, pause) = (Duration::from_millis(10), Duration::from_secs(60));
+    let turns = Turns::new(5, gap);
+    tokio::time::sleep(pause).await;
+    turns.take().await;
+    turns.skip(pause);
+    tokio::time::timeout(gap * 6, turns.take()).await.unwrap();
 }
