@@ -10,4 +10,4 @@
 
 **Test.** `a_handshake_that_hangs_is_begun_again`.
 
-**Cost.** None.
+**Cost.** At first the earlier handshake was dropped, which [lost its place at a busy node](crowd-shuts-out-a-patient-client.md).

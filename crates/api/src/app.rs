@@ -25,6 +25,7 @@ use crate::pass::{self, Challenges};
 use crate::prepared::Prepared;
 use crate::probe::{Probe, probe};
 use crate::reserve::{self, Reservations};
+use crate::scrapes::Scrapes;
 use crate::sent::SentViews;
 use crate::waits::Waits;
 use crate::{Handle, fleet, floor, monitor, operations, page, roster, status};
@@ -43,6 +44,7 @@ pub(crate) struct App {
     pub paths: Paths,
     pub prepared: Prepared,
     pub probe: Probe,
+    pub scrapes: Scrapes,
     pub sent: SentViews,
     pub scans: Waits,
     pub updates: Waits,
@@ -117,6 +119,7 @@ pub(crate) fn routers(handle: Handle, challenges: Challenges) -> Routers {
         paths: Paths::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
+        scrapes: Scrapes::default(),
         sent: SentViews::default(),
         scans: Waits::default(),
         updates: Waits::default(),

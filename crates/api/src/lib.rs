@@ -36,6 +36,7 @@ mod queues;
 mod request;
 mod reserve;
 mod roster;
+mod scrapes;
 mod sent;
 mod server;
 mod settings;

@@ -196,5 +196,5 @@ pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, 
     )
 )]
 pub(crate) async fn metrics(State(app): State<Arc<App>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, PROMETHEUS_TEXT)], app.handle.metrics())
+    ([(CONTENT_TYPE, PROMETHEUS_TEXT)], app.scrapes.share(|| app.handle.metrics()).await)
 }

@@ -199,13 +199,21 @@ impl Transport {
     }
 
     async fn connect(&self, deadline: Instant) -> Result<Sender, Failure> {
+        let mut tries = Vec::new();
         loop {
             let stream = dial(self.origin.parse()?, deadline).await?;
             let Some(tls) = &self.tls else { return handshake(stream).await };
             let name = ServerName::try_from(self.host().to_owned())?;
-            // No ping guards a connection yet, and every other call waits for this one.
-            if let Ok(secured) = timeout(PING_GAP, tls.connect(name, stream)).await {
-                return handshake(secured.map_err(explain_tls)?).await;
+            // No ping guards a connection yet, so a silent try gets another beside it. It is kept,
+            // since it may be near the front of a busy node's line. Only the newest's failure counts.
+            tries.push(tls.connect(name, stream));
+            while let Ok((secured, place)) =
+                timeout(PING_GAP, select_all(&mut tries).map(|it| (it.0, it.1))).await
+            {
+                drop(tries.remove(place));
+                if secured.is_ok() || place == tries.len() {
+                    return handshake(secured.map_err(explain_tls)?).await;
+                }
             }
         }
     }

@@ -55,6 +55,34 @@ fn protected(folder: &Path) -> (Settings, String) {
     )
 }
 
+/// As at a busy node, where each new try joins the back of a long line.
+#[tokio::test]
+async fn a_slow_handshake_keeps_its_place_when_another_is_begun() {
+    let folder = tempfile::tempdir().unwrap();
+    let (settings, pem) = protected(folder.path());
+    let node = Served::with(4, settings).await;
+    let line = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", line.local_addr().unwrap());
+    let client = Client::trusting(&url, pem.as_bytes()).unwrap().with_token(TOKEN).unwrap();
+    let client = client.with_timeout(std::time::Duration::from_secs(60));
+    let serve_the_first_of_two = async {
+        let mut waiting = Vec::new();
+        while waiting.len() < 2 {
+            let stream = line.accept().await.unwrap().0;
+            // A dial that has lost its race says nothing.
+            if stream.peek(&mut [0]).await.is_ok_and(|it| it > 0) {
+                waiting.push(stream);
+            }
+        }
+        let mut onward = tokio::net::TcpStream::connect(node.address).await.unwrap();
+        tokio::io::copy_bidirectional(&mut waiting[0], &mut onward).await
+    };
+    tokio::select! {
+        text = client.metrics() => assert_eq!(text.unwrap(), "up 1\n"),
+        _ = serve_the_first_of_two => panic!("the client gave up its place"),
+    }
+}
+
 #[tokio::test]
 async fn a_protected_port_needs_its_certificate_and_token() {
     let folder = tempfile::tempdir().unwrap();

@@ -16,6 +16,7 @@ mod queues;
 mod refusals;
 mod reservations;
 mod salvages;
+mod scrapes;
 mod snapshots;
 mod stuck;
 mod tickets;
