@@ -7,7 +7,7 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 - No restart can bring back an update that no disk holds.
 - [Some words of an operator cannot be checked](bugs/words-that-nothing-can-check.md), nor [a thief's give-back](bugs/claims-rest-on-words.md).
 - [A proof of 0.2.0 names no roster](bugs/votes-bind-only-a-number.md), and [a repeat's receipt of 0.4.0 can look like a liar's](bugs/self-granted-receipt.md).
-- What is left of [restart-passes-over-a-site](bugs/restart-passes-over-a-site.md) and, but for one case below, of [late-update-undoes-standbys](bugs/late-update-undoes-standbys.md).
+- What is left of [restart-passes-over-a-site](bugs/restart-passes-over-a-site.md) and of [late-update-undoes-standbys](bugs/late-update-undoes-standbys.md).
 - [A disk image cannot be told from the disk](bugs/earlier-roster-serves.md).
 
 ## Fixes that have not been built
@@ -17,6 +17,7 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 | [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. That holds in an abstract model | A new hash of views, wire version and disk format |
 | [An effect without its cause](bugs/restart-hides-known-loss.md) | Store each fragment's digests, so that a void could be checked. Without them, one liar's salvage could void every slot | A disk format, and a void erases the earlier value |
 | [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Save each hand-over's view on disk | A disk format |
+| [An opening's late entry](bugs/opening-undoes-late-entry.md) | Voters refuse new vouches below the barrier, and report their earlier ones | New messages and records |
 | [A false floor](bugs/false-floor.md) | A client that holds the roster, and checks certificates itself | Every client needs the roster |
 | [A clock that stands still hides a broker's crash](bugs/mqtt-clock-hides-crash.md) | Save the broker's start at each connection | |
 | [A needless doubt of the bridge](bugs/mqtt-needless-doubt.md) | Trace it first | |

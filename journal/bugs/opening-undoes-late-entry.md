@@ -18,7 +18,7 @@ On real processes, the network held a light site's entry through the next proces
 
 **Cost.** One more entry and two polls for a process's first such opening. The entry counts as the first of its takeover, and so uses none of its rate.
 
-## What is left cannot be fixed within the rules of agreement
+## An opener that sees only scans cannot fix what is left
 
 A cut that had the entry before the barrier landed stays live for two more rounds, and a lying cutter can make one later.
 `known_issue_an_opening_replaces_an_entry_that_lands_after_its_barrier` shows the values 2, 3 and 2 with a light site's real kernel. It first asserts that the opener ends in the very state of a run in which the late entry is lost.
@@ -28,4 +28,6 @@ A cut that had the entry before the barrier landed stays live for two more round
 3. So it can land between that signing and that value's own landing, and a scan can show it.
 4. A join does not depend on order. In the other order the opener's value has been acknowledged, and must stay. So it wins in this order too.
 
-An opening that wrote no value would only move step 1 to the program's first update. Voters would have to decide between the two entries, which is consensus. The late entry was never acknowledged, and scans stay linearizable.
+An opening that wrote no value would only move step 1 to the program's first update. The late entry was never acknowledged, and scans stay linearizable.
+
+A second reader found steps 2 to 4 sound, but step 1 holds only for an opener that sees nothing but scans. A sealed entry has a quorum of vouchers. So voters could durably refuse new vouches below the barrier, and tell the opener what they have vouched for. That needs new messages and records, and has not been tried.

@@ -31,7 +31,7 @@ def case() -> Verdict:
     spawn("watch", *command)
     warnings = "may be stale", "No view has come"
     is_told = within(
-        30, lambda: all(map(has_printed, warnings)) or has_printed("newest")
+        15, lambda: all(map(has_printed, warnings)) or has_printed("newest")
     )
     for it in *others, site:
         it.host.drop()
