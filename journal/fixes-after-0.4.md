@@ -52,13 +52,19 @@ Model testers read most of the changed tests, and what they found weaker was res
 Two stay weaker than in 0.3.0, and only a change to the product can restore them. A hub serves 125 of 10,000 voters, and not 76. The audit counts thin voters among the f when it changes the roster, as the manual does.
 
 Another found [the longer span of the check of wear](tests-that-failed-by-chance.md#the-check-of-wear-had-little-room) as strict: its limits and load are unchanged, though one burst now counts for less.
+A third found the simulator's aged fleets and `light_copies_that_begin_together_lose_their_key` as strict, and the 30 s of `cut_off_watch_looks_quiet` weaker. That is 15 s again.
+No second reader has seen [a roster test's move](bugs/roster-test-misses-its-refusal.md) to CI's quiet step, nor the fake driver of the API's tests since it answers a watch's scans.
 
 ## Weakened rules
 
 `scripts/weaken` ran whole on 9dc50f3b, and 271 of its 272 lines were caught. `wait-from-the-muster` was missed, since H12's wait now covers the check that it took out. It now passes over both, and is caught.
 So are 14 new lines, for H4, H13, joining sites, thin voters and restarts. No line takes out the check for a cut that lists an annex: the pool has a second guard, so the test passes with either.
+On 0aa0b074, the 38 lines in files that had changed since were run again, and all were caught.
 
 ## Leads, from reading only
 
 - An original whose uplink suddenly gained 1.5 s of delay lost to its copy, in two runs.
 - A client of 0.4.0 that makes a deleted folder of floors again may bring the saved seqs back.
+- A view that waits while a guest asks the voters for marks gets the marks of the roster then in force. After a liar's new key, its old value might show unmarked.
+- A Python watch whose every read is cancelled within seconds connects anew each time, so it may never report an outage.
+- After a lost diary, a broker's crash may restore a payload that the MQTT bridge takes for new.

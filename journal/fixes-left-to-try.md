@@ -18,6 +18,7 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 | [An effect without its cause](bugs/restart-hides-known-loss.md) | Store each fragment's digests, so that a void could be checked. Without them, one liar's salvage could void every slot | A disk format, and a void erases the earlier value |
 | [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Save each hand-over's view on disk | A disk format |
 | [An opening's late entry](bugs/opening-undoes-late-entry.md) | Voters refuse new vouches below the barrier, and report their earlier ones | New messages and records |
+| [A guest's mark](bugs/guest-takes-mark-back.md) | Wait until a quorum has answered | Such a guest never serves where most voters are behind NAT |
 | [A false floor](bugs/false-floor.md) | A client that holds the roster, and checks certificates itself | Every client needs the roster |
 | [A clock that stands still hides a broker's crash](bugs/mqtt-clock-hides-crash.md) | Save the broker's start at each connection | |
 | [A needless doubt of the bridge](bugs/mqtt-needless-doubt.md) | Trace it first | |

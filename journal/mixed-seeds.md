@@ -63,4 +63,16 @@ Each ran on the code of its hour, and later changes to the core give the seeds o
 | Plain, with all the fixes | 54,000 to 60,999 | | None |
 | `--mixed`, with all the fixes | 0 to 999 | | None |
 
-Every seed that is named in this table passes with all the fixes. No one commit has had 100,000 plain seeds, or 10,000 of any other kind.
+Every seed that is named in this table passed with those fixes.
+
+These ran on the protocol as of 56e6be73, with fleets of every size. The one later change to the kernel is in a function that the simulator never calls.
+
+| Kind | Seeds | Core-hours | Failed |
+|---|---|---|---|
+| Plain | Over 23,000, from 0 up | 2.3 | None |
+| `--guests` | 0 to 9,999 | 1.8 | None |
+| `--changes` | 0 to 9,999 | 1.5 | None |
+| `--rivals` | 0 to 9,999 | 0.9 | None |
+| `--mutants` | 0 to 13,999 | 2.5 | None |
+
+About one `--mixed` seed in 600 [is late](bugs/late-mixed-seeds.md#still-open).

@@ -274,6 +274,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [far-public-site-blocks-changes](far-public-site-blocks-changes.md) | A far public site refused to retire a dead one |
 | [far-site-never-connects](far-site-never-connects.md) | A site whose round trips took over 2.2 s never connected |
 | [forgotten-connection](forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
+| [gateway-counts-pause-twice](gateway-counts-pause-twice.md) | A voter's guests waited out its pause twice |
 | [gateway-teaches-guest-to-wait](gateway-teaches-guest-to-wait.md) | A lying gateway doubled a guest's wait with each scan |
 | [hand-over-waits-outlast-an-outage](hand-over-waits-outlast-an-outage.md) | After an outage, a late node sat out long waits for the hand-over, and one liar could have several |
 | [hung-handshake-blocks-client](hung-handshake-blocks-client.md) | A TLS handshake that hung blocked the Rust client |
@@ -326,6 +327,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [agent-raises-at-full-list](agent-raises-at-full-list.md) | The example agent raised an error at a full list |
 | [claims-outgrow-their-room](claims-outgrow-their-room.md) | Claims outgrew their room, and aborted the node |
 | [crowd-resets-writer](crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
+| [crowd-shuts-out-a-patient-client](crowd-shuts-out-a-patient-client.md) | A crowd that asked for metrics shut a new client out of a busy node |
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
 | [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
@@ -538,6 +540,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [documents-disagree](documents-disagree.md) | The documents contradicted each other in 24 places |
 | [hub-tests-weakened](hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
 | [new-key-lacks-token-files](new-key-lacks-token-files.md) | The steps for a new key left out the token and TLS files |
+| [roster-test-misses-its-refusal](roster-test-misses-its-refusal.md) | A roster test missed the node's refusal on a busy machine |
 | [seed-that-did-not-end](seed-that-did-not-end.md) | Seed 20772 seemed not to end |
 | [stale-scans-under-another-promise](stale-scans-under-another-promise.md) | A test expected stale scans under one promise, and got them under another |
 
