@@ -69,7 +69,7 @@ These ran on the protocol as of 56e6be73, with fleets of every size. The one lat
 
 | Kind | Seeds | Core-hours | Failed |
 |---|---|---|---|
-| Plain | Over 23,000, from 0 up | 2.3 | None |
+| Plain | 51,500 of the first 100,000 | 5.2 | [25493 is late](bugs/late-call-with-least-caps.md) |
 | `--guests` | 0 to 9,999 | 1.8 | None |
 | `--changes` | 0 to 9,999 | 1.5 | None |
 | `--rivals` | 0 to 9,999 | 0.9 | None |

@@ -549,6 +549,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [bare-quorum-with-starved-voters](bare-quorum-with-starved-voters.md) | A bare quorum of 600 with starved voters stalled for 4.5 s (mostly fixed) |
+| [late-call-with-least-caps](late-call-with-least-caps.md) | A call took 7 s after the faults had ended |
 | [mqtt-needless-doubt](mqtt-needless-doubt.md) | The bridge doubts a topic needlessly |
 | [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |

@@ -213,6 +213,13 @@ fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
     passes(&Plan::mixed(305));
 }
 
+/// The cause has not been traced, so only this seed shows it.
+#[test]
+#[should_panic(expected = "seed 25493: late")]
+fn known_issue_a_call_is_late_after_the_faults_have_ended() {
+    passes(&Plan::new(25493, None));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
