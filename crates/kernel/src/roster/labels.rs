@@ -39,6 +39,13 @@ impl Roster {
         self.edition.labels.get(&slot).unwrap_or(&NONE)
     }
 
+    /// One of a site's labels. Under [`REGION`], a site that has no such label has the region in which it votes.
+    pub fn label(&self, slot: NodeId, heading: &str) -> Option<&str> {
+        let member = self.listing().members.get(usize::from(slot)).filter(|_| heading == REGION);
+        let region = member.map(|it| &it.region).filter(|it| !it.is_empty());
+        self.labels(slot).get(heading).or(region).map(String::as_str)
+    }
+
     pub fn name(&self, slot: NodeId) -> Option<&str> {
         self.labels(slot).get(NAME).map(String::as_str)
     }
