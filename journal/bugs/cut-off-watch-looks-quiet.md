@@ -16,6 +16,6 @@
 
 **A second model tester** found that the command printed nothing if it began in an outage, and it now says why. A Python watch also ended in silence after a cancelled read, as in 0.4.0, and now connects again (`test_a_watch_goes_on_after_a_read_that_timed_out`). The command and the libraries of 0.4.0 took the end for a node that had stopped, and exited. So a node now ends only a watch with the header `Stillframe-Reconnects`, which both clients send.
 
-**Left.** Any other watch still just goes quiet (`known_issue_a_bare_watch_at_a_node_that_is_cut_off_looks_quiet`). A program of 0.4.0 understands only a view, a heartbeat and the end.
+**The header was the wrong default.** Any other watch still just went quiet, and `curl` exited 0 at a clean end. A watch that began in an outage sent heartbeats for as long as that lasted, with the header too. So in 0.5.0 the header is gone, a watch's first scan has a limit too, and every end is an abort (`a_bare_watch_at_a_node_that_is_cut_off_is_aborted`, `a_watch_that_begins_at_a_node_that_is_cut_off_is_aborted`, `curl_fails_at_a_cut_off_watch`). A last line with an error was the other option, but `curl` would still exit 0, and a reader could take the line for a view. The cost is that the command of 0.4.1 exits at its second end in a row, 20 s into an outage.
 
 **No fix is possible** for the seconds before the end, since any pushed view can be overtaken on its way.

@@ -8,7 +8,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, stream};
 use hyper::body::{Body, Frame};
 
 /// Without this, nginx passes on nothing until its buffer is full.
@@ -39,8 +39,22 @@ pub(crate) fn unbuffered(
     ([UNBUFFERED], respond(content_type, parts.boxed())).into_response()
 }
 
+/// An unbuffered answer that is aborted when its chunks end, so that every client reports an error.
+/// HTTP/1.1 then closes the connection with no last chunk, and HTTP/2 resets the stream.
+pub(crate) fn endless(
+    content_type: &'static str,
+    chunks: impl Stream<Item = Bytes> + Send + 'static,
+) -> Response {
+    let abort = stream::iter([Err("the stream cannot go on")]);
+    let body = axum::body::Body::from_stream(chunks.map(Ok).chain(abort));
+    ([UNBUFFERED], uncached(content_type, body)).into_response()
+}
+
 fn respond(content_type: &'static str, parts: BoxStream<'static, Part>) -> Response {
-    let body = axum::body::Body::new(Parts { parts, has_ended: false });
+    uncached(content_type, axum::body::Body::new(Parts { parts, has_ended: false }))
+}
+
+fn uncached(content_type: &'static str, body: axum::body::Body) -> Response {
     ([(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-store")], body).into_response()
 }
 

@@ -24,8 +24,7 @@ pub(crate) struct Terms {
     pub interval: Duration,
     pub floor: Round,
     /// How long a quiet watch's scan may take, though it gets at least until the next heartbeat.
-    /// There is none for a client that has not said that it connects again: those of 0.4.0 would exit.
-    pub limit: Option<Duration>,
+    pub limit: Duration,
 }
 
 pub(crate) enum Item {
@@ -52,13 +51,14 @@ impl Follower {
     pub fn new(handle: Handle, terms: Terms, interest: Option<Interest>) -> Self {
         let (lowest, mut scan) = (interest.is_some().then(|| *handle.scanned()), JoinSet::new());
         if lowest.is_none() {
-            scan.spawn(catch_up(handle.clone()));
+            // A new watch lasts as long without a quorum as one that has just sent a view.
+            scan.spawn(catch_up(handle.clone(), HEARTBEAT_GAP + terms.scan_limit()));
         }
         let (newest, due) = (handle.newest(), Instant::now());
         Self { handle, newest, terms, lowest, scan, sent: None, due, _interest: interest }
     }
 
-    /// `None` once the node has stopped, is retired, or cannot confirm that the last view is fresh.
+    /// `None` once the node has stopped, is retired, or cannot finish a scan.
     /// The same if it has caught up, and yet stays below the client's floor.
     pub async fn next(&mut self) -> Option<Item> {
         let heartbeat_at = Instant::now() + HEARTBEAT_GAP;
@@ -96,12 +96,8 @@ impl Follower {
     }
 
     fn beat(&mut self) -> Option<Item> {
-        if let Some(limit) = self.terms.limit
-            && self.sent.is_some()
-            && self.scan.is_empty()
-        {
-            let scan = timeout(limit.max(HEARTBEAT_GAP), catch_up(self.handle.clone()));
-            self.scan.spawn(async { scan.await.ok()? });
+        if self.scan.is_empty() {
+            self.scan.spawn(catch_up(self.handle.clone(), self.terms.scan_limit()));
         }
         let newest = self.newest.borrow();
         let is_behind = newest.is_known() && newest.snapshot.round() < self.terms.floor;
@@ -110,6 +106,10 @@ impl Follower {
 }
 
 impl Terms {
+    fn scan_limit(&self) -> Duration {
+        self.limit.max(HEARTBEAT_GAP)
+    }
+
     fn is_met_by(&self, newest: &Newest) -> bool {
         let last_chosen = self.chosen.as_ref().and_then(|it| it.iter().last()).unwrap_or(0);
         newest.is_known()
@@ -123,8 +123,12 @@ fn gist(shown: &Shown) -> (Name, Round) {
     (shown.name(), shown.snapshot.round())
 }
 
-/// Scans, and waits until the node has a certified view that is as high. `None` if it stops first.
-async fn catch_up(handle: Handle) -> Option<()> {
-    let fresh = handle.scan_of(&chosen::none()).await.ok()?;
-    handle.certified(fresh).await.ok().map(drop)
+/// Scans, and waits until the node has a certified view that is as high. `None` if it stops first,
+/// or takes longer than `limit`.
+async fn catch_up(handle: Handle, limit: Duration) -> Option<()> {
+    let scan = async {
+        let fresh = handle.scan_of(&chosen::none()).await.ok()?;
+        handle.certified(fresh).await.ok().map(drop)
+    };
+    timeout(limit, scan).await.ok()?
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
-use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem, RECONNECTS_HEADER};
+use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
@@ -277,13 +277,9 @@ pub(crate) async fn update_then_scan(
 #[utoipa::path(
     get,
     path = "/v1/watch",
-    params(
-        WatchQuery,
-        ("stillframe-reconnects" = Option<String>, Header,
-            description = "With any value, the stream ends if the node loses its quorum"),
-    ),
+    params(WatchQuery),
     responses(
-        (status = 200, description = "A stream of views, each covering the last",
+        (status = 200, description = "A stream of views, each covering the last. It is aborted if the node cannot finish a scan",
             content(("application/x-ndjson"), ("application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
@@ -292,7 +288,6 @@ pub(crate) async fn update_then_scan(
 pub(crate) async fn watch(
     State(app): State<Arc<App>>,
     Params(query): Params<WatchQuery>,
-    headers: HeaderMap,
     mut demand: Demand,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
@@ -303,13 +298,12 @@ pub(crate) async fn watch(
     if interest.is_some() {
         fresh_view(&app, &mut demand, limit, &chosen::none(), false).await?;
     }
-    // A node that has not caught up, or that has no quorum, sends heartbeats for as long as that lasts.
+    // A node that has not caught up, or that has no quorum, sends only a heartbeat, and then ends the watch.
     let has_caught_up = app.handle.newest().borrow().is_known();
     if has_caught_up && timeout(limit, demand.reach(&app, &mut None)).await.is_err() {
         demand.check(limit)?;
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
-    let limit = headers.contains_key(RECONNECTS_HEADER).then_some(limit);
     let terms = Terms { chosen, interval, floor: demand.round(), limit };
     Ok((
         demand.naming_so_far(&app),

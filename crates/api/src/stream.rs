@@ -12,7 +12,7 @@ use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
 
 use crate::account::{Account, Charge};
-use crate::body::{of_length, unbuffered};
+use crate::body::{endless, of_length};
 use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
 use crate::follower::{Follower, Item, Terms};
@@ -119,7 +119,7 @@ impl Reader {
             }
             Item::Heartbeat => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
-        unbuffered(content_type, items.flat_map(send).map(|chunk| (chunk, false)))
+        endless(content_type, items.flat_map(send))
     }
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {

@@ -115,9 +115,14 @@ impl Watch {
     }
 }
 
-/// A voter with no quorum keeps a new watch waiting, so this says why nothing is printed.
+/// Says why nothing is printed while the node has no quorum.
 async fn first_view(views: &mut stillframe_client::Watch) -> Result<View, Error> {
-    let mut view = std::pin::pin!(next_view(views));
+    let mut view = std::pin::pin!(async {
+        match views.next().await {
+            Err(Error::Broken(_)) => view_after_outage(views).await,
+            outcome => outcome,
+        }
+    });
     if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(5), &mut view).await {
         return outcome;
     }
@@ -131,13 +136,19 @@ async fn next_view(views: &mut stillframe_client::Watch) -> Result<View, Error> 
         Err(Error::Broken(why)) => {
             writeln!(std::io::stderr(), "The last view may be stale: {why}. Connecting again.")
                 .ok();
+            view_after_outage(views).await
         }
-        outcome => return outcome,
+        outcome => outcome,
     }
+}
+
+async fn view_after_outage(views: &mut stillframe_client::Watch) -> Result<View, Error> {
     loop {
-        // A voter keeps the new watch waiting. A guest refuses it after each timeout.
+        let start = std::time::Instant::now();
         match views.next().await {
+            // With no quorum, a guest refuses each new watch, and a voter ends it after some seconds.
             Err(Error::Refused { status: 504, .. }) => {}
+            Err(Error::Broken(_)) if start.elapsed() > Duration::from_secs(1) => {}
             outcome => return outcome,
         }
     }

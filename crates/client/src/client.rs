@@ -20,8 +20,7 @@ use crate::sink::{Relay, Sink};
 use crate::stock::Stock;
 use crate::transport::{Payload, Transport};
 use crate::wire::{
-    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, JSON, Problem, RECONNECTS_HEADER,
-    TIMEOUT_MS_MAX,
+    Answer, CBOR_SEQUENCE, FLOOR_HEADER, Floor, HELD_HEADER, JSON, Problem, TIMEOUT_MS_MAX,
 };
 use crate::{Ack, Choice, Error, Format, Scanner, Status, View, Watch};
 
@@ -382,9 +381,6 @@ impl Client {
         let mut request = Request::builder().method(method).uri(uri).header(ACCEPT, accept);
         if let Some(header) = authorization.transpose()? {
             request = request.header(AUTHORIZATION, header);
-        }
-        if target.starts_with("/v1/watch") {
-            request = request.header(RECONNECTS_HEADER, "true");
         }
         if let Some(token) = &self.held {
             request = request.header(HELD_HEADER, token);

@@ -65,7 +65,8 @@ impl Watch {
     /// Waits for a view, and skips to the newest that has arrived. Safe to cancel.
     ///
     /// An error means that the last view may be stale: the node has lost its quorum, has stopped, or
-    /// has sent not even a heartbeat for 15 s. The next call connects again, and waits for a fresh view.
+    /// has sent not even a heartbeat for 15 s. The next call connects again, and gives
+    /// a fresh view or another error.
     pub async fn next(&mut self) -> Result<View, Error> {
         let demand = self.floors.demand();
         let connection = match &mut self.connection {
@@ -134,7 +135,7 @@ impl Stream {
             }
             let frame = self.frame().await?;
             let frame = frame.ok_or_else(|| Error::Broken(ENDED.into()))?;
-            let data = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
+            let data = frame.map_err(ended)?.into_data().unwrap_or_default();
             self.items.push(data);
             self.silent_seconds = 0;
         }
@@ -151,5 +152,15 @@ impl Stream {
                 return Err(Error::TimedOut(message));
             }
         }
+    }
+}
+
+/// The node ends a watch by resetting its stream.
+fn ended(error: hyper::Error) -> Error {
+    let cause = std::error::Error::source(&error).and_then(|it| it.downcast_ref::<h2::Error>());
+    if cause.is_some_and(h2::Error::is_reset) {
+        Error::Broken(ENDED.into())
+    } else {
+        Error::broken(error)
     }
 }

@@ -25,8 +25,6 @@ pub const BEHIND: &str = "behind";
 /// A scan with this header may be handed its values ahead. It has the `held` of an earlier answer, or
 /// [`HOLDS_NOTHING`].
 pub const HELD_HEADER: &str = "stillframe-held";
-/// A watch with this header is ended when its node loses the quorum.
-pub const RECONNECTS_HEADER: &str = "stillframe-reconnects";
 pub const HOLDS_NOTHING: &str = "none";
 
 /// A round that a cluster has reached. It is written `CLUSTER.ROUND`, with the cluster in hex.

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Self, TypeVar
 
@@ -29,8 +29,6 @@ DEFAULT_TIMEOUT = 5.0
 
 # Three of the node's heartbeats.
 _WATCH_SILENCE_SECONDS_MAX = 15.0
-# Has the node end a watch when it loses its quorum.
-_RECONNECTS = {"stillframe-reconnects": "true"}
 
 Value = bytes | bytearray | memoryview | str
 Stamp = tuple[int, int]
@@ -170,7 +168,8 @@ class AsyncClient:
 
         Each view covers the last, and a slow reader skips to the newest. Only the first is as fresh
         as a scan. It raises `Unavailable` when the last view may be stale, because the node has
-        lost its quorum or has stopped. Reading on connects again, and waits for a fresh view.
+        lost its quorum or has stopped. Reading on connects again, and gives a fresh view or
+        raises again.
         """
         return AsyncWatch(partial(self._views, interval, spell(slots)))
 
@@ -187,11 +186,13 @@ class AsyncClient:
         floors = self._transport.floors
         # No other async generator may be open here: a closing event loop closes them all at once.
         with self._transport.own_errors(_WATCH_SILENCE_SECONDS_MAX):
-            opening = self._transport.open("GET", "v1/watch", limits, query, headers=_RECONNECTS)
+            opening = self._transport.open("GET", "v1/watch", limits, query)
             async with await opening as response:
                 cluster, _ = named_in(response.headers) or ("", 0)
                 floor, seqs = floors.known.get(cluster, 0), floors.seqs
-                with closing(NewestView(response.content.iter_any())) as views:
+                # The node ends a watch by cutting its answer short.
+                aborted = suppress(aiohttp.ClientPayloadError)
+                with aborted, closing(NewestView(response.content.iter_any())) as views:
                     while view := await views.take():
                         # A scan or an update may have overtaken it. The node then has a later one.
                         if view.round < floor:

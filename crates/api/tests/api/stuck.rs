@@ -96,17 +96,31 @@ async fn a_watch_fails_once_its_node_is_cut_off_and_goes_on_only_with_a_fresh_vi
     assert_shows(&node.serving(&second, watch.next()).await.unwrap(), &second);
 }
 
-/// Clients of 0.4.0 send no header, and would take an end for a node that has stopped.
 #[tokio::test]
-#[should_panic(expected = "the watch looks quiet")]
-async fn known_issue_a_bare_watch_at_a_node_that_is_cut_off_looks_quiet() {
+async fn a_bare_watch_at_a_node_that_is_cut_off_is_aborted() {
     let mut node = Served::start(4).await;
     let view = refilled(&node.genesis, 8);
     node.inbox.advanced(view.clone());
-    let watch = crate::fixture::send(node.address, "GET /v1/watch", b"");
-    let (mut stream, mut sink) = (node.showing(&view, watch).await, tokio::io::sink());
-    let end = timeout(Duration::from_secs(13), tokio::io::copy(&mut stream, &mut sink)).await;
+    let watch = send(node.address, "GET /v1/watch", b"");
+    let answer = read_aborted(node.showing(&view, watch).await).await;
+    assert!(answer.contains("slots"), "{answer}");
+}
+
+#[tokio::test]
+async fn a_watch_that_begins_at_a_node_that_is_cut_off_is_aborted() {
+    let node = Served::start(4).await;
+    node.inbox.advanced(refilled(&node.genesis, 8));
+    let answer = read_aborted(send(node.address, "GET /v1/watch", b"").await).await;
+    assert!(answer.starts_with("HTTP/1.1 200") && !answer.contains("slots"), "{answer}");
+}
+
+/// Reads an HTTP/1.1 answer that must end within 13 s, and without its last chunk.
+async fn read_aborted(mut stream: TcpStream) -> String {
+    let mut answer = String::new();
+    let end = timeout(Duration::from_secs(13), stream.read_to_string(&mut answer)).await;
     assert!(end.is_ok(), "the watch looks quiet");
+    assert!(answer.contains("chunked") && !answer.ends_with("0\r\n\r\n"), "{answer}");
+    answer
 }
 
 #[tokio::test]
