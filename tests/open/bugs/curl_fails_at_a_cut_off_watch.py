@@ -38,6 +38,8 @@ def case() -> Verdict:
     statuses = [it.poll() for it in curls]
     # The node ends the command's next watch too.
     has_exited = within(15, lambda: command.poll() is not None)
-    is_right = statuses == [None] * 4 if CONTROL else statuses == [*STATUSES.values()] * 2
+    is_right = (
+        statuses == [None] * 4 if CONTROL else statuses == [*STATUSES.values()] * 2
+    )
     seen = f"curl exited with {statuses}, and the command with {command.poll()}"
     return bool(has_exited) or not is_right, seen
