@@ -16,7 +16,14 @@ State = Literal["live", "silent", "lying", "retired"]
 
 class Message(msgspec.Struct):
     at_ms: int | None
-    """None if the broker had retained it, so that it can be of any age."""
+    """When the topic's last live message came."""
+    json: msgspec.Raw = msgspec.Raw()
+    text: str | None = None
+    base64: str | None = None
+
+    def is_present(self) -> bool:
+        """What is only under `retained` or `before` may have been replaced since."""
+        return bool(self.json) or self.text is not None or self.base64 is not None
 
 
 class Bridged(msgspec.Struct, forbid_unknown_fields=True):
@@ -28,7 +35,7 @@ class Bridged(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def arrivals(value: bytes | None, seconds: float = math.inf) -> set[tuple[str, int]] | None:
-    """The topics and times of a bridge's last `seconds`, or None if the value is no bridge's."""
+    """A bridge's present topics of the last `seconds`, or None if the value is no bridge's."""
     try:
         bridged = msgspec.json.decode(value or b"", type=Bridged)
     except (msgspec.DecodeError, UnicodeError, RecursionError):
@@ -36,7 +43,7 @@ def arrivals(value: bytes | None, seconds: float = math.inf) -> set[tuple[str, i
     return {
         (topic, it.at_ms)
         for topic, it in bridged.topics.items()
-        if it.at_ms is not None and bridged.at_ms - it.at_ms < 1000 * seconds
+        if it.is_present() and it.at_ms is not None and bridged.at_ms - it.at_ms < 1000 * seconds
     }
 
 

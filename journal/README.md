@@ -63,7 +63,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [store](store.md) | How the log reaches the disk | Stands |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits | Stands |
 | [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts | Stands |
-| [mqtt](mqtt.md) | What the MQTT bridge keeps | Stands |
+| [mqtt](mqtt.md) | What the MQTT bridge keeps | Stands, but [mqtt-reports](mqtt-reports.md) replaced its ranking |
+| [mqtt-reports](mqtt-reports.md) | The bridge keeps live, retained and earlier messages apart, and never ranks them | Stands |
 | [causes](causes.md) | Telling a slow link from a slow disk or processor | Stands |
 | [packages](packages.md) | How releases are built and packaged | Stands |
 | [sending-a-view](sending-a-view.md) | How a view reaches a client | Stands, extended by [values-ahead](values-ahead.md) |

@@ -171,7 +171,9 @@ def mqtt(faults: Changes) -> None:
 def topics_of(site: Site) -> dict[str, int]:
     view = ask(site.fleet.live("observer")[0])
     value = base64.b64decode((view and view["slots"][site.slot]["value"]) or "") or '{"topics": {}}'
-    return {topic: message["json"] for topic, message in json.loads(value)["topics"].items()}
+    topics = json.loads(value)["topics"].items()
+    # No topic of these cases is both retained and sent live on an earlier connection.
+    return {topic: it.get("before", it.get("retained", it))["json"] for topic, it in topics}
 
 
 def mqtt_login(faults: Changes) -> None:
@@ -191,7 +193,7 @@ def mqtt_login(faults: Changes) -> None:
     site.spawn(bridge)
     expect(site, "mqtt", faults.until(lambda: topics_of(site) == {"t/old": 1}, 20), topics_of(site))
     value = json.loads(base64.b64decode(ask(site)["slots"][site.slot]["value"]))
-    expect(site, "mqtt", value["topics"]["t/old"]["at_ms"] is None, value)
+    expect(site, "mqtt", value["topics"]["t/old"] == {"at_ms": None, "retained": {"json": 1}}, value)
     publish("-t", "t/old", "-m", json.dumps("x" * 70000))
     publish("-t", "t/new", "-m", 2)
     is_right = faults.until(lambda: topics_of(site) == {"t/old": 1, "t/new": 2}, 20)

@@ -96,7 +96,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-refused-names](mqtt-refused-names.md) | A broker that refuses single topics kept cleared ones in the slot |
 | [mqtt-restart-ignores-returning-payload](mqtt-restart-ignores-returning-payload.md) | After a restart, the bridge ignored an alarm that had come again |
 | [mqtt-restart-takes-old-message](mqtt-restart-takes-old-message.md) | A restart of the bridge set a topic back |
-| [mqtt-retained-again](mqtt-retained-again.md) | A message that is retained again in an outage is not followed |
+| [mqtt-retained-again](mqtt-retained-again.md) | A message that is retained again in an outage was not followed |
 | [mqtt-upgrade-keeps-old-message](mqtt-upgrade-keeps-old-message.md) | After an upgrade, the bridge ignored a message that had changed meanwhile |
 | [needed-thin-voter-is-flooded](needed-thin-voter-is-flooded.md) | A quorum that needed a very thin link flooded it |
 | [new-key-frees-listed-grants](new-key-frees-listed-grants.md) | A new key freed what the last one had sold |
@@ -550,6 +550,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [bare-quorum-with-starved-voters](bare-quorum-with-starved-voters.md) | A bare quorum of 600 with starved voters stalled for 4.5 s (mostly fixed) |
 | [late-call-with-least-caps](late-call-with-least-caps.md) | A call took 7 s after the faults had ended |
-| [mqtt-needless-doubt](mqtt-needless-doubt.md) | The bridge doubts a topic needlessly |
+| [mqtt-needless-doubt](mqtt-needless-doubt.md) | The bridge doubted a topic needlessly |
 | [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |

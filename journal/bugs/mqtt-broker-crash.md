@@ -15,3 +15,5 @@
 **Left.** A broker that gives no uptime is believed, with an error, since cut links are far commoner than crashes (`mqtt_hidden_crash_sets_topic_back`). An old payload that the bridge never saw cannot be told from a new one.
 
 **Tried.** With the commit "Try to distrust a broker that gives no uptime", that test passed. In the model of such a broker, 102 of 500 seeds had set a topic back, each with an error. Then none did, but 226 ignored a true message after an outage with no crash. It was reverted.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

@@ -15,3 +15,5 @@ Those backlogs were no queues, though, only what a far link has in flight. A sur
 **Left.** A topic still stays, with an error, while every survey meets a real queue.
 
 **Cost.** None.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

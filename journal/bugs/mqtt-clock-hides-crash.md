@@ -11,3 +11,5 @@
 **Test.** `a_clock_that_has_gone_back_hides_no_crash`, `nor_does_one_that_goes_back_while_the_bridge_waits_for_its_broker`.
 
 **Cost.** A repeated payload is doubted, with an error, if the broker had started in the five minutes before the bridge's machine did. A broker on another machine can still [hide a crash](mqtt-broker-crash.md), if that came earlier in a long power cut through which the bridge's clock stood still (`known_issue_a_clock_that_stands_still_in_a_long_power_cut_hides_a_crash`). Saving the broker's start at every connection might tell that. It has not been tried.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

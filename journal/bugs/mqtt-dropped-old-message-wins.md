@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Left.** If the live message comes during the backlog, the dropped one still replaces it (`known_issue_a_dropped_message_replaces_a_later_one_of_the_same_backlog`). The bridge gets the same packets as when the dropped one was the later, so it cannot tell the two apart. Of 40,000 seeds of the model, one shows this (25,418). Five more doubt a clearing needlessly, with an error (the first is 2,960). Those have not been traced.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

@@ -7,3 +7,5 @@
 **Cause.** Not traced. No fix has been tried.
 
 **Test.** `known_issue_a_clearing_is_doubted_needlessly`, which is expected to fail.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

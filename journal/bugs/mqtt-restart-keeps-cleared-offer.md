@@ -11,3 +11,5 @@
 **Test.** `the_rule_holds_in_any_history`, `an_unsurveyed_message_that_may_have_been_cleared_is_named_whatever_came_before_it`.
 
 **Cost.** A topic that is never retained takes up to five surveys in 5 s, where it took one. It is named, once for each connection, if an outage or a backlog comes between its last message and that survey. It is also named at a start with no diary, unless it speaks within 5 s.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

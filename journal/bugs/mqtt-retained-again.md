@@ -11,3 +11,5 @@
 **Test.** `mqtt_retained_again_is_ignored` is expected to fail.
 
 **Cost.** None.
+
+**Ended in 0.5.0,** where the bridge [no longer ranks](../mqtt-reports.md) retained copies.

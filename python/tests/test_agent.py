@@ -97,6 +97,8 @@ def test_a_lying_or_retired_site_is_not_live_though_its_value_changes() -> None:
     [
         ({"charge": {"at_ms": 1, "json": 80}}, "silent"),
         ({"charge": {"at_ms": None, "json": 70}}, "silent"),
+        ({"charge": {"at_ms": None, "retained": {"json": 70}}}, "silent"),
+        ({"charge": {"at_ms": 9900, "before": {"json": 70}}}, "silent"),
         ({}, "silent"),
         ({"charge": {"at_ms": 5000, "json": 80}}, "silent"),
         ({"charge": {"at_ms": 9900, "json": 80}}, "live"),

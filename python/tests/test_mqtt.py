@@ -1,4 +1,7 @@
-"""`stillframe mqtt`, between mosquitto and a real node."""
+"""`stillframe mqtt`, between a real broker and a real node.
+
+The tests need Mosquitto, and Node.js with the package `aedes` on its `NODE_PATH`.
+"""
 
 import base64
 import getpass
@@ -10,6 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import pytest
 import trustme
@@ -18,6 +22,7 @@ from harness import PATIENCE, Cluster, Processes, claim_ports, wait_for
 from stillframe import StillframeError
 
 BROKER, BRIDGE = 0, 1
+AEDES = "require('net').createServer(require('aedes')().handle).listen(%d, '127.0.0.1')"
 
 
 class Site(Processes):
@@ -28,6 +33,7 @@ class Site(Processes):
         self.folder, self.cluster, (self.port, self.tls_port) = folder, cluster, ports
         self.flags = [f"--broker=mqtt://127.0.0.1:{self.port}", "--topic=site/#"]
         self.heartbeat = "--heartbeat-ms=200"
+        self.broker = ["/usr/sbin/mosquitto", "-c", "broker.conf"]
         self.settings = [
             f"user {getpass.getuser()}",
             "per_listener_settings true",
@@ -38,7 +44,7 @@ class Site(Processes):
     def _launch_one(self, number: int) -> subprocess.Popen[bytes]:
         if number == BROKER:
             (self.folder / "broker.conf").write_text("\n".join(self.settings) + "\n")
-            broker = subprocess.Popen(["/usr/sbin/mosquitto", "-c", "broker.conf"], cwd=self.folder)
+            broker = subprocess.Popen(self.broker, cwd=self.folder)
             wait_for("the broker", self._listens)
             return broker
         command = [self.cluster.program, "mqtt", f"--node={self.cluster.urls[-1]}", *self.flags]
@@ -71,6 +77,11 @@ class Site(Processes):
     def topics_with(self, topic: str) -> Any:
         return self.value_once(lambda value: topic in value["topics"])["topics"]
 
+    def await_topic(self, topic: str, **expected: object) -> None:
+        """Waits until the topic has just these fields, besides its time."""
+        expected["at_ms"] = ANY
+        self.value_once(lambda value: value["topics"].get(topic) == expected)
+
     def connect(self, *numbers: int) -> None:
         self.start(*numbers)
         self.value_once(lambda value: value["connected"] and "Subscribed" in self.said())
@@ -90,6 +101,23 @@ def site(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Site]:
         site.kill_all()
 
 
+@pytest.fixture(params=["mosquitto", "aedes"])
+def each_broker(site: Site, request: pytest.FixtureRequest) -> None:
+    if request.param == "aedes":
+        site.broker = ["node", "--eval", AEDES % site.port]
+
+
+at_each_broker = pytest.mark.usefixtures("each_broker")
+
+
+def earlier(topics: Any) -> Any:
+    """What these topics with live messages become when their connection ends."""
+    return {
+        name: {"at_ms": it["at_ms"], "before": {key: it[key] for key in it.keys() - {"at_ms"}}}
+        for name, it in topics.items()
+    }
+
+
 @pytest.fixture
 def one_of_four(tmp_path: Path) -> Iterator[Site]:
     ports, claims = claim_ports(2)
@@ -99,6 +127,7 @@ def one_of_four(tmp_path: Path) -> Iterator[Site]:
         site.kill_all()
 
 
+@at_each_broker
 def test_each_topic_keeps_its_newest_message_whole(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     binary = b"\xff\n\0\r\n" + os.urandom(3000)
@@ -117,18 +146,23 @@ def test_each_topic_keeps_its_newest_message_whole(site: Site) -> None:
     }
 
 
+@at_each_broker
 def test_a_reader_can_tell_a_quiet_topic_a_lost_broker_and_an_unknown_age(site: Site) -> None:
     site.start(BROKER)
     site.publish("site/old", b"1", "-s", "--retain")
     site.connect(BRIDGE)
+    site.topics_with("site/old")
     site.publish("site/live", b"2")
     topics = site.topics_with("site/live")
-    assert topics["site/old"] == {"at_ms": None, "json": 1}
+    assert topics["site/old"] == {"at_ms": None, "retained": {"json": 1}}
     later = site.value_once(lambda value: value["at_ms"] > topics["site/live"]["at_ms"] + 600)
     assert later["topics"] == topics
 
     with site.killed(BROKER):
-        assert site.value_once(lambda value: not value["connected"])["topics"] == topics
+        assert site.value_once(lambda value: not value["connected"])["topics"] == {
+            "site/old": {"at_ms": None, "before": {"json": 1}},
+            "site/live": {"at_ms": topics["site/live"]["at_ms"], "before": {"json": 2}},
+        }
     site.connect()
     with site.paused(BROKER):
         site.value_once(lambda value: not value["connected"])
@@ -149,7 +183,39 @@ def test_an_old_retained_message_does_not_come_back_with_the_broker(site: Site) 
     site.value_once(lambda value: not value["connected"])
     site.connect(BROKER)
     site.publish("site/last", b"1")
-    assert site.topics_with("site/last")["site/mode"]["text"] == "new"
+    assert site.topics_with("site/last")["site/mode"] == {
+        "at_ms": ANY,
+        "before": {"text": "new"},
+        "retained": {"text": "old"},
+    }
+
+
+@at_each_broker
+def test_quiet_retained_topics_are_shown_while_connected_and_give_way_to_news(site: Site) -> None:
+    site.start(BROKER)
+    for number in range(4):
+        site.publish(f"site/{number}", b"old", "-s", "--retain")
+    site.connect(BRIDGE)
+    start = site.value_once(lambda value: len(value["topics"]) == 4)["at_ms"]
+    value = site.value_once(lambda value: value["at_ms"] > start + 12_000)
+    assert value["connected"] and site.said().count("\n") == 1
+    assert list(value["topics"].values()) == [{"at_ms": None, "retained": {"text": "old"}}] * 4
+    site.publish("site/0", b"new", "-s", "--retain")
+    site.await_topic("site/0", text="new")
+
+
+@at_each_broker
+def test_a_burst_leaves_every_topic_present_and_raises_no_error(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/kept", b"1", "-s", "--retain")
+    site.publish("site/once", b"2")
+    before = site.topics_with("site/once")
+    with site.paused(BRIDGE):
+        site.publish("site/cells", (b"x" * 200 + b"\n") * 500, "-l")
+    site.publish("site/last", b"3")
+    start = site.value_once(lambda value: "site/last" in value["topics"])["at_ms"]
+    topics = site.value_once(lambda value: value["at_ms"] > start + 6000)["topics"]
+    assert topics == topics | before and "error" not in site.said()
 
 
 def test_the_last_message_of_a_connection_is_saved_in_the_outage(site: Site) -> None:
@@ -168,17 +234,21 @@ def test_a_retained_message_that_the_broker_dropped_is_fetched(site: Site) -> No
     with site.paused(BRIDGE):
         site.publish("site/cells", (b"x" * 2000 + b"\n") * 8000, "-l")
         site.publish("site/breaker", b"off", "-s", "--retain")
-    site.value_once(lambda value: value["topics"]["site/breaker"]["text"] == "off")
+    site.await_topic("site/breaker", before={"text": "on"}, retained={"text": "off"})
 
 
-def test_a_message_that_was_cleared_while_the_bridge_was_off_is_emptied(site: Site) -> None:
+@at_each_broker
+def test_a_message_that_was_cleared_while_the_bridge_was_off_is_no_longer_retained(
+    site: Site,
+) -> None:
     site.start(BROKER)
     site.publish("site/offer", b"500", "-s", "--retain")
     site.connect(BRIDGE)
-    site.topics_with("site/offer")
+    site.await_topic("site/offer", retained={"json": 500})
     with site.killed(BRIDGE):
         site.publish("site/offer", b"", "-n", "--retain")
-    site.value_once(lambda value: value["topics"]["site/offer"] == {"at_ms": None, "text": ""})
+    site.connect()
+    site.await_topic("site/offer", before={"json": 500})
 
 
 def test_every_topic_that_is_left_out_is_named(site: Site) -> None:
@@ -194,18 +264,21 @@ def test_every_topic_that_is_left_out_is_named(site: Site) -> None:
 def test_an_outage_erases_nothing_from_a_full_light_site(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     site.publish("site/offer", b"x")
-    value = site.value_once(lambda value: value["topics"])
-    room = 256 - len(json.dumps(value, separators=(",", ":")))
+    site.topics_with("site/offer")
+    with site.cluster.client(-1) as node:
+        room = 257 - len(node.scan().slots[-1].value or b"")
     site.publish("site/offer", b"x" * room)
-    site.value_once(lambda value: len(value["topics"]["site/offer"]["text"]) == room)
+    site.await_topic("site/offer", text="x" * room)
     site.publish("site/offer", b"x" * (room + 1))
-    site.value_once(
-        lambda value: len(value["topics"]["site/offer"]["text"]) > room or "large" in site.said()
-    )
+    site.await_topic("site/offer", before={"text": "x" * room})
+    assert "large" in site.said()
+    site.publish("site/offer", b"y" * room)
+    full = site.value_once(lambda value: "text" in value["topics"]["site/offer"])["topics"]
     site.kill(BROKER)
-    assert list(site.value_once(lambda value: not value["connected"])["topics"]) == ["site/offer"]
+    assert site.value_once(lambda value: not value["connected"])["topics"] == earlier(full)
 
 
+@at_each_broker
 def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     with site.cluster.killed(0):
@@ -217,8 +290,9 @@ def test_no_topic_is_lost_when_the_node_or_the_bridge_restarts(site: Site) -> No
     site.kill(BRIDGE)
     site.connect(BRIDGE)
     site.publish("site/new", b"3")
-    after = site.topics_with("site/new")
-    assert after == before | {"site/new": after["site/new"]}
+    expected = earlier(before) | {"site/new": {"at_ms": ANY, "json": 3}}
+    expected["site/retained"]["retained"] = {"json": 1}
+    site.value_once(lambda value: value["topics"] == expected)
 
 
 def test_a_restart_does_not_undo_a_write_that_is_on_its_way(one_of_four: Site) -> None:
@@ -232,7 +306,8 @@ def test_a_restart_does_not_undo_a_write_that_is_on_its_way(one_of_four: Site) -
             site.publish("site/offer", b"%d" % (2 * turn))
             while offers[-1] < 2 * turn:
                 topics = json.loads(next(views).slots[-1].value or "")["topics"]
-                offers.append(topics.get("site/offer", {"json": 0})["json"])
+                offer = topics.get("site/offer", {"json": 0})
+                offers.append(offer.get("before", offer)["json"])
             # The sleeps only make the race likely.
             with site.cluster.paused(1, 2):
                 site.publish("site/offer", b"%d" % (2 * turn + 1))
@@ -286,6 +361,7 @@ def test_it_listens_while_its_opening_waits_for_a_light_sites_gap(site: Site) ->
         assert voter.scan().slots[1].seq == before > 0
 
 
+@at_each_broker
 def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) -> None:
     site.connect(BROKER, BRIDGE)
     site.publish("site/a", b"a" * 40_000)
@@ -295,7 +371,7 @@ def test_what_is_too_large_is_named_and_the_last_good_messages_stay(site: Site) 
     site.publish("site/huge", b"h" * 5_000_000, "-s", "--retain")
     site.publish("site/small", b"1")
     after = site.topics_with("site/small")
-    assert after == before | {"site/small": after["site/small"]}
+    assert after == before | earlier({"site/b": before["site/b"]}) | {"site/small": ANY}
     errors = [line for line in site.said().splitlines() if "too large" in line and "65536" in line]
     assert sorted(line.split('"')[1] for line in errors) == ["site/b", "site/huge"]
 

@@ -13,13 +13,10 @@ use stillframe_cli::note;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use url::Url;
 
-use crate::clock::Clock;
-use crate::diary::Diary;
 use crate::link::{BAD_LOGIN, Endpoint, Link, Login, SILENCE_MAX, client_id};
 use crate::mailbox::Mailbox;
-use crate::memory::Memory;
 use crate::session::{Output, Session};
-use crate::value::{Topics, now_ms};
+use crate::value::now_ms;
 use crate::{Trouble, filter, listing};
 
 #[derive(Debug, clap::Args)]
@@ -47,25 +44,14 @@ impl Broker {
     }
 
     /// Passes on all that the broker sends, and connects again whenever it must.
-    pub async fn listen(
-        &self,
-        login: &Login,
-        node: &str,
-        mailbox: &Mailbox,
-        saved: &Topics,
-    ) -> Result<()> {
+    pub async fn listen(&self, login: &Login, mailbox: &Mailbox) -> Result<()> {
         let (url, mut trouble, mut has_connected) = (&self.url, Trouble::default(), false);
-        let (mut diary, notes) = Diary::open(&self.url, node);
-        let mut memory = Memory::new(&notes);
-        Clock::read().inspect(|it| memory.set_clock(*it));
-        let mut session = Session::new(self.filters.clone(), saved, memory);
-        drop(notes);
+        let mut session = Session::new(&self.filters);
         loop {
             let error = match login.connect().await {
                 Ok(link) => {
                     has_connected = true;
-                    self.converse(link, login, &mut session, &mut diary, mailbox, &mut trouble)
-                        .await?
+                    self.converse(link, login, &mut session, mailbox, &mut trouble).await?
                 }
                 Err(error) => error,
             };
@@ -73,30 +59,24 @@ impl Broker {
             if let Some(advice) = advice_on_settings(&error).filter(|_| !has_connected) {
                 bail!("cannot connect to the broker at {url} ({error}): {advice}");
             }
-            mailbox.set_connected(false);
             trouble.report_and_wait(format!("No connection to {url}: {error}")).await;
         }
     }
 
-    /// Returns why the connection ended. It fails only if a new one would not help.
+    /// Returns why the connection ended, and leaves the next one's `session`. It fails only if a new
+    /// one would not help.
     async fn converse(
         &self,
         mut link: Link,
         login: &Login,
         session: &mut Session,
-        diary: &mut Diary,
         mailbox: &Mailbox,
         trouble: &mut Trouble,
     ) -> Result<Error> {
         let mut ticks = interval_at(Instant::now() + SILENCE_MAX / 2, SILENCE_MAX / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut can_send, mut list) = (true, None);
-        Clock::read().inspect(|it| session.set_clock(*it));
-        session.begin(now_ms());
         loop {
-            // The notes go first, so that a later run knows the past of whatever is in the slot.
-            diary.append(session.memory.take_unsaved());
-            session.memory.shrink().inspect(|kept| diary.replace(kept));
             let mut packets = Vec::new();
             for output in session.outputs.drain(..) {
                 match output {
@@ -105,18 +85,18 @@ impl Broker {
                     Output::Subscribed => {
                         note!("Subscribed at {}.", self.url);
                         trouble.end();
-                        mailbox.set_connected(true);
+                        mailbox.begin_connection();
                     }
-                    Output::News(topic, message) => mailbox.put(topic, message),
-                    Output::Retains(topic, is_retained) => mailbox.mark(topic, is_retained),
-                    Output::TooLarge(topic, bytes) => mailbox.report_left_out(&topic, bytes, None),
-                    Output::Doubt(topic) => mailbox.report_doubt(&topic),
-                    Output::Repeat(topic) => mailbox.report_repeat(&topic),
+                    Output::Message(topic, payload, arrival) => {
+                        mailbox.put(&topic, &payload, arrival)
+                    }
                     Output::Silent => note!(
                         "No message has come yet. If one should have, check --topic, and that the broker lets this user read it."
                     ),
-                    Output::Unlisted => mailbox.report_unlisted(),
-                    Output::Unfollowed(topic) => mailbox.report_unfollowed(&topic),
+                    Output::Unlisted => note!(
+                        "error: the broker may have dropped retained messages behind one that is too large, and \
+                         does not give them by name. Narrow --topic to leave that one out."
+                    ),
                 }
             }
             // Messages can still be unread when a write fails, so only a read ends the connection.
@@ -124,22 +104,19 @@ impl Broker {
             // A flood must not starve the slot's writer, which shares this task.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
-                _ = ticks.tick() => {
-                    diary.sync();
-                    Clock::read().inspect(|it| session.set_clock(*it));
-                    session.tick(now_ms());
-                }
+                _ = ticks.tick() => session.tick(),
                 Some(names) = async { Some(list.as_mut()?.await) } => {
                     list = None;
                     session.handle_list(names.ok());
                 }
-                saved = mailbox.opened() => session.handle_opening(&saved),
                 packet = link.receive() => match packet {
                     Ok(packet) => session.handle(packet, now_ms())?,
                     Err(error) => {
+                        mailbox.end_connection();
+                        *session = Session::new(&self.filters);
                         // The listing may be the cause, if the broker gives a user only one connection.
                         if let Some(list) = list {
-                            session.handle_late_list(list.await.ok());
+                            session.handle_list(list.await.ok());
                         }
                         return Ok(error);
                     }

@@ -1,25 +1,21 @@
 //! `stillframe mqtt`: keeps the newest message of each topic in a node's slot.
 //!
 //! [`broker`] listens and [`slot`] writes. They share only a [`mailbox`], so neither ever waits for the other.
-//! What they decide is in [`session`] and [`packing`], which have no I/O.
+//! What they decide is in [`session`], [`table`] and [`packing`], which have no I/O.
 
 // Those macros panic when the output is closed.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod backlog;
 mod broker;
-mod clock;
-mod diary;
 mod filter;
 mod link;
 mod listing;
 mod mailbox;
-mod memory;
 mod packing;
-mod retained;
 mod session;
 mod slot;
-mod uptime;
+mod table;
 mod value;
 
 use std::time::Duration;
@@ -57,23 +53,26 @@ impl Bridge {
             topics.retain(|topic, _| self.broker.wants(topic));
             topics
         };
-        // A broker repeats only retained messages, so an earlier run's others would be lost.
-        let (seen, mailbox) = (wanted(slot.read().await?), Mailbox::default());
+        slot.check_kind().await?;
+        let mailbox = Mailbox::default();
         let write = async {
-            let (mut packer, mut is_first_key) = (Packer::new(Topics::new()), true);
+            let mut is_first_key = true;
             loop {
                 let key = slot.key().await?;
-                let saved = wanted(slot.open().await?);
+                // A broker repeats only retained messages, so an earlier run's others would be lost.
+                let mut saved = wanted(slot.open().await?);
                 // If the site has a new key, the last may have been a thief's.
-                let saved = if std::mem::take(&mut is_first_key) { saved } else { Topics::new() };
-                mailbox.open(saved.clone());
-                packer = packer.begin_again(saved);
-                slot.keep(&mailbox, &mut packer, key).await?;
+                if !std::mem::take(&mut is_first_key) {
+                    saved.clear();
+                    mailbox.state().table.forget_inherited();
+                }
+                mailbox.state().table.inherit(&saved);
+                slot.keep(&mailbox, Packer::new(saved), key).await?;
             }
         };
         // An opening can take long, so the bridge listens meanwhile.
         tokio::select! {
-            ended = self.broker.listen(&login, &self.connection.node, &mailbox, &seen) => ended,
+            ended = self.broker.listen(&login, &mailbox) => ended,
             ended = write => ended,
         }
     }

@@ -10,7 +10,9 @@ use rumqttc::v5::mqttbytes::{self as mqtt5, v5};
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::link::{Link, Login, client_id};
-use crate::session::TOPICS_MAX;
+
+/// Far more than a slot holds.
+const TOPICS_MAX: usize = 10_000;
 
 /// The retained topics of these filters whose messages could fit a slot.
 pub(crate) async fn list(login: &Login, filters: &[String]) -> Result<Vec<String>> {

@@ -41,15 +41,14 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    /// What an earlier run has left in the slot.
-    pub async fn read(&self) -> Result<Topics> {
+    /// Fails if the node has no slot.
+    pub async fn check_kind(&self) -> Result<()> {
         let status = persist(async || self.client.status().await).await?;
         ensure!(
             status.kind != Kind::Observer,
             "that node is an observer, and has no slot to write"
         );
-        let own = persist(async || self.own_value(status.slot).await).await?;
-        Ok(own.map(|(_, held)| value::decode(&held)).unwrap_or_default())
+        Ok(())
     }
 
     /// Takes the slot over, and returns what it holds then.
@@ -90,16 +89,17 @@ impl Slot {
     }
 
     /// Runs until the site has another `key`, which must not sign what an earlier run has left.
-    pub async fn keep(&self, mailbox: &Mailbox, packer: &mut Packer, key: u64) -> Result<()> {
+    pub async fn keep(&self, mailbox: &Mailbox, mut packer: Packer, key: u64) -> Result<()> {
         let mut limit = None;
         loop {
             tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
             limit.take_if(|it: &mut Limit| it.learnt_at.elapsed() > LIMIT_KEPT);
             let has_same_key = persist(async || {
-                if packer.has_inherited() && self.first_seq().await? > key {
+                let has_inherited = packer.has_inherited(&mailbox.state().table);
+                if has_inherited && self.first_seq().await? > key {
                     return Ok(false);
                 }
-                self.write(mailbox, packer, &mut limit).await.map(|()| true)
+                self.write(mailbox, &mut packer, &mut limit).await.map(|()| true)
             });
             if !has_same_key.await? {
                 return Ok(());
@@ -107,30 +107,29 @@ impl Slot {
         }
     }
 
-    /// Saves as much of the news as the slot holds.
+    /// Saves as much of the table as the slot holds.
     async fn write(
         &self,
         mailbox: &Mailbox,
         packer: &mut Packer,
         limit: &mut Option<Limit>,
     ) -> Result<(), Error> {
-        let (news, is_connected) = mailbox.take();
-        packer.add(news);
-        mailbox
-            .take_marks()
-            .iter()
-            .for_each(|(topic, is_retained)| packer.mark(topic, *is_retained));
         loop {
-            let packed = packer.pack(limit.as_ref().map_or(VALUE_BYTES_MAX, |it| it.bytes));
-            for (topic, bytes) in &packed.left_out {
-                mailbox.report_left_out(topic, *bytes, limit.as_ref().map(|it| &*it.refusal));
-            }
+            let (packed, is_connected) = {
+                let mut state = mailbox.state();
+                let bytes_max = limit.as_ref().map_or(VALUE_BYTES_MAX, |it| it.bytes);
+                let packed = packer.pack(&mut state.table, bytes_max);
+                for (topic, bytes) in &packed.left_out {
+                    state.report_left_out(topic, *bytes, limit.as_ref().map(|it| &*it.refusal));
+                }
+                (packed, state.is_connected)
+            };
             let bytes = value::encode_now(&packed.topics, is_connected);
             let length = bytes.len();
             match self.client.update(bytes).await {
                 Ok(ack) => {
-                    let saved = packer.note_saved(packed.topics);
-                    saved.iter().for_each(|topic| mailbox.forget_report(topic));
+                    mailbox.state().forget_reports(&packed.topics);
+                    packer.note_saved(packed.topics);
                     if self.prints_acks {
                         say!("{}", serde_json::json!(ack));
                     }
@@ -177,7 +176,7 @@ fn heritage(view: &View, own: u16, first_seq: u64) -> Option<(u64, Vec<u8>)> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::value::Message;
+    use crate::table::{Arrival, Table};
 
     #[test]
     fn nothing_is_inherited_from_a_slot_that_is_marked_lost() {
@@ -191,9 +190,10 @@ mod tests {
     #[test]
     fn one_refusal_is_enough_to_fill_a_light_site() {
         let refusal = "the value has 9000 bytes, and the roster allows this light site 256: more";
-        let mut packer = Packer::new(Topics::new());
-        packer.add((100..600).map(|it| (format!("{it}"), Message::new(b"1", Some(1)))).collect());
-        let packed = packer.pack(Limit::after(refusal.into(), 9000).bytes);
+        let (mut table, live) = (Table::default(), Arrival::Live { at_ms: 1 });
+        (100..600).for_each(|it| _ = table.put(&format!("{it}"), b"1", live));
+        let limit = Limit::after(refusal.into(), 9000).bytes;
+        let packed = Packer::new(Topics::new()).pack(&mut table, limit);
         assert!((226..=256).contains(&value::encode_now(&packed.topics, true).len()));
     }
 }

@@ -1,18 +1,16 @@
-//! The slot's value: one JSON object with the newest message of each topic.
+//! The slot's value: one JSON object with what the bridge has received of each topic.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use serde::de::{IgnoredAny, MapAccess, Visitor};
-use serde::ser::SerializeMap;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
 /// Those of a time in milliseconds, until the year 2286.
 const TIME_DIGITS: usize = 13;
 
-pub(crate) type Topics = BTreeMap<String, Message>;
+pub(crate) type Topics = BTreeMap<String, Topic>;
 
 #[derive(Serialize, Deserialize)]
 struct Value<T> {
@@ -22,23 +20,68 @@ struct Value<T> {
     topics: T,
 }
 
+/// It has either `live`, or one or both of `before` and `retained`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Topic {
+    /// When `live` or `before` came. A retained copy can be of any age, so it has no time.
+    pub at_ms: Option<u64>,
+    /// The newest message, which came live on the present connection.
+    #[serde(flatten)]
+    pub live: Option<Payload>,
+    /// A message that a later one may have replaced.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub before: Option<Payload>,
+    /// The broker's retained copy, as it was sent on the present connection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retained: Option<Payload>,
+    /// An earlier run has left `before` in the slot.
+    #[serde(skip)]
+    pub is_inherited: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Payload {
+    Json(Box<RawValue>),
+    Text(String),
+    Base64(String),
+}
+
+/// A [`Topic`] as it is read. Serde cannot read raw JSON into a flattened field.
+#[derive(Deserialize)]
+struct Saved {
+    at_ms: Option<u64>,
+    json: Option<Box<RawValue>>,
+    text: Option<String>,
+    base64: Option<String>,
+    before: Option<Payload>,
+    retained: Option<Payload>,
+}
+
+/// Spaces at its end hold the room that the value will need in an outage. Only a refusal tells a
+/// light site's limit, so that room must be taken in advance.
 pub(crate) fn encode_now(topics: &Topics, connected: bool) -> Vec<u8> {
     let mut bytes =
         serde_json::to_vec(&Value { at_ms: now_ms(), connected, topics }).expect(IN_MEMORY);
-    // A space makes `true` as long as `false`, so what the node has taken also fits in an outage.
-    bytes.extend(connected.then_some(b' '));
+    let spaces = usize::from(connected) + topics.values().map(Topic::padding).sum::<usize>();
+    bytes.resize(bytes.len() + spaces, b' ');
     bytes
 }
 
-/// Any other program's value has no topics.
+/// What an earlier run has left, all under `before`. Any other program's value has no topics.
 pub(crate) fn decode(bytes: &[u8]) -> Topics {
-    let Ok(mut value) = serde_json::from_slice::<Value<Topics>>(bytes) else {
+    let Ok(value) = serde_json::from_slice::<Value<BTreeMap<String, Saved>>>(bytes) else {
         return Topics::new();
     };
-    // Only 0.4.0 put no space after a value that was connected.
-    let predates_marks = value.connected && !bytes.ends_with(b" ");
-    value.topics.values_mut().for_each(|it| it.predates_marks = predates_marks);
-    value.topics
+    let inherit = |(name, it): (String, Saved)| {
+        let live = it.json.map(Payload::Json).or(it.text.map(Payload::Text));
+        let before = match live.or(it.base64.map(Payload::Base64)).or(it.before).or(it.retained)? {
+            Payload::Json(json) => Payload::new(json.get().as_bytes()),
+            other => other,
+        };
+        Some((name, Topic { is_inherited: true, ..Topic::earlier(it.at_ms, before) }))
+    };
+    value.topics.into_iter().filter_map(inherit).collect()
 }
 
 /// What a value takes besides its topics.
@@ -46,128 +89,134 @@ pub(crate) fn empty_bytes() -> usize {
     r#"{"at_ms":,"connected":false,"topics":{}}"#.len() + TIME_DIGITS
 }
 
-/// It has one of `json`, `text` and `base64`.
-#[derive(Clone, Default)]
-pub(crate) struct Message {
-    /// When it came. One that the broker had retained can be of any age, so it has no time.
-    pub at_ms: Option<u64>,
-    json: Option<Box<RawValue>>,
-    text: Option<String>,
-    base64: Option<String>,
-    /// The broker retains the messages of its topic. A later run that finds none then knows that it was cleared.
-    pub is_retained: bool,
-    /// It is from 0.4.0, which did not say that. So any retained message replaces it, as it did there.
-    pub predates_marks: bool,
+/// The bytes that a topic adds to a value, with its comma.
+pub(crate) fn size(name: &str, topic: &Topic) -> usize {
+    serde_json::to_vec(&(name, topic)).expect(IN_MEMORY).len() - 1 + topic.padding()
 }
 
-/// The time of a message that `is_retained` comes after its payload. That takes no room in a full slot.
-impl Serialize for Message {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut map, is_marked) =
-            (serializer.serialize_map(None)?, self.is_retained && self.has_time());
-        (!is_marked).then(|| map.serialize_entry("at_ms", &self.at_ms)).transpose()?;
-        self.json.iter().try_for_each(|it| map.serialize_entry("json", it))?;
-        self.text.iter().try_for_each(|it| map.serialize_entry("text", it))?;
-        self.base64.iter().try_for_each(|it| map.serialize_entry("base64", it))?;
-        is_marked.then(|| map.serialize_entry("at_ms", &self.at_ms)).transpose()?;
-        map.end()
-    }
-}
-
-impl<'de> Deserialize<'de> for Message {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Message {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("a message")
+impl Topic {
+    pub fn earlier(at_ms: Option<u64>, before: Payload) -> Self {
+        Self { at_ms, before: Some(before), ..Self::default() }
     }
 
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        while let Some(key) = map.next_key::<String>()? {
-            self.is_retained = key == "at_ms";
-            match key.as_str() {
-                "at_ms" => self.at_ms = map.next_value()?,
-                "json" => self.json = map.next_value()?,
-                "text" => self.text = map.next_value()?,
-                "base64" => self.base64 = map.next_value()?,
-                _ => _ = map.next_value::<IgnoredAny>()?,
-            }
-        }
-        self.is_retained |= !self.has_time();
-        Ok(self)
+    /// The message that a later connection shows under `before`. One that came live has a time, so
+    /// it is kept in place of a retained copy, which the broker sends again.
+    pub fn to_earlier(&self) -> Option<Self> {
+        let payload = self.live.as_ref().or(self.before.as_ref()).or(self.retained.as_ref())?;
+        Some(Self { is_inherited: self.is_inherited, ..Self::earlier(self.at_ms, payload.clone()) })
     }
-}
 
-impl Message {
-    pub fn new(payload: &[u8], at_ms: Option<u64>) -> Self {
-        let blank = Self { at_ms, is_retained: at_ms.is_none(), ..Self::default() };
-        match str::from_utf8(payload).map(|text| (text, as_json(text))) {
-            Ok((_, json @ Some(_))) => Self { json, ..blank },
-            Ok((text, None)) => Self { text: Some(text.into()), ..blank },
-            Err(_) => {
-                Self { base64: Some(base64_simd::STANDARD.encode_to_string(payload)), ..blank }
-            }
+    /// Without what gives way when the slot is full: `before`, and the empty message that clears a topic.
+    pub fn to_current(&self) -> Option<Self> {
+        match (&self.live, &self.retained) {
+            (Some(live), _) => (!live.is_empty()).then(|| self.clone()),
+            (None, Some(copy)) => Some(Self { retained: Some(copy.clone()), ..Self::default() }),
+            (None, None) => None,
         }
     }
 
-    fn has_time(&self) -> bool {
-        self.at_ms.is_some()
+    pub fn is_cleared(&self) -> bool {
+        self.retained.is_none() && self.live.iter().chain(&self.before).all(Payload::is_empty)
     }
 
-    /// How much longer it would be with a time.
-    pub fn missing_time_bytes(&self) -> usize {
-        if self.has_time() { 0 } else { TIME_DIGITS - "null".len() }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.text.as_deref() == Some("")
-    }
-
-    pub fn payload(&self) -> [Option<&str>; 3] {
-        [self.json.as_deref().map(RawValue::get), self.text.as_deref(), self.base64.as_deref()]
+    /// How much longer the topic is once its payload is under `before`, with a time.
+    fn padding(&self) -> usize {
+        match self {
+            Self { live: Some(_), .. } => r#""before":{}"#.len(),
+            Self { before: None, .. } => "before".len() + TIME_DIGITS - "retainednull".len(),
+            _ => 0,
+        }
     }
 }
 
-impl PartialEq for Message {
+impl Payload {
+    pub fn new(bytes: &[u8]) -> Self {
+        match str::from_utf8(bytes) {
+            Ok(text) => as_json(text).map_or_else(|| Self::Text(text.into()), Self::Json),
+            Err(_) => Self::Base64(base64_simd::STANDARD.encode_to_string(bytes)),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        match self {
+            Self::Json(json) => json.get(),
+            Self::Text(text) | Self::Base64(text) => text,
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.as_str().is_empty()
+    }
+}
+
+impl PartialEq for Payload {
     fn eq(&self, other: &Self) -> bool {
-        (self.at_ms, self.is_retained) == (other.at_ms, other.is_retained)
-            && self.payload() == other.payload()
+        std::mem::discriminant(self) == std::mem::discriminant(other)
+            && self.as_str() == other.as_str()
     }
 }
 
 /// JSON that a strict reader would refuse, such as `1e999` or a deep nest, would spoil every topic.
-/// So it is tried at the depth that it will have. `null` would read as no message at all.
+/// So it is tried at the greatest depth that it can have. `null` would read as no message at all.
 fn as_json(text: &str) -> Option<Box<RawValue>> {
     let json = serde_json::from_str::<Option<Box<RawValue>>>(text).ok()??;
-    serde_json::from_str::<serde_json::Value>(&format!("[[[{text}]]]")).ok().map(|_| json)
+    serde_json::from_str::<serde_json::Value>(&format!("[[[[{text}]]]]")).ok().map(|_| json)
 }
 
 pub(crate) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// The bytes that a message adds to a value.
-pub(crate) fn size(topic: &str, message: &Message) -> usize {
-    serde_json::to_vec(&(topic, message)).expect(IN_MEMORY).len() - 1
-}
-
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
+
+    fn read(topics: &Topics) -> serde_json::Value {
+        serde_json::from_slice::<serde_json::Value>(&encode_now(topics, true)).unwrap()["topics"]
+            .take()
+    }
 
     #[test]
     fn no_payload_spoils_the_value_or_adds_a_topic() {
-        let deep = "[".repeat(126) + &"]".repeat(126);
+        let deep = "[".repeat(124) + &"]".repeat(124);
         for text in ["1e999", r#""\ud800""#, &deep, r#"1},"b":{"json":2"#, "1],[2", "null", ""] {
-            let topics = [("a\"".into(), Message::new(text.as_bytes(), None))].into();
-            let read: serde_json::Value =
-                serde_json::from_slice(&encode_now(&topics, true)).unwrap();
-            assert_eq!(read["topics"], serde_json::json!({"a\"": {"at_ms": null, "text": text}}));
+            let topics = [("a\"".into(), Topic::earlier(None, Payload::new(text.as_bytes())))];
+            let expected = json!({"a\"": {"at_ms": null, "before": {"text": text}}});
+            assert_eq!(read(&topics.into()), expected);
+        }
+    }
+
+    #[test]
+    fn all_that_an_earlier_run_has_left_is_under_before() {
+        let value = br#"{"at_ms":9,"connected":true,"topics":{
+            "live":{"at_ms":1,"json":{"kw":1}},
+            "marked by 0.4.1":{"text":"on","at_ms":2},
+            "retained in 0.4.1":{"at_ms":null,"base64":"/w=="},
+            "retained":{"at_ms":null,"retained":{"json":3}},
+            "both":{"at_ms":4,"before":{"text":"fault"},"retained":{"text":"idle"}}}} "#;
+        let expected = json!({
+            "live": {"at_ms": 1, "before": {"json": {"kw": 1}}},
+            "marked by 0.4.1": {"at_ms": 2, "before": {"text": "on"}},
+            "retained in 0.4.1": {"at_ms": null, "before": {"base64": "/w=="}},
+            "retained": {"at_ms": null, "before": {"json": 3}},
+            "both": {"at_ms": 4, "before": {"text": "fault"}},
+        });
+        assert_eq!(read(&decode(value)), expected);
+    }
+
+    #[test]
+    fn a_payload_takes_the_same_room_live_retained_and_in_an_outage() {
+        let (at_ms, payload) = (Some(now_ms()), Payload::new(b"on"));
+        let forms = [
+            (Topic { at_ms, live: Some(payload.clone()), ..Topic::default() }, true),
+            (Topic { retained: Some(payload.clone()), ..Topic::default() }, true),
+            (Topic::earlier(at_ms, payload), false),
+        ];
+        let expected = empty_bytes() + size("a", &forms[0].0) - 1;
+        for (topic, connected) in forms {
+            assert_eq!(encode_now(&[("a".into(), topic)].into(), connected).len(), expected);
         }
     }
 }

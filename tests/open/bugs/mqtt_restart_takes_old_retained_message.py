@@ -7,7 +7,7 @@ Control: both are retained.
 
 from harness.fleet import on_loopback, start
 from harness.mqtt import Bridge, start_broker
-from harness.steps import CONTROL, Verdict, within
+from harness.steps import CONTROL, Verdict, reach
 
 
 def case() -> Verdict:
@@ -18,6 +18,6 @@ def case() -> Verdict:
     bridge.pass_on("site/mode", "fault", retain=CONTROL)
     bridge.process.kill()
     bridge = Bridge(site)
-    bridge.pass_on("site/probe", "The new bridge has subscribed.", retain=True)
-    has_changed = within(10, lambda: bridge.shown("site/mode") != "fault")
-    return has_changed, f"after fault, scans show {bridge.shown('site/mode')}"
+    reach(lambda: "present" not in bridge.shown("site/mode"), "the new bridge writes")
+    retained = "fault" if CONTROL else "idle"
+    return bridge.judge("site/mode", 10, before="fault", retained=retained)

@@ -6,24 +6,18 @@ Got: the slot keeps `offline`.
 Control: the last message is `online!`.
 """
 
-import time
-
 from harness.fleet import on_loopback, start
 from harness.mqtt import Bridge, publish, start_broker
-from harness.steps import CONTROL, Verdict, within
+from harness.steps import CONTROL, Verdict
 
 
 def case() -> Verdict:
     start_broker()
     bridge = Bridge(start(on_loopback(1))[0])
     bridge.pass_on("site/state", "online", retain=True)
-    time.sleep(11)  # The bridge learns what the broker retains.
     bridge.pass_on("site/state", "offline")
-    time.sleep(11)
     bridge.cut_off()
     newest = "online!" if CONTROL else "online"
     publish("site/state", newest, retain=True)
     bridge.reconnect()
-    within(12, lambda: bridge.shown("site/state") == newest)
-    shown = bridge.shown("site/state")
-    return shown != newest, f"the newest message is {newest}, and scans show {shown}"
+    return bridge.judge("site/state", 12, before="offline", retained=newest)

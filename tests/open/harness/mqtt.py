@@ -3,7 +3,6 @@
 import json
 import signal
 import subprocess
-import time
 from pathlib import Path
 from typing import Any
 
@@ -45,8 +44,22 @@ class Bridge:
     def slot(self) -> Any:
         return json.loads(value(self.site.view(), self.site.number) or "{}")
 
-    def shown(self, topic: str) -> Any:
-        return self.slot().get("topics", {}).get(topic, {}).get("text")
+    def shown(self, topic: str) -> dict[str, str]:
+        """The topic's texts under `present`, `before` and `retained`."""
+        it = self.slot().get("topics", {}).get(topic, {})
+        return {
+            field: part["text"]
+            for field, part in {"present": it, **it}.items()
+            if field in ("present", "before", "retained") and "text" in part
+        }
+
+    def judge(self, topic: str, seconds: float, **expected: str) -> Verdict:
+        """Whether the topic fails to show just that soon, and then for so long."""
+        within(
+            12, lambda: self.shown(topic) == expected or "present" in self.shown(topic)
+        )
+        is_wrong = within(seconds, lambda: self.shown(topic) != expected)
+        return is_wrong, f"expected {expected}, and scans show {self.shown(topic)}"
 
     def await_connected(self, is_connected: bool) -> None:
         reach(
@@ -57,7 +70,9 @@ class Bridge:
     def pass_on(self, topic: str, payload: str, retain: bool = False) -> None:
         """Publishes a message, and waits until scans show it."""
         publish(topic, payload, retain)
-        reach(lambda: self.shown(topic) == payload, f"scans show {payload}")
+        reach(
+            lambda: self.shown(topic).get("present") == payload, f"scans show {payload}"
+        )
 
     def cut_off(self) -> None:
         MIDDLE.filter(
@@ -80,11 +95,10 @@ def crash_broker(*settings: str) -> Verdict:
     broker.send_signal(signal.SIGUSR1)  # Otherwise it saves every 30 minutes.
     reach(Path("mosquitto.db").exists, "the broker saves")
     bridge.pass_on("site/offer", "0 kW", retain=True)
-    time.sleep(12)  # The bridge learns what the broker retains.
     broker.send_signal(signal.SIGTERM if CONTROL else signal.SIGKILL)
     broker.wait()
     bridge.await_connected(False)
     start_broker("persistence true", *settings)
     bridge.await_connected(True)
-    has_changed = within(20, lambda: bridge.shown("site/offer") != "0 kW")
-    return has_changed, f"after 0 kW, scans show {bridge.shown('site/offer')}"
+    retained = "0 kW" if CONTROL else "500 kW"
+    return bridge.judge("site/offer", 20, before="0 kW", retained=retained)

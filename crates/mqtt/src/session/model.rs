@@ -1,13 +1,13 @@
-//! A model of a broker, and of the link, the diary and the slot around a session.
+//! A model of a broker, and of the link and the table around a session.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rumqttc::{SubAck, UnsubAck};
 
 use super::*;
 use crate::filter::matches;
-use crate::memory::Note;
-use crate::value::{decode, encode_now};
+use crate::table::Table;
+use crate::value::{Payload, decode, encode_now};
 
 /// Like Mosquitto, the model drops any packet that finds its queue full.
 pub const QUEUE_PACKETS_MAX: usize = 200;
@@ -15,57 +15,41 @@ pub const QUEUE_PACKETS_MAX: usize = 200;
 #[derive(Default)]
 pub struct World {
     pub session: Session,
+    pub table: Table,
     pub retained: BTreeMap<String, String>,
+    /// What a crash brings back.
+    pub saved: BTreeMap<String, String>,
     pub subscriptions: BTreeSet<String>,
-    /// Each with the time at which its answer can be back.
-    pub to_broker: VecDeque<(u64, Packet)>,
+    pub to_broker: VecDeque<Packet>,
     pub to_bridge: VecDeque<Packet>,
-    pub slot: Topics,
-    /// The topics that an error has named since they last changed.
-    pub doubts: BTreeSet<String>,
     /// How much shorter than usual the broker's queue is.
     pub queue_shortfall: usize,
     pub dropped: usize,
     pub fetched: BTreeMap<String, usize>,
     pub now_ms: u64,
-    pub diary: Vec<Note>,
     pub is_listing: bool,
-    pub started_ms: u64,
-    /// What a crash brings back.
-    pub saved: BTreeMap<String, String>,
-    /// It hangs up on a client that asks for its uptime.
-    pub is_touchy: bool,
     pub refuses_names: bool,
-    /// It has no uptime and no MQTT 5.
-    pub is_plain: bool,
-    /// In each millisecond of a round trip, a large message of another topic passes without queueing.
-    pub busy_trip_ms: u64,
-    /// The messages that the bridge has read. `dup` marks a live one that was retained.
-    pub heard: Vec<Publish>,
+    pub lacks_mqtt5: bool,
+    pub is_connected: bool,
+    pub is_unlisted: bool,
+    pub silences: usize,
+    /// The messages that the bridge has read on this connection, each with its time.
+    pub heard: Vec<(u64, Publish)>,
 }
 
 impl World {
     pub fn connected() -> Self {
-        let mut world = Self { now_ms: 60_000, ..Self::default() };
-        world.restart_bridge();
+        let mut world = Self::default();
+        world.cut();
         world.drain();
         world
     }
 
     pub fn restart_bridge(&mut self) {
-        let saved = decode(&encode_now(&self.slot, true));
-        self.restart_from(&saved);
-        self.open(saved);
-    }
-
-    pub fn restart_from(&mut self, seen: &Topics) {
-        self.session = Session::new(vec!["#".into()], seen, Memory::new(&self.diary));
+        let saved = decode(&encode_now(self.table.topics(), true));
+        self.table = Table::default();
         self.cut();
-    }
-
-    pub fn open(&mut self, saved: Topics) {
-        self.session.handle_opening(&saved);
-        self.collect();
+        self.table.inherit(&saved);
     }
 
     pub fn save_broker(&mut self) {
@@ -73,25 +57,8 @@ impl World {
     }
 
     pub fn crash_broker(&mut self) {
-        (self.retained, self.started_ms) = (self.saved.clone(), self.now_ms);
+        self.retained = self.saved.clone();
         self.cut();
-    }
-
-    pub fn tell_uptime(&mut self, retain: bool) {
-        if !self.is_plain && self.subscriptions.contains(uptime::TOPIC) {
-            let seconds = (self.now_ms - self.started_ms) / 1000;
-            let seconds = seconds - if retain { seconds % 11 } else { 0 };
-            self.queue_message(uptime::TOPIC, &format!("{seconds} seconds"), retain);
-        }
-    }
-
-    pub fn list(&mut self) {
-        if std::mem::take(&mut self.is_listing) {
-            let small = self.retained.iter().filter(|(_, it)| it.len() <= VALUE_BYTES_MAX);
-            self.session
-                .handle_list((!self.is_plain).then(|| small.map(|it| it.0.clone()).collect()));
-            self.collect();
-        }
     }
 
     /// Loses all that is on its way. The next connection subscribes when the broker next reads.
@@ -99,21 +66,22 @@ impl World {
         self.to_broker.clear();
         self.to_bridge.clear();
         self.subscriptions.clear();
-        self.session.begin(self.now_ms);
+        self.heard.clear();
+        self.table.end_connection();
+        (self.session, self.is_connected) = (Session::new(&["#".into()]), false);
         self.collect();
     }
 
-    pub fn queue(&mut self, packet: Packet) {
+    fn queue(&mut self, packet: Packet) {
         match self.to_bridge.len() + self.queue_shortfall {
             QUEUE_PACKETS_MAX => self.dropped += 1,
             _ => self.to_bridge.push_back(packet),
         }
     }
 
-    pub fn queue_message(&mut self, topic: &str, payload: &str, retain: bool) {
+    fn queue_message(&mut self, topic: &str, payload: &str, retain: bool) {
         let message = Publish::new(topic, QoS::AtMostOnce, payload);
-        let dup = self.retained.get(topic).is_some_and(|it| it == payload);
-        self.queue(Packet::Publish(Publish { retain, dup, ..message }));
+        self.queue(Packet::Publish(Publish { retain, ..message }));
     }
 
     pub fn publish(&mut self, topic: &str, payload: &str, retain: bool) {
@@ -131,20 +99,8 @@ impl World {
     }
 
     pub fn broker_reads(&mut self) {
-        while self.to_broker.front().is_some_and(|it| self.now_ms < it.0) {
-            self.publish("cells", &"x".repeat(2000), false);
-            self.now_ms += u64::from(self.to_bridge.is_empty());
-            self.bridge_reads();
-        }
-        match self.to_broker.pop_front().map(|it| it.1) {
-            Some(Packet::Subscribe(wish))
-                if self.is_touchy && wish.filters[0].path == uptime::TOPIC =>
-            {
-                self.cut()
-            }
-            Some(Packet::Subscribe(wish))
-                if self.refuses_names && !wish.filters[0].path.starts_with(['#', '$']) =>
-            {
+        match self.to_broker.pop_front() {
+            Some(Packet::Subscribe(wish)) if self.refuses_names && wish.filters[0].path != "#" => {
                 let codes = vec![SubscribeReasonCode::Failure; wish.filters.len()];
                 self.queue(Packet::SubAck(SubAck::new(wish.pkid, codes)));
             }
@@ -158,8 +114,7 @@ impl World {
                         self.queue_message(&topic, &payload, true);
                         *self.fetched.entry(topic).or_default() += 1;
                     }
-                    self.subscriptions.insert(filter.path.clone());
-                    (filter.path == uptime::TOPIC).then(|| self.tell_uptime(true));
+                    self.subscriptions.insert(filter.path);
                 }
             }
             Some(Packet::Unsubscribe(wish)) => {
@@ -176,7 +131,8 @@ impl World {
         if let Some(packet) = self.to_bridge.pop_front() {
             self.now_ms += 1;
             if let Packet::Publish(message) = &packet {
-                self.heard.extend((message.topic != "cells").then(|| message.clone()));
+                self.heard
+                    .extend((message.topic != "cells").then(|| (self.now_ms, message.clone())));
             }
             self.session.handle(packet, self.now_ms).unwrap();
             self.collect();
@@ -185,44 +141,40 @@ impl World {
 
     pub fn tick(&mut self) {
         self.now_ms += 5000;
-        self.tell_uptime(false);
-        self.session.tick(self.now_ms);
+        self.session.tick();
         self.collect();
     }
 
-    pub fn collect(&mut self) {
-        self.diary.extend(self.session.memory.take_unsaved());
+    pub fn list(&mut self) {
+        if std::mem::take(&mut self.is_listing) {
+            let small = self.retained.iter().filter(|(_, it)| it.len() <= VALUE_BYTES_MAX);
+            let names = small.map(|it| it.0.clone()).collect();
+            self.session.handle_list((!self.lacks_mqtt5).then_some(names));
+            self.collect();
+        }
+    }
+
+    fn collect(&mut self) {
         for output in std::mem::take(&mut self.session.outputs) {
             match output {
-                Output::Send(packet) => {
-                    self.to_broker.push_back((self.now_ms + self.busy_trip_ms, packet))
-                }
-                Output::News(topic, message) => {
-                    // A plain broker's error comes just before the message that it is about.
-                    self.doubts.retain(|it| *it != topic || self.is_plain);
-                    self.slot.insert(topic, message);
-                }
-                Output::Retains(topic, is_retained) => {
-                    self.slot.entry(topic).and_modify(|it| it.is_retained = is_retained);
-                }
-                Output::Doubt(topic) | Output::Repeat(topic) => drop(self.doubts.insert(topic)),
-                Output::Unlisted => drop(self.doubts.insert("#".into())),
+                Output::Send(packet) => self.to_broker.push_back(packet),
+                Output::Message(name, bytes, arrival) => _ = self.table.put(&name, &bytes, arrival),
+                Output::Subscribed => self.is_connected = true,
+                Output::Unlisted => self.is_unlisted = true,
                 Output::List => self.is_listing = true,
-                _ => {}
+                Output::Silent => self.silences += 1,
             }
         }
     }
 
     pub fn drain(&mut self) {
-        for turn in 0..100_000 {
-            let is_done = self.to_broker.is_empty() || self.busy_trip_ms > 0 && turn > 20;
-            if is_done && self.to_bridge.is_empty() && !self.is_listing {
+        for _ in 0..100_000 {
+            if self.to_broker.is_empty() && self.to_bridge.is_empty() && !self.is_listing {
                 return;
             }
             self.list();
             self.broker_reads();
-            let reads = if self.busy_trip_ms > 0 { self.to_bridge.len() } else { 1 };
-            (0..reads).for_each(|_| self.bridge_reads());
+            self.bridge_reads();
         }
         panic!("the two never fall silent");
     }
@@ -235,7 +187,9 @@ impl World {
         self.drain();
     }
 
-    pub fn shown(&self, topic: &str) -> &str {
-        self.slot.get(topic).and_then(|message| message.payload()[1]).unwrap_or_default()
+    /// The topic's present value, `before` and `retained`.
+    pub fn shown(&self, topic: &str) -> [Option<&str>; 3] {
+        let Some(it) = self.table.topics().get(topic) else { return [None; 3] };
+        [&it.live, &it.before, &it.retained].map(|it| it.as_ref().map(Payload::as_str))
     }
 }
