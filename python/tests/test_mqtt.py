@@ -198,7 +198,8 @@ def test_quiet_retained_topics_are_shown_while_connected_and_give_way_to_news(si
     site.connect(BRIDGE)
     start = site.value_once(lambda value: len(value["topics"]) == 4)["at_ms"]
     value = site.value_once(lambda value: value["at_ms"] > start + 12_000)
-    assert value["connected"] and site.said().count("\n") == 1
+    assert value["connected"]
+    assert site.said().count("\n") == 1
     assert list(value["topics"].values()) == [{"at_ms": None, "retained": {"text": "old"}}] * 4
     site.publish("site/0", b"new", "-s", "--retain")
     site.await_topic("site/0", text="new")
@@ -215,7 +216,8 @@ def test_a_burst_leaves_every_topic_present_and_raises_no_error(site: Site) -> N
     site.publish("site/last", b"3")
     start = site.value_once(lambda value: "site/last" in value["topics"])["at_ms"]
     topics = site.value_once(lambda value: value["at_ms"] > start + 6000)["topics"]
-    assert topics == topics | before and "error" not in site.said()
+    assert topics == topics | before
+    assert "error" not in site.said()
 
 
 def test_the_last_message_of_a_connection_is_saved_in_the_outage(site: Site) -> None:

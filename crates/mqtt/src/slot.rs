@@ -92,7 +92,6 @@ impl Slot {
     pub async fn keep(&self, mailbox: &Mailbox, mut packer: Packer, key: u64) -> Result<()> {
         let mut limit = None;
         loop {
-            tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
             limit.take_if(|it: &mut Limit| it.learnt_at.elapsed() > LIMIT_KEPT);
             let has_same_key = persist(async || {
                 let has_inherited = packer.has_inherited(&mailbox.state().table);
@@ -104,6 +103,7 @@ impl Slot {
             if !has_same_key.await? {
                 return Ok(());
             }
+            tokio::time::timeout(self.heartbeat, mailbox.news.notified()).await.ok();
         }
     }
 

@@ -6,7 +6,7 @@ Control: both are retained.
 """
 
 from harness.fleet import on_loopback, start
-from harness.mqtt import Bridge, start_broker
+from harness.mqtt import Bridge, publish, start_broker
 from harness.steps import CONTROL, Verdict, reach
 
 
@@ -18,6 +18,7 @@ def case() -> Verdict:
     bridge.pass_on("site/mode", "fault", retain=CONTROL)
     bridge.process.kill()
     bridge = Bridge(site)
-    reach(lambda: "present" not in bridge.shown("site/mode"), "the new bridge writes")
+    publish("site/probe", "It comes live or as a retained copy.", retain=True)
+    reach(lambda: bridge.shown("site/probe"), "the new bridge has subscribed")
     retained = "fault" if CONTROL else "idle"
     return bridge.judge("site/mode", 10, before="fault", retained=retained)
