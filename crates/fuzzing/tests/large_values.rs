@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::lattice::{Ballot, Certificate, Height, Published, seq_of};
-use stillframe_core::message::guest::{Shown, Tagged, ToGuest};
+use stillframe_core::message::guest::{Padded, Shown, ToGuest};
 use stillframe_core::message::{Subject, Want};
 use stillframe_core::{Guest, Message, NodeId, Time, VALUE_BYTES_MAX};
 use stillframe_liars::{Liar, Plot};
@@ -108,7 +108,7 @@ fn light_sites_entries_for_distant_rounds_have_a_cap_in_bytes() {
             (1_000_000..1_000_012).map(move |round| {
                 let entry =
                     Published::sign(&roster, &keys, *slot, seq_of(round), vec![0; 256].into());
-                Tagged { entry, tags: Vec::new() }
+                Padded::from(entry)
             })
         });
         let message = Message::Light(entries.collect());

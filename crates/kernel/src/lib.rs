@@ -63,7 +63,6 @@ mod salvage;
 mod secrets;
 mod settling;
 mod share;
-mod tagging;
 mod verified;
 mod voucher;
 mod waiting;

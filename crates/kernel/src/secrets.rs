@@ -1,4 +1,4 @@
-//! The keys that a member shares with each other one, for the tags of R13 and G6.
+//! The keys that a member shares with each other one, for the tags of R13.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};

@@ -20,8 +20,6 @@ pub struct Held {
     value: Bytes,
     /// The digest of the roster under which the signature was found good, or `None` if it was not.
     signed_under: OnceLock<Option<Digest>>,
-    /// The digest of a roster, and the voter of it that has found the owner's tag right (G6).
-    pub(crate) tagged_for: OnceLock<(Digest, NodeId)>,
 }
 
 impl Held {
@@ -59,7 +57,7 @@ impl Held {
     }
 
     fn with(signed: SignedEntry, value: Bytes, verdict: OnceLock<Option<Digest>>) -> Arc<Self> {
-        Arc::new(Self { signed, value, signed_under: verdict, tagged_for: OnceLock::new() })
+        Arc::new(Self { signed, value, signed_under: verdict })
     }
 
     pub fn entry(&self) -> &Entry {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Body, Coding, Cut, LIVE_ROUNDS, Round, may_cut};
-use crate::{Code, Filled, Kernel, Sealed, Shard, Subject};
+use crate::lattice::{Body, Coding, Cut, Entry, LIVE_ROUNDS, Round, may_cut};
+use crate::{Code, Filled, Held, Kernel, Sealed, Shard, Subject};
 
 /// Beyond this only renewals and cuts with no coding are vouched for. Those still open new rounds, which
 /// free it.
@@ -66,16 +66,24 @@ impl Kernel {
         self.shards.0.get(coding)
     }
 
+    /// Whether it vouches for this entry only once it has checked the signature (G6, H10).
+    pub fn must_check_signature(&self, held: &Held) -> bool {
+        let Entry { slot, seq, digest } = *held.entry();
+        // A seal or a snapshot keeps no light site's signature, and its quorum has vouched for the entry.
+        let is_sealed = || self.find(slot, seq, Some(digest)).is_some();
+        self.is_wary() || self.roster.is_light(slot) && !is_sealed()
+    }
+
     /// R3. The share comes as an [`Effect`](crate::Effect).
     pub fn vouch(&mut self, cut: &Cut, filled: &Filled) -> Result<(), NoVouch> {
         let has_barred_owner = self.has_barred_owner(cut, filled);
         let owners = self.roster.owners();
         let is_allowed = |slot, seq| owners.contains(slot) && may_cut(seq, cut.round);
         // The vouch stands in for this member's signature on its own entry (R4).
-        let is_own = |held: &std::sync::Arc<crate::Held>| {
+        let is_own = |held: &std::sync::Arc<Held>| {
             self.owner.has_signed(held.entry()) || held.is_signed(&self.roster)
         };
-        let is_unproven = |held: &std::sync::Arc<crate::Held>| {
+        let is_unproven = |held: &std::sync::Arc<Held>| {
             self.must_check_signature(held) && !held.is_signed(&self.roster)
         };
         // A round below the roster's first would allow all the seqs that this roster has.

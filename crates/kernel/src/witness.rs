@@ -161,7 +161,7 @@ impl Witness {
         Nonce(self.mac(self.me, &encode(&("poll", self.polls.0, number, drawn))))
     }
 
-    pub(crate) fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
+    fn mac<const N: usize>(&self, peer: NodeId, message: &[u8]) -> [u8; N] {
         let mac = blake3::keyed_hash(&self.keys.shared_with(&self.roster, peer), message);
         *mac.as_bytes().first_chunk().expect("a hash is longer than a tag or a nonce")
     }

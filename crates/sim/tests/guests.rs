@@ -143,7 +143,7 @@ fn a_floods_polls_share_packets_and_its_entries_share_checks() {
     let signatures = Work::of(|| world.run_for(ms(2000)).unwrap()).signatures as usize;
     let (polls, messages, entries) = counts.take();
     assert!(polls > 10_000 && polls > messages * 10, "{polls} polls in {messages} messages");
-    // A voter checks an entry as a gateway, and often as a row mate or for its wrong tag, and voters write too.
+    // A voter checks an entry as a gateway, and often as a row mate or a subscriber, and voters write too.
     // That makes about 35 for each entry, and 90 if the copies from several gateways share no check.
     let entries = entries.len();
     assert!(entries > 100 && signatures < entries * 40, "{signatures} for {entries} entries");
@@ -191,7 +191,7 @@ fn finished(world: &World, wish: Wish) -> usize {
 
 /// 49 voters, and 400 light sites that each write and scan twice a second.
 #[test]
-fn a_light_operation_costs_the_voters_few_signatures_and_packets() {
+fn a_light_operation_costs_each_voter_one_signature_and_few_packets() {
     let crowd = Crowd { light: 400, per_second: 2.0, adjacent: Some(1), ..Crowd::default() };
     let mut world = fleet(Setup { disk_latency: ms(30), measuring: true, ..Setup::new(49) }, crowd);
     world.start_all();
@@ -218,8 +218,11 @@ fn a_light_operation_costs_the_voters_few_signatures_and_packets() {
     let (entries, [alone, along, cuts, bytes]) =
         (finished(&world, Wish::Update) - before, *counts.borrow());
     assert!(entries > 500, "{entries}");
-    // The site signs, and its gateway and that one's row of seven check.
-    assert!(signatures < entries * 15, "{signatures} signatures for {entries} entries");
+    // The site signs, and each voter checks once.
+    assert!(
+        (entries * 45..entries * 56).contains(&signatures),
+        "{signatures} signatures for {entries} entries"
+    );
     assert!(bytes < cuts * 150 + entries * 2, "{bytes} bytes in {cuts} cuts of {entries} entries");
     assert!(along > 500 && alone < along * 2, "{along} polls shared a packet, and {alone} did not");
 }

@@ -7,8 +7,8 @@ use stillframe_kernel::lattice::{
     slot_of,
 };
 use stillframe_kernel::members::Members;
-use stillframe_kernel::roster::{SLOTS_MAX, SignedChange};
-use stillframe_kernel::{NodeId, Nonce, Snapshot};
+use stillframe_kernel::roster::{FIRST_WIRE_VERSION, SLOTS_MAX, SignedChange};
+use stillframe_kernel::{NodeId, Nonce, Roster, Snapshot};
 
 use crate::Tags;
 
@@ -53,7 +53,7 @@ impl Ask {
     /// C8: whether `snapshot` shows an entry that has **crossed** the ask's own. That is one in the same
     /// slot, which the guest does not hold, and which its own is about to hide.
     pub fn is_crossed_in(&self, snapshot: &Snapshot) -> bool {
-        let Errand::Publish(Tagged { entry, .. }) = &self.errand else { return false };
+        let Errand::Publish(Padded { entry, .. }) = &self.errand else { return false };
         let (shown, Places { common, rare }) = (snapshot.view.seq(entry.slot), &self.held);
         (1..entry.seq).contains(&shown)
             && !common.iter().any(|(seq, slots)| *seq >= shown && slots.contains(entry.slot))
@@ -73,20 +73,35 @@ pub enum Errand {
         /// Keep each voter's tag apart, and go on after the first answer, since some are spoilt.
         singly: bool,
     } = 0,
-    /// Pass the entry on, and show a view that has it, or that it has become too old for. It has every voter's tag.
+    /// Pass the entry on, and show a view that has it, or that it has become too old for.
     /// Before that, show any view in which another has [crossed](Ask::is_crossed_in) it.
-    Publish(Tagged) = 1,
+    Publish(Padded) = 1,
     /// Have this round certified, even with nothing new, and show a view that is no earlier.
     Reach(Round) = 2,
     /// Show a view of at least this height.
     Watch(Height) = 3,
 }
 
-/// A light site's entry, with its owner's tags for some voters, in the order of their ids (G6).
+/// A light site's entry, as wire version 8 lays it out.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Tagged {
+pub struct Padded {
     pub entry: Published,
-    pub tags: Vec<u64>,
+    /// No one reads it. But a gateway of 0.4.1 refuses an entry that lacks one word for each voter.
+    pub padding: Vec<u64>,
+}
+
+impl Padded {
+    /// For a gateway under `roster`, which may run 0.4.1 if the roster has that release's version.
+    pub fn for_gateway(entry: Published, roster: &Roster) -> Self {
+        let is_padded = roster.wire_version() == FIRST_WIRE_VERSION;
+        Self { entry, padding: vec![0; if is_padded { roster.voters().len() } else { 0 }] }
+    }
+}
+
+impl From<Published> for Padded {
+    fn from(entry: Published) -> Self {
+        Self { entry, padding: Vec::new() }
+    }
 }
 
 impl Errand {
@@ -97,7 +112,7 @@ impl Errand {
         let next = snapshot.round() + 1;
         match *self {
             Self::Poll { .. } => false,
-            Self::Publish(Tagged { entry: Published { slot, seq, .. }, .. }) => {
+            Self::Publish(Padded { entry: Published { slot, seq, .. }, .. }) => {
                 snapshot.view.seq(slot) >= seq || (seq < seq_of(next) && !may_cut(seq, next))
             }
             Self::Reach(round) => snapshot.round() >= round,

@@ -32,15 +32,10 @@ pub(crate) struct GuestReport {
     pub report: Report,
 }
 
-/// A light site's entry whose signature has been checked, and its tag for each voter.
-pub(crate) struct GuestEntry {
-    pub held: Arc<Held>,
-    pub tags: Vec<u64>,
-}
-
 /// What a light site needs of the rounds.
 pub(super) enum Work {
-    Entry(GuestEntry),
+    /// Its signature has been checked.
+    Entry(Arc<Held>),
     Round(Round),
 }
 
@@ -52,7 +47,7 @@ pub(crate) struct Desk {
     /// For the node: the same, on the polls of the voters that it sponsors.
     pub(super) sponsored: BTreeMap<Nonce, Vec<GuestReport>>,
     /// For the node: light sites' entries, and the round that they need to end.
-    pub entries: Vec<GuestEntry>,
+    pub entries: Vec<Arc<Held>>,
     pub wanted_round: Round,
     /// From the node: its proofs of equivocation.
     pub marks: Marks,

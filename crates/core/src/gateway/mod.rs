@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use self::desk::{Desk, GuestEntry, GuestPoll, GuestReport};
+pub(crate) use self::desk::{Desk, GuestPoll, GuestReport};
 use self::reply::Stock;
 pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
 pub(crate) use self::sponsor::Sponsor;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Held, Witness};
 
-use super::desk::{GuestEntry, Marks, Work};
+use super::desk::{Marks, Work};
 use crate::lattice::{Certificate, Path, ViewTree, annex_of};
-use crate::message::guest::{Ask, Errand, MARKS_MAX, Shown, Tagged, ToGuest};
+use crate::message::guest::{Ask, Errand, MARKS_MAX, Padded, Shown, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
 /// On a thin link, a guest sees progress after each message of about this size.
@@ -79,13 +79,12 @@ impl Stock {
     /// `None` if no correct light site in `slot` asks for this.
     pub fn check_work(&self, slot: NodeId, errand: Errand) -> Option<Work> {
         self.roster.limits(slot)?;
-        let Errand::Publish(Tagged { entry, tags }) = errand else {
+        let Errand::Publish(Padded { entry, .. }) = errand else {
             return Some(Work::Round(self.snapshot.round() + 1));
         };
         let held = Held::new(entry).filter(|it| it.entry().slot == slot)?;
-        let fits =
-            self.roster.allows(slot, held.value()) && tags.len() == self.roster.voters().len();
-        (fits && held.is_signed(&self.roster)).then_some(Work::Entry(GuestEntry { held, tags }))
+        let is_good = self.roster.allows(slot, held.value()) && held.is_signed(&self.roster);
+        is_good.then_some(Work::Entry(held))
     }
 
     /// The newest roster that the site knows to be in force.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
-use super::GuestEntry;
 use super::reply::{SLOTS_BYTES, Stock};
 use super::task::Task;
 use crate::base::Base;
@@ -135,7 +134,7 @@ impl Sponsor {
     }
 
     /// Returns the entries to spread.
-    pub fn advance(&mut self, base: &mut Base, board: &Board) -> Vec<GuestEntry> {
+    pub fn advance(&mut self, base: &mut Base, board: &Board) -> Vec<Arc<Held>> {
         if self.seats.is_empty() {
             return Vec::new();
         }
@@ -164,7 +163,7 @@ impl Sponsor {
 
 impl Outgoing {
     /// The entry to spread, once its own budget and the `shared` one allow, if it is the peer's and of any use.
-    fn take(&mut self, base: &mut Base, peer: NodeId, shared: &mut Budget) -> Option<GuestEntry> {
+    fn take(&mut self, base: &mut Base, peer: NodeId, shared: &mut Budget) -> Option<Arc<Held>> {
         let is_due = |_: &mut _| {
             is_paid(base, self.budget) && base.cx.is_due(shared.ready_at(Budget::SAVED))
         };
@@ -175,7 +174,7 @@ impl Outgoing {
         let cost = light_cost(&base.cx.roster, peer, held.value().len());
         shared.spend(now, cost);
         self.budget.spend(now, cost.saturating_sub(ASK_COSTS));
-        Some(GuestEntry { held, tags: Vec::new() })
+        Some(held)
     }
 }
 

@@ -8,7 +8,7 @@ use super::{GuestPoll, GuestReport};
 use crate::grid::Grid;
 use crate::lattice::{Height, Round, Seq, seq_of};
 use crate::members::Members;
-use crate::message::guest::{Ask, Errand, Shown, Tagged, ToGuest};
+use crate::message::guest::{Ask, Errand, Padded, Shown, ToGuest};
 use crate::message::{Nonce, Request, Tags};
 use crate::{NodeId, Time, VALUE_BYTES_MAX};
 
@@ -48,10 +48,6 @@ impl Task {
     /// An ask that is made again keeps what the `last` has gathered, and finishes what that is sending.
     pub fn after(last: Option<Self>, ask: Ask, ask_bytes: usize) -> Self {
         if let Some(last) = last.filter(|last| last.ask.number == ask.number) {
-            // An entry comes again without its tags.
-            let is_entry = matches!(last.ask.errand, Errand::Publish(_));
-            let (ask, ask_bytes) =
-                if is_entry { (last.ask, last.ask_bytes) } else { (ask, ask_bytes) };
             return Self { ask, ask_bytes, is_new: true, ..last };
         }
         let (spread_at, reports, claimed, shown, has_shown_roster, outbox, outbox_bytes) =
@@ -132,7 +128,7 @@ impl Task {
     /// Its errand, if that needs the rounds and is due.
     pub fn take_work(&mut self, now: Time, stock: &Stock) -> Option<Errand> {
         let is_work = match &self.ask.errand {
-            Errand::Publish(Tagged { entry, .. }) => !stock.marks.contains_key(&entry.slot),
+            Errand::Publish(Padded { entry, .. }) => !stock.marks.contains_key(&entry.slot),
             errand => matches!(errand, Errand::Reach(_)),
         };
         let is_due = is_work
@@ -189,7 +185,7 @@ impl Task {
                 Members::from_iter(fresh).len() >= roster.quorum()
             }
             // A twin must learn that its key has been convicted.
-            Errand::Publish(Tagged { entry, .. }) if marks.contains_key(&entry.slot) => {
+            Errand::Publish(Padded { entry, .. }) if marks.contains_key(&entry.slot) => {
                 !self.ask.marked.contains(entry.slot) || self.ask.errand.is_met_by(snapshot)
             }
             errand => errand.is_met_by(snapshot),
@@ -223,7 +219,7 @@ impl Task {
     /// C8: shows a light site what its entry is about to hide, since that may be another copy's. A guest
     /// of 0.4.0 hangs up at such a view, so its entry must have been passed on by then.
     fn show_crossing(&mut self, stock: &mut Stock, has_room: bool) -> usize {
-        let Errand::Publish(Tagged { entry, .. }) = &self.ask.errand else { return 0 };
+        let Errand::Publish(Padded { entry, .. }) = &self.ask.errand else { return 0 };
         let seq = stock.snapshot.view.seq(entry.slot);
         if self.spread_at.is_none() || seq <= self.uncrossed_to {
             return 0;

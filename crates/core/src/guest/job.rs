@@ -161,9 +161,9 @@ impl Job {
 
     fn send(&self, links: &mut Links, link: LinkId) {
         let mut ask = Ask { errand: self.errand.clone(), ..self.ask.clone() };
-        // The tags are most of an entry's bytes, and a gateway keeps them.
+        // The padding is most of an entry's bytes, and a gateway needs it only once.
         if let (Errand::Publish(it), true) = (&mut ask.errand, self.uses(link)) {
-            it.tags.clear();
+            it.padding.clear();
         }
         links.send(link, ToGateway::Ask(ask.into()));
     }

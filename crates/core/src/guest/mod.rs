@@ -30,7 +30,7 @@ use crate::crypto::SecretKeys;
 use crate::io::Halt;
 use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq, slot_of};
 use crate::message::Tags;
-use crate::message::guest::{Errand, MARKS_MAX, Tagged, ToGateway, ToGuest};
+use crate::message::guest::{Errand, MARKS_MAX, Padded, ToGateway, ToGuest};
 use crate::stall::Wait;
 use crate::{NodeId, RequestId, Roster, Snapshot, Time};
 
@@ -501,9 +501,8 @@ impl Guest {
             }
             let (errand, chosen) = match entry {
                 Some(entry) => {
-                    let tags = self.kernel.tags_on(entry.entry()).expect("it has just signed it");
-                    let tagged = Tagged { entry: entry.published(), tags };
-                    (Errand::Publish(tagged), self.kernel.chosen_by_updates())
+                    let padded = Padded::for_gateway(entry.published(), self.kernel.roster());
+                    (Errand::Publish(padded), self.kernel.chosen_by_updates())
                 }
                 None => (Errand::Reach(round + 1), Some(self.kernel.own_slot())),
             };

@@ -2,12 +2,11 @@
 //!
 //! They leave with a wave's messages if those come soon, which costs no further packet or wake-up.
 //! A voter that is away has its sponsor spread its entries this way too.
-//! The gateway's row checks each signature. Every other voter checks only its own tag (G6).
+//! Every voter checks each signature (G6), in batches and before any cut names the entry.
 //!
 //! No round waits for them. A cutter takes one only once it has had twice the
 //! time that spreading takes. By then every voter holds it, or the cutter has seen a rival value too.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +16,9 @@ use stillframe_kernel::Held;
 use super::tolls::{ENTRIES_SAVED, Tolls};
 use super::{Pool, Relay, Wave};
 use crate::base::Base;
-use crate::context::{Budget, Context};
-use crate::gateway::GuestEntry;
+use crate::context::Budget;
 use crate::lattice::{Entry, Published, Round, Seq, may_cut, round_of};
-use crate::message::guest::Tagged;
+use crate::message::guest::Padded;
 use crate::{Message, NodeId, Time};
 
 /// An entry that comes from its gateway again is relayed again after this long.
@@ -52,46 +50,27 @@ pub(crate) fn can_raise_view(base: &Base, it: &Published) -> bool {
 /// Entries that leave together.
 #[derive(Default)]
 struct Gathering {
-    entries: Vec<GuestEntry>,
+    entries: Vec<Arc<Held>>,
     /// When they last had the chance.
     left_at: Time,
 }
 
 impl Gathering {
-    fn take(&mut self, now: Time) -> Vec<GuestEntry> {
+    fn take(&mut self, now: Time) -> Vec<Arc<Held>> {
         self.left_at = now;
         std::mem::take(&mut self.entries)
     }
 }
 
-/// A message with `entries`, each of which keeps the tags at these `places`.
-fn message_of(entries: &[GuestEntry], places: impl Iterator<Item = usize> + Clone) -> Message {
-    let tagged = |GuestEntry { held, tags }: &GuestEntry| Tagged {
-        entry: held.published(),
-        tags: places.clone().flat_map(|at| tags.get(at)).copied().collect(),
-    };
-    Message::Light(entries.iter().map(tagged).collect())
-}
-
-/// For each member of this node's row, the voters that the grid lets subscribe to it, each with its place
-/// among all voters.
-type Audiences = BTreeMap<NodeId, Vec<(NodeId, usize)>>;
-
-fn audiences(cx: &Context) -> Audiences {
-    let mut all = Audiences::from_iter(cx.row_mates().chain([cx.me]).map(|id| (id, Vec::new())));
-    for (place, id) in cx.roster.voters().iter().enumerate() {
-        for source in cx.grid.sources(id, cx.row()).filter(|_| cx.grid.row_of(id) != cx.row()) {
-            all.entry(source).or_default().push((id, place));
-        }
-    }
-    all
+fn message_of(entries: &[Arc<Held>]) -> Message {
+    Message::Light(entries.iter().map(|held| held.published().into()).collect())
 }
 
 /// An entry that has yet to be taken in.
 struct Arrival {
     at: Time,
     from: NodeId,
-    entry: GuestEntry,
+    held: Arc<Held>,
 }
 
 #[derive(Default)]
@@ -100,11 +79,10 @@ pub(crate) struct Lights {
     for_row: Gathering,
     for_subscribers: Gathering,
     /// The last that have left for the row. This node has checked them, and gets them back as its own row mate.
-    sent_to_row: Vec<GuestEntry>,
-    audiences: OnceCell<Audiences>,
-    /// What row mates have sent, and what sources have sent without the right tag.
+    sent_to_row: Vec<Arc<Held>>,
+    /// What row mates and sources have sent, until its signatures are checked.
     from_row: Vec<Arrival>,
-    untagged: VecDeque<Arrival>,
+    from_sources: VecDeque<Arrival>,
     relayed: BTreeMap<Entry, Time>,
     tolls: Tolls,
     repeats: Budget,
@@ -130,10 +108,10 @@ impl Lights {
 
     /// This node's gateway has checked these, and has kept to its budget. When rounds are late, every light
     /// site sends its entry again, and to further gateways. So few that have spread are spread again.
-    pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<GuestEntry>) {
+    pub fn publish(&mut self, base: &Base, pool: &Pool, mut entries: Vec<Arc<Held>>) {
         let cost = REPEAT_COSTS * base.cx.roster.voters().len() as u32;
         entries.retain(|it| {
-            let Entry { slot, seq, digest } = *it.held.entry();
+            let Entry { slot, seq, digest } = *it.entry();
             pool.find(slot, seq, Some(digest)).is_none()
                 || self.repeats.try_spend(base.cx.now, cost, RELAY_AGAIN_AFTER)
         });
@@ -146,49 +124,43 @@ impl Lights {
         base: &mut Base,
         pool: &mut Pool,
         from: NodeId,
-        entries: Vec<Tagged>,
+        entries: Vec<Padded>,
     ) {
         let (roster, now, row) = (base.cx.roster.clone(), base.cx.now, base.cx.grid.row_of(from));
         let is_gateway = row == base.cx.row();
         let gateways = if is_gateway { 1 } else { base.cx.grid.row_members(row).len() as u32 };
-        let is_taken = |Tagged { entry, tags }: &Tagged| {
+        let is_taken = |entry: &Published| {
             let Published { slot, seq, .. } = *entry;
             let is_paid = self.tolls.charge(&roster, now, (from, gateways), entry);
             can_raise_view(base, entry)
-                && tags.len() <= if is_gateway { roster.voters().len() } else { 1 }
                 && (is_paid
                     || pool.find(slot, seq, None).is_none()
                         && self.tolls.dues.claim(&roster, now, slot, seq))
         };
-        let arrival = |Tagged { entry, tags }| {
+        let arrival = |entry| {
             let held = Held::new(entry)?;
             // A site may have sent it to every gateway. All copies then share one check of the signature.
             let Entry { slot, seq, digest } = *held.entry();
-            let waiting = self.from_row.iter().filter(|_| is_gateway).map(|it| &it.entry.held);
-            let own = self.for_row.entries.iter().chain(&self.sent_to_row).map(|it| &it.held);
+            let waiting = self.from_row.iter().filter(|_| is_gateway).map(|it| &it.held);
+            let own = self.for_row.entries.iter().chain(&self.sent_to_row);
             let waiting = waiting.chain(own.take_while(|_| is_gateway));
             let mut known = pool.find(slot, seq, Some(digest)).into_iter().chain(waiting);
             let held = known.find(|it| it.signed() == held.signed()).cloned().unwrap_or(held);
-            Some(Arrival { at: now, from, entry: GuestEntry { held, tags } })
+            Some(Arrival { at: now, from, held })
         };
-        let mut arrivals = Vec::from_iter(entries.into_iter().filter(is_taken).flat_map(arrival));
-        for Arrival { entry: GuestEntry { held, tags }, .. } in std::mem::take(&mut arrivals) {
-            if !is_gateway && tags.first().is_some_and(|tag| base.kernel.check_tag(&held, *tag)) {
-                self.admit(base, pool, (now, from), held);
-            } else {
-                arrivals.push(Arrival { at: now, from, entry: GuestEntry { held, tags } });
-            }
-        }
-        let is_full = self.from_row.len() + self.untagged.len() + arrivals.len() > UNCHECKED_MAX;
+        let entries = entries.into_iter().map(|it| it.entry);
+        let mut arrivals = Vec::from_iter(entries.filter(is_taken).flat_map(arrival));
+        let is_full =
+            self.from_row.len() + self.from_sources.len() + arrivals.len() > UNCHECKED_MAX;
         // A rival value must be seen before the first is ripe.
         let is_urgent = |it: &mut Arrival| {
-            let Entry { slot, seq, .. } = *it.entry.held.entry();
+            let Entry { slot, seq, .. } = *it.held.entry();
             is_full || base.cx.grid.is_flat() || pool.find(slot, seq, None).is_some()
         };
         let urgent = arrivals.extract_if(.., is_urgent).collect();
         match is_gateway {
             true => self.from_row.extend(arrivals),
-            false => self.untagged.extend(arrivals),
+            false => self.from_sources.extend(arrivals),
         }
         self.check(base, pool, urgent);
     }
@@ -198,16 +170,15 @@ impl Lights {
         let now = base.cx.now;
         arrivals.retain(|it| !base.peers.is_banned(it.from, now));
         // Another copy may have been checked while this one waited.
-        for Arrival { entry: GuestEntry { held, .. }, .. } in &mut arrivals {
+        for Arrival { held, .. } in &mut arrivals {
             let Entry { slot, seq, digest } = *held.entry();
             let known =
                 pool.find(slot, seq, Some(digest)).filter(|it| it.signed() == held.signed());
             known.into_iter().for_each(|it| *held = it.clone());
         }
-        let all = arrivals.iter().map(|it| (it.entry.held.entry(), &it.entry.held));
+        let all = arrivals.iter().map(|it| (it.held.entry(), &it.held));
         Held::check_all(&base.cx.roster, BTreeMap::from_iter(all).into_values(), &mut base.cx.rng);
-        for Arrival { at, from, entry } in arrivals {
-            let held = entry.held.clone();
+        for Arrival { at, from, held } in arrivals {
             if !held.is_signed(&base.cx.roster) {
                 base.ban(from);
                 continue;
@@ -218,23 +189,12 @@ impl Lights {
                 self.relayed.get(held.entry()).is_none_or(|at| now >= *at + RELAY_AGAIN_AFTER);
             if is_gateway && !base.cx.grid.is_flat() && is_new {
                 self.relayed.insert(*held.entry(), now);
-                self.for_subscribers.entries.push(entry);
+                self.for_subscribers.entries.push(held.clone());
             }
-            self.admit(base, pool, (at, from), held);
-        }
-    }
-
-    /// A sender answers for the signature, even where the tag has spared its check.
-    fn admit(
-        &mut self,
-        base: &mut Base,
-        pool: &mut Pool,
-        (at, from): (Time, NodeId),
-        held: Arc<Held>,
-    ) {
-        let entry = *held.entry();
-        if pool.insert(base, held, Some(from)).is_some() && self.is_within_rate(base, &entry) {
-            self.unripe.push_back((at, entry));
+            let entry = *held.entry();
+            if pool.insert(base, held, Some(from)).is_some() && self.is_within_rate(base, &entry) {
+                self.unripe.push_back((at, entry));
+            }
         }
     }
 
@@ -276,9 +236,9 @@ impl Lights {
             self.send_to_subscribers(base, relay);
         }
         // By then the wave that they came with has spread, and the processor has time.
-        if self.untagged.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
-            let count = self.untagged.len().min(CHECKS_PER_TURN);
-            let arrivals = self.untagged.drain(..count).collect();
+        if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
+            let count = self.from_sources.len().min(CHECKS_PER_TURN);
+            let arrivals = self.from_sources.drain(..count).collect();
             self.check(base, pool, arrivals);
             base.cx.go_on_soon();
         }
@@ -288,18 +248,14 @@ impl Lights {
     fn send_to_row(&mut self, base: &mut Base, relay: &Relay) {
         self.sent_to_row = self.for_row.take(base.cx.now);
         for some in self.sent_to_row.chunks(ENTRIES_PER_MESSAGE_MAX) {
-            let audiences = self.audiences.get_or_init(|| audiences(&base.cx));
-            for mate in relay.listeners(base).into_iter().chain([base.cx.me]) {
-                base.cx.send(mate, message_of(some, audiences[&mate].iter().map(|it| it.1)));
-            }
+            let row = relay.listeners(base).into_iter().chain([base.cx.me]).collect();
+            base.cx.send_all(row, message_of(some));
         }
     }
 
     fn send_to_subscribers(&mut self, base: &mut Base, relay: &mut Relay) {
         for some in self.for_subscribers.take(base.cx.now).chunks(ENTRIES_PER_MESSAGE_MAX) {
-            let audience = &self.audiences.get_or_init(|| audiences(&base.cx))[&base.cx.me];
-            let place_of = |id| audience.binary_search_by_key(&id, |it| it.0).ok();
-            relay.send_along(base, |id| message_of(some, place_of(id).into_iter()));
+            relay.send_along(base, message_of(some));
         }
     }
 

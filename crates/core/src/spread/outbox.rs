@@ -11,15 +11,8 @@ use crate::{Message, NodeId, Time};
 const STEP_MIN: Duration = Duration::from_millis(4);
 const STEPS_MAX: usize = 5;
 
-/// What a list of recipients gets.
-pub(super) enum Mail {
-    Same(Message),
-    /// One for each, in the same order.
-    Each(Vec<Message>),
-}
-
 struct Sending {
-    mail: Mail,
+    message: Message,
     to: Vec<NodeId>,
     per_step: usize,
     step: Duration,
@@ -31,27 +24,23 @@ pub(super) struct Outbox(Vec<Sending>);
 
 impl Outbox {
     /// It takes `window` however many subscribe, so liars that do cannot slow it.
-    pub fn push(&mut self, cx: &mut Context, to: Vec<NodeId>, mail: Mail, window: Duration) {
+    pub fn push(&mut self, cx: &mut Context, to: Vec<NodeId>, message: Message, window: Duration) {
         let steps =
             (window.div_duration_f64(STEP_MIN) as usize).clamp(1, to.len().clamp(1, STEPS_MAX));
         let per_step = to.len().div_ceil(steps);
         let step = window * per_step as u32 / to.len().max(1) as u32;
-        self.0.push(Sending { mail, to, per_step, step, next_at: cx.now });
+        self.0.push(Sending { message, to, per_step, step, next_at: cx.now });
         self.advance(cx);
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        self.0.retain_mut(|Sending { mail, to, per_step, step, next_at }| {
+        self.0.retain_mut(|Sending { message, to, per_step, step, next_at }| {
             let mut due = 0;
             while due < to.len() && cx.is_due(*next_at) {
                 (due, *next_at) = (to.len().min(due + *per_step), *next_at + *step);
             }
-            match mail {
-                Mail::Same(_) if due == 0 => {}
-                Mail::Same(message) => cx.send_all(to.drain(..due).collect(), message.clone()),
-                Mail::Each(all) => {
-                    to.drain(..due).zip(all.drain(..due)).for_each(|(to, it)| cx.send(to, it))
-                }
+            if due > 0 {
+                cx.send_all(to.drain(..due).collect(), message.clone());
             }
             !to.is_empty()
         });

@@ -8,7 +8,7 @@ use stillframe_kernel::Held;
 
 use super::delta::whole;
 use super::intake::{entries_max, may_push};
-use super::outbox::{Mail, Outbox};
+use super::outbox::Outbox;
 use super::wave::window;
 use super::{LARGE_BYTES_MIN, Pool, Wave};
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
@@ -134,14 +134,13 @@ impl Relay {
         self.sent_at == now
     }
 
-    /// Sends each subscriber its own message together with the bundle that has just left, or else at once.
-    pub(super) fn send_along(&mut self, base: &mut Base, make: impl Fn(NodeId) -> Message) {
+    /// Sends the subscribers `message` together with the bundle that has just left, or else at once.
+    pub(super) fn send_along(&mut self, base: &mut Base, message: Message) {
         let (to, window) = match self.has_just_relayed(base.cx.now) {
             true => self.schedule.clone(),
             false => (self.subscribers(base), Duration::ZERO),
         };
-        let mail = Mail::Each(to.iter().copied().map(make).collect());
-        self.outbox.push(&mut base.cx, to, mail, window);
+        self.outbox.push(&mut base.cx, to, message, window);
     }
 
     /// `from` must be a row mate, or this node's source for its row.
@@ -271,12 +270,12 @@ impl Relay {
             bundle.push(pushed);
             if bytes >= BUNDLE_BYTES_MAX {
                 let message = Message::Bundle(std::mem::take(&mut bundle));
-                self.outbox.push(&mut base.cx, to.clone(), Mail::Same(message), window);
+                self.outbox.push(&mut base.cx, to.clone(), message, window);
                 bytes = 0;
             }
         }
         if !bundle.is_empty() {
-            self.outbox.push(&mut base.cx, to, Mail::Same(Message::Bundle(bundle)), window);
+            self.outbox.push(&mut base.cx, to, Message::Bundle(bundle), window);
         }
     }
 }

@@ -25,7 +25,7 @@ fn gateways(roster: &Roster) -> u32 {
 }
 
 /// How much of one gateway's time an entry of `slot` with that many bytes uses up. A short value costs as
-/// much as the site's longest, since its tags and its signature do. A low total does not bind voters.
+/// much as the site's longest, since its signature does. A low total does not bind voters.
 pub(crate) fn light_cost(roster: &Roster, slot: NodeId, value_bytes: usize) -> Duration {
     let value_bytes = value_bytes.max(roster.limits(slot).map_or(0, |it| it.value_bytes.into()));
     let bytes = (value_bytes + LIGHT_ENTRY_BYTES) as u64 * u64::from(gateways(roster));

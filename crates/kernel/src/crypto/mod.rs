@@ -1,5 +1,7 @@
 //! Hashes, keys and signatures: thin wrappers around BLAKE3, Ed25519 (ZIP 215) and BLS12-381.
 
+#[cfg(test)]
+mod batch_tests;
 mod keys;
 mod multi;
 #[cfg(feature = "lies")]

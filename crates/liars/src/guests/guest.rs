@@ -1,14 +1,11 @@
 //! What a hostile light site sends to every voter, whenever a correct one would ask its gateway.
 
-use std::sync::Arc;
-
 use fastrand::Rng;
 use stillframe_core::Roster;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::kernel::GuestKernel;
 use stillframe_core::lattice::Published;
 use stillframe_core::message::Nonce;
-use stillframe_core::message::guest::{Ask, Errand, Runs, Tagged};
+use stillframe_core::message::guest::{Ask, Errand, Padded, Runs};
 
 use crate::Mutator;
 
@@ -27,7 +24,7 @@ pub enum GuestLie {
     Garble,
     /// Entries for many coming rounds, and for one that is far off, to write faster than its rate.
     Hurry,
-    /// Changes the fields of its asks, and then signs and tags them. Seeds do not deal this one.
+    /// Changes the fields of its asks, and then signs them. Seeds do not deal this one.
     Mutate,
 }
 
@@ -45,10 +42,8 @@ impl GuestLie {
     /// What one voter gets in place of `ask`.
     pub fn twist(self, ask: &Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
         let mut ask = Ask { number: rng.u32(..), ..ask.clone() };
-        // Its tags are all wrong, so that every voter has to check the signature.
-        let sign = |slot, seq, value: Vec<u8>| Tagged {
-            entry: Published::sign(roster, keys, slot, seq, value.into()),
-            tags: vec![0; roster.voters().len()],
+        let sign = |slot, seq, value: Vec<u8>| {
+            Padded::for_gateway(Published::sign(roster, keys, slot, seq, value.into()), roster)
         };
         match (self, &mut ask.errand) {
             (Self::Flood, errand @ Errand::Poll { .. }) => {
@@ -85,17 +80,11 @@ impl GuestLie {
 fn mutated(ask: Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
     let mut mutator = Mutator::new(rng.fork());
     let mut ask = mutator.mutate(ask);
-    if let Errand::Publish(Tagged { entry, tags }) = &mut ask.errand
-        && let Some(me) = roster.guest_id(&keys.public().signing)
-        && let Some(copy) = roster.earlier(roster.number())
-    {
+    if let Errand::Publish(Padded { entry, .. }) = &mut ask.errand {
         if rng.u8(..4) == 0 {
             (entry.seq, entry.value) = (entry.seq.wrapping_add(2), mutator.body(&[]));
         }
         *entry = Published::sign(roster, keys, entry.slot, entry.seq, entry.value.clone());
-        let kernel = GuestKernel::new(Arc::new(copy), me, keys.clone(), Nonce::default());
-        let good = kernel.forge_tags(&entry.signed_entry().entry);
-        tags.iter_mut().zip(good).filter(|_| rng.u8(..8) > 0).for_each(|(tag, good)| *tag = good);
     }
     ask
 }

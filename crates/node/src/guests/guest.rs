@@ -282,10 +282,10 @@ impl Driver {
             }
             GuestOutput::Send { link, message } => {
                 if let (ToGateway::Ask(ask), Some(note)) = (&message, &self.last_seq)
-                    && let Errand::Publish(tagged) = &ask.errand
+                    && let Errand::Publish(padded) = &ask.errand
                 {
-                    note.set(tagged.entry.seq);
-                    self.start.iter_mut().for_each(|it| it.note_signed(tagged.entry.seq));
+                    note.set(padded.entry.seq);
+                    self.start.iter_mut().for_each(|it| it.note_signed(padded.entry.seq));
                 }
                 self.make_mischief(&message);
                 if !self.links.get(&link).is_some_and(|it| it.send(message)) {

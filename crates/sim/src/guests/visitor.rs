@@ -228,8 +228,8 @@ impl Guests {
         let (arrives_at, roster) = (world.now + visitor.one_way, visitor.machine.roster().clone());
         visitor.traffic = (visitor.traffic.0 + 1, visitor.traffic.1 + length_of(&message));
         if let ToGateway::Ask(ask) = &message {
-            if let Errand::Publish(tagged) = &ask.errand {
-                world.watch.signed(&roster, &tagged.entry);
+            if let Errand::Publish(padded) = &ask.errand {
+                world.watch.signed(&roster, &padded.entry);
             }
             for (lie, voter) in visitor.lie.into_iter().cycle().zip(roster.voters().iter()) {
                 let twisted = lie.twist(ask, &roster, &self.visitors[at].keys, &mut self.rng);

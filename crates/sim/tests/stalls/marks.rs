@@ -5,7 +5,6 @@ use std::sync::Arc;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::{Equivocation, Published, seq_of};
 use stillframe_core::message::Proof;
-use stillframe_core::message::guest::Tagged;
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::{Message, NodeId};
 use stillframe_liars::guests::GuestLie;
@@ -66,7 +65,7 @@ fn a_liar_that_forgets_a_light_sites_mark_gets_none_of_its_entries_into_a_view()
     let proofs_dropped = world.told.count();
     for _ in 0..20 {
         let entry = sign(seq_of(world.status(liar).unwrap().round + 1), "after the mark");
-        let entries = vec![Tagged { entry, tags: Vec::new() }];
+        let entries = vec![entry.into()];
         world.send(correct[0], &ids(&[liar]), Message::Light(entries));
         world.run_for(ms(1000)).unwrap();
         world.serve(&correct).unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 
 use stillframe_core::lattice::{Published, seq_of};
-use stillframe_core::message::guest::{Tagged, ToGuest};
+use stillframe_core::message::guest::ToGuest;
 use stillframe_core::roster::FIRST_OBSERVER;
 use stillframe_core::{Gateway, GatewayOutput, SeatId};
 
@@ -36,7 +36,7 @@ fn refused_entries_take_nothing_from_other_sites() {
     let entry =
         Published { slot: 0, seq: 1 << 30, signature: [0; 64], value: vec![0; 590_000].into() };
     for seed in OBSERVERS {
-        let errand = Errand::Publish(Tagged { entry: entry.clone(), tags: vec![] });
+        let errand = Errand::Publish(entry.clone().into());
         seat(&voter, &mut gateway, seed, ask(1, errand));
     }
     turn(&voter, &mut gateway);
@@ -214,12 +214,7 @@ fn with_a_large_view() -> (Voter, Gateway) {
         for &(slot, seed) in some {
             let entry =
                 Published::sign(voter.site.roster(), &keys(seed), slot, seq, vec![7; 2048].into());
-            seat(
-                &voter,
-                &mut gateway,
-                seed,
-                later_ask(Errand::Publish(Tagged { entry, tags: vec![0] })),
-            );
+            seat(&voter, &mut gateway, seed, later_ask(Errand::Publish(entry.into())));
             turn(&voter, &mut gateway);
             gateway.handle_closed(seed as SeatId);
         }
