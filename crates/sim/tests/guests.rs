@@ -192,6 +192,9 @@ fn finished(world: &World, wish: Wish) -> usize {
 /// 49 voters, and 400 light sites that each write and scan twice a second.
 #[test]
 fn a_light_operation_costs_each_voter_one_signature_and_few_packets() {
+    // Work is counted for each thread, so every node must take its turns on this one.
+    let _pool =
+        rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().unwrap();
     let crowd = Crowd { light: 400, per_second: 2.0, adjacent: Some(1), ..Crowd::default() };
     let mut world = fleet(Setup { disk_latency: ms(30), measuring: true, ..Setup::new(49) }, crowd);
     world.start_all();
