@@ -236,7 +236,7 @@ impl Lights {
             self.send_to_subscribers(base, relay);
         }
         // By then the wave that they came with has spread, and the processor has time.
-        if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap)) {
+        if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap / 2)) {
             let count = self.from_sources.len().min(CHECKS_PER_TURN);
             let arrivals = self.from_sources.drain(..count).collect();
             self.check(base, pool, arrivals);
