@@ -21,7 +21,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [reservations](reservations.md) | The node keeps claims beside the value, and only the operator ends a doubt | Stands |
 | [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first | Stands |
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
-| [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands |
+| [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
+| [light-signatures](light-signatures.md) | Every voter checks light sites' signatures, in batches, and their tags are gone | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
 | [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Stands |

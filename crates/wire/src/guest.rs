@@ -186,3 +186,24 @@ impl Runs {
         fits.then(|| self.0.iter().flat_map(|(first, last)| *first..=*last).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stillframe_kernel::crypto::SecretKeys;
+    use stillframe_kernel::roster::{Edit, Listing, Member};
+
+    use super::*;
+
+    #[test]
+    fn an_entry_is_padded_only_while_a_gateway_of_the_last_release_may_run() {
+        let keys = SecretKeys::from_seed(&[0; 32]);
+        let member = Member { keys: keys.public(), address: String::new(), region: String::new() };
+        let members = vec![member];
+        let listing = Listing { cluster: [0; 16], number: 0, faults: 0, members, guests: vec![] };
+        let old = Roster::new(listing, Some(keys.public().signing)).unwrap();
+        let new = old.follow(&[old.propose(vec![Edit::Version(9)]).sign(&keys)]).unwrap();
+        let entry = Published { slot: 1, seq: 6, signature: [0; 64], value: Bytes::new() };
+        let words = |roster| Padded::for_gateway(entry.clone(), roster).padding.len();
+        assert_eq!([&old, &new].map(words), [1, 0]);
+    }
+}

@@ -235,7 +235,8 @@ impl Lights {
             self.check(base, pool, arrivals);
             self.send_to_subscribers(base, relay);
         }
-        // By then the wave that they came with has spread, and the processor has time.
+        // By then the wave that they came with has spread, and the processor has time. Any later, and
+        // some would not be held when they are cut.
         if self.from_sources.front().is_some_and(|it| base.cx.is_due(it.at + gap / 2)) {
             let count = self.from_sources.len().min(CHECKS_PER_TURN);
             let arrivals = self.from_sources.drain(..count).collect();
