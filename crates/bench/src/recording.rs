@@ -5,15 +5,16 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stillframe_history::{History, Node, Time};
 
 use crate::guests::Guests;
 use crate::workload::Workload;
 
-const HEADER: &[u8] = b"stillframe recording 2\n";
-/// Such a file has no [`Guests`] after its header.
-const HEADER_1: &[u8] = b"stillframe recording 1\n";
+/// The version follows, as a digit and a newline. [`Guests`] came with 2, and [`Steal`] with 3.
+const HEADER: &[u8] = b"stillframe recording ";
+const VERSION: u8 = b'3';
 
 pub(crate) struct Recording {
     pub timings: Timings,
@@ -40,6 +41,17 @@ pub(crate) struct Timings {
     pub stages: Vec<StageReading>,
     #[serde(skip)]
     pub guests: Guests,
+    /// One for each machine that could tell.
+    #[serde(skip)]
+    pub steal: Vec<Steal>,
+}
+
+/// The share of a virtual machine's processor time that its host gave to others during the measured time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Steal {
+    /// The nodes that it drove.
+    pub nodes: Vec<Node>,
+    pub share: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,8 +117,8 @@ impl Recording {
         }
         let timings = zstd::encode_all(&timings[..], 0)?;
         let mut out = BufWriter::new(out);
-        out.write_all(HEADER)?;
-        postcard::to_io(&self.timings.guests, &mut out)?;
+        out.write_all(&[HEADER, &[VERSION, b'\n']].concat())?;
+        postcard::to_io(&(&self.timings.guests, &self.timings.steal), &mut out)?;
         postcard::to_io(&timings[..], &mut out)?;
         Ok(self.history.write(out)?)
     }
@@ -115,16 +127,16 @@ impl Recording {
         let bytes = std::fs::read(path)?;
         ensure!(!bytes.is_empty(), "it is empty: the run that made it did not finish");
         let damaged = "it is cut short or damaged";
-        let (guests, bytes) = match (bytes.strip_prefix(HEADER), bytes.strip_prefix(HEADER_1)) {
-            (Some(bytes), _) => postcard::take_from_bytes(bytes).context(damaged)?,
-            (_, Some(bytes)) => (Guests::default(), bytes),
-            _ => bail!("it was not saved by this version of `stillframe bench --out`"),
+        let Some([version @ b'1'..=VERSION, b'\n', bytes @ ..]) = bytes.strip_prefix(HEADER) else {
+            bail!("it was not saved by this version of `stillframe bench --out`")
         };
+        let (guests, bytes) = take_if(*version >= b'2', bytes).context(damaged)?;
+        let (steal, bytes) = take_if(*version >= b'3', bytes).context(damaged)?;
         let (timings, history): (&[u8], _) = postcard::take_from_bytes(bytes).context(damaged)?;
         let timings = zstd::decode_all(timings).context(damaged)?;
         let (mut timings, mut rest): (Timings, _) =
             postcard::take_from_bytes(&timings).context(damaged)?;
-        timings.guests = guests;
+        (timings.guests, timings.steal) = (guests, steal);
         while !rest.is_empty() {
             let (reading, after) = postcard::take_from_bytes(rest).context(damaged)?;
             timings.stages.push(reading);
@@ -150,6 +162,15 @@ impl Recording {
         ours.stages.extend(theirs.stages);
         ours.errors.extend(theirs.errors);
         ours.generator_cores.extend(theirs.generator_cores);
+        ours.steal.extend(theirs.steal);
         Ok(())
     }
+}
+
+/// Reads a part that older files lack.
+fn take_if<T: Default + DeserializeOwned>(
+    is_present: bool,
+    bytes: &[u8],
+) -> postcard::Result<(T, &[u8])> {
+    if is_present { postcard::take_from_bytes(bytes) } else { Ok((T::default(), bytes)) }
 }

@@ -110,6 +110,11 @@ fn a_silent_node_is_infinitely_slow_unless_it_is_known_to_be_down() {
     let report = store.bench("--out=@run --timeout-ms=3000");
     assert!(verdict(&report).contains("P5: "));
     assert!(report["scan"]["p99_ms"].is_null() && report["scan"]["worst_node"] == 1);
+    let report = store.run("check @run --group=silent=1").unwrap();
+    assert!(report["scan"]["failed"] == 0 && report["failed_in_warm_up"] == 0);
+    assert!(report["groups"]["silent"]["failed_in_warm_up"].as_u64() > Some(0));
+    assert_eq!(report["pooled"]["scan"]["failed"], report["groups"]["silent"]["scan"]["failed"]);
+    assert_eq!(report["pooled"]["sites"], 4);
     let report = store.run("check @run --down=1").unwrap();
     assert!(report["check"]["passed"] == true && report["scan"]["p99_ms"].is_number());
 }
@@ -131,6 +136,7 @@ fn recordings_of_one_run_merge() {
     });
     let report = store.run("check @0 @1 --clock-error-ms=1").unwrap();
     assert!(report["check"]["passed"] == true && report["machines"] == 2);
+    assert_eq!(report["steal"]["most"].is_number(), cfg!(target_os = "linux"));
     assert_eq!(report["scan"]["count"], counts[0] + counts[1]);
     assert!(!verdict(&report).contains("their updates are not here"));
 

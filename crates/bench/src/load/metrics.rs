@@ -1,4 +1,4 @@
-//! Reads each node's `/metrics` now and then, and this process's own use of the processor.
+//! Reads each node's `/metrics` now and then.
 
 use futures_util::future::join_all;
 use stillframe_client::Client;
@@ -42,15 +42,6 @@ pub(super) async fn read_all(
     };
     let nodes = (0..).zip(clients).map(|(place, (node, client))| read_one(place, *node, client));
     join_all(nodes).await.concat()
-}
-
-/// The cores that this process uses during the measured time.
-pub(super) async fn own_cores(run: &Run) -> f64 {
-    let measured = run.workload.measured(run.start);
-    run.stop.run_until_cancelled(run.clock.sleep_until(measured.start)).await;
-    let (began, used) = (std::time::Instant::now(), cpu_time::ProcessTime::now());
-    run.stop.cancelled().await;
-    used.elapsed().as_secs_f64() / began.elapsed().as_secs_f64().max(1e-6)
 }
 
 /// Series that differ only in their labels are added up.

@@ -3,6 +3,7 @@
 
 mod clock;
 mod metrics;
+mod processor;
 mod progress;
 mod site;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use stillframe_client::wire::Kind;
-use stillframe_client::{Client, Status};
+use stillframe_client::{Client, FloorKeeping, Status};
 use stillframe_history::{History, Node, Time};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +24,7 @@ use url::Url;
 
 use crate::args::{BenchArgs, Drive};
 use crate::guests::Guests;
-use crate::recording::{Reading, Recording, StageReading, Timings};
+use crate::recording::{Reading, Recording, StageReading, Steal, Timings};
 use crate::value::Namer;
 use crate::workload::{Workload, micros};
 use clock::Clock;
@@ -62,9 +63,8 @@ pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let runtime = runtime()?;
     let sites = runtime.block_on(locate(args))?;
-    let clients: Vec<(Node, Client)> = (sites.iter())
-        .map(|(node, url)| Ok((*node, Client::new(url.as_str())?)))
-        .collect::<Result<_>>()?;
+    let clients: Vec<(Node, Client)> =
+        (sites.iter()).map(|(node, url)| Ok((*node, connect(url)?))).collect::<Result<_>>()?;
     let run = Arc::new(runtime.block_on(prepare(args, &clients))?);
 
     let guests = run.guests.light.len() + run.guests.observers.len();
@@ -72,7 +72,7 @@ pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
     let threads = args.threads.map_or(usual, usize::from).min(sites.len());
     let deal = |thread| Vec::from_iter(sites.iter().skip(thread).step_by(threads).cloned());
     let hands = Vec::from_iter((0..threads).map(deal));
-    let (readings, cores) = std::thread::scope(|scope| {
+    let (readings, used) = std::thread::scope(|scope| {
         let workers: Vec<_> =
             hands.iter().map(|sites| scope.spawn(|| drive(&run, sites))).collect();
         let watched = runtime.block_on(watch(&run, &clients));
@@ -85,8 +85,15 @@ pub(crate) fn run(args: &BenchArgs) -> Result<Recording> {
     let run = Arc::into_inner(run).expect("the load threads have ended");
     let mut recording = run.recording.into_inner().expect("no thread panics while it records");
     (recording.timings.readings, recording.timings.stages) = readings.into_iter().unzip();
-    recording.timings.generator_cores = vec![cores];
+    recording.timings.generator_cores = vec![used.own_cores];
+    let nodes = recording.timings.nodes.clone();
+    recording.timings.steal.extend(used.steal.map(|share| Steal { nodes, share }));
     Ok(recording)
+}
+
+/// With floors, the checker would never see a node go back, and a cluster that has been reset would be refused.
+fn connect(url: &Url) -> Result<Client> {
+    Ok(Client::new(url.as_str())?.with_floors(FloorKeeping::Off))
 }
 
 fn runtime() -> Result<Runtime> {
@@ -102,7 +109,7 @@ fn drive(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<()> {
 async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
     let mut sites: Vec<_> = args.drive.iter().flat_map(|drive| drive.0.clone()).collect();
     if sites.is_empty() {
-        let status = (Client::new(args.node.as_str())?.status().await)
+        let status = (connect(&args.node)?.status().await)
             .context("no cluster answers (start one with `stillframe up`, or use --node)")?;
         ensure!(status.kind != Kind::Observer, "--node must be a node with a slot");
         let nodes = 0..slots_in(&status) + status.observers as Node;
@@ -188,6 +195,7 @@ async fn prepare(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<Run> {
         readings: Vec::new(),
         stages: Vec::new(),
         guests: guests.clone(),
+        steal: Vec::new(),
         errors: Vec::new(),
         generator_cores: Vec::new(),
     };
@@ -234,11 +242,11 @@ async fn identify(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<(Statu
 }
 
 /// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings
-/// and the cores that this process used.
+/// and how this machine's processors were used.
 async fn watch(
     run: &Run,
     clients: &[(Node, Client)],
-) -> Result<(Vec<(Reading, StageReading)>, f64)> {
+) -> Result<(Vec<(Reading, StageReading)>, processor::Used)> {
     let mut terminate = signal(SignalKind::terminate())?;
     let interrupt = async {
         tokio::select! {
@@ -249,7 +257,7 @@ async fn watch(
         run.record(|recording| recording.timings.end = recording.timings.end.min(run.clock.now()));
         run.stop.cancel();
     };
-    let (readings, cores, ()) =
-        tokio::join!(metrics::read_all(run, clients), metrics::own_cores(run), interrupt);
-    Ok((readings, cores))
+    let (readings, used, ()) =
+        tokio::join!(metrics::read_all(run, clients), processor::measure(run), interrupt);
+    Ok((readings, used))
 }

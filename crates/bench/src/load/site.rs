@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use stillframe_client::wire::Kind;
-use stillframe_client::{Ack, Client, Error, FloorKeeping, Format, Scanner, View};
+use stillframe_client::{Ack, Client, Error, Format, Scanner, View};
 use stillframe_history::{Cell, History, Node, Outcome, Scan, Seen, Time, Update, Value, ViewId};
 use tokio_util::task::TaskTracker;
 use url::Url;
 
-use super::Run;
+use super::{Run, connect};
 use crate::recording::{Operation, Sample};
 use crate::value::{Maker, Namer};
 use crate::workload::Scans;
@@ -33,9 +33,7 @@ pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<(
     for (node, url) in sites {
         let format = if workload.scans == Scans::Json { Format::Json } else { Format::Cbor };
         let timeout = Duration::from_millis(workload.timeout_ms.into());
-        let client = Client::new(url.as_str())?.with_timeout(timeout).with_format(format);
-        // With floors, the checker would never see a node go back.
-        let client = client.with_floors(FloorKeeping::Off);
+        let client = connect(url)?.with_timeout(timeout).with_format(format);
         let client = client.with_values_ahead(workload.scans == Scans::Ahead);
         let choice = run.guests.choice(*node, run.light_slots.clone());
         let client = choice.into_iter().fold(client, Client::with_slots);

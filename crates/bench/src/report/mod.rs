@@ -2,6 +2,7 @@
 
 mod age;
 mod stages;
+mod steal;
 mod text;
 mod timeline;
 mod usage;
@@ -21,6 +22,7 @@ use crate::guests::GuestLoad;
 use crate::recording::{Operation, Recording, Sample, Timings};
 use crate::workload::Workload;
 use stages::Stages;
+use steal::Stolen;
 use timeline::{Stall, Timeline};
 use usage::Usage;
 use waits::Pooled;
@@ -41,6 +43,11 @@ pub(crate) struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     pub groups: BTreeMap<String, Figures>,
+    /// The nodes that are in no group, without those of the tenth of the machines that had most steal.
+    pub least_stolen: Option<Figures>,
+    pub steal: Option<Stolen>,
+    /// All live nodes together, if there are groups.
+    pub pooled: Option<Figures>,
     /// Of all live nodes.
     pub timeline: Timeline,
     pub scan_stalls: Vec<Stall>,
@@ -58,6 +65,8 @@ pub(crate) struct Report {
 #[derive(Debug, Serialize)]
 pub(crate) struct Figures {
     pub sites: usize,
+    /// Of the operations that were due in the warm-up, which count in no other figure.
+    pub failed_in_warm_up: usize,
     pub scan: Option<Pooled>,
     pub acknowledgment: Option<Pooled>,
     pub update_then_scan: Option<Pooled>,
@@ -101,6 +110,9 @@ impl Report {
         }
         groups.retain(|_, nodes| !nodes.is_empty());
         let rest = live().filter(|node| groups.values().all(|group| !group.contains(node)));
+        let rest = BTreeSet::from_iter(rest);
+        let steal = Stolen::of(&timings.steal);
+        let most_stolen = steal.as_ref().map(|it| &it.nodes).filter(|nodes| !nodes.is_empty());
 
         let samples = |scans: bool| {
             let all = measured.samples.iter().copied();
@@ -116,7 +128,10 @@ impl Report {
             guest_load: timings.guests.load.clone(),
             zero_unix_s: (timings.start + zero) as f64 / 1e6,
             measured_s: measured.seconds(),
-            figures: measured.figures(&rest.collect()),
+            figures: measured.figures(&rest),
+            least_stolen: most_stolen.map(|nodes| measured.figures(&(&rest - nodes))),
+            steal,
+            pooled: (!groups.is_empty()).then(|| measured.figures(&live().collect())),
             groups: groups.iter().map(|(name, n)| (name.clone(), measured.figures(n))).collect(),
             timeline: Timeline::of(&measured.samples, zero),
             scan_stalls: stalls(true),
@@ -173,8 +188,13 @@ impl<'a> Measured<'a> {
             .filter(|reading| nodes.contains(&reading.node) && self.window.contains(&reading.due));
         let stages = (self.timings.stages.iter())
             .filter(|reading| nodes.contains(&reading.node) && self.window.contains(&reading.due));
+        let warm_up = 0..self.timings.workload.measured(0).start;
+        let failed = self.timings.samples.iter().filter(|sample| sample.wait.is_none());
         Figures {
             sites: nodes.len(),
+            failed_in_warm_up: failed
+                .filter(|sample| warm_up.contains(&sample.due) && nodes.contains(&sample.node))
+                .count(),
             scan: waits(Operation::Scan),
             acknowledgment: waits(Operation::Update),
             update_then_scan: waits(Operation::UpdateThenScan),

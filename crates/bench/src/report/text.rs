@@ -3,6 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use super::stages::{Stage, Stages};
+use super::steal::Stolen;
 use super::usage::{Spread, Usage};
 use super::waits::{Pooled, Waits};
 use super::{Figures, Report};
@@ -22,6 +23,12 @@ impl Display for Report {
             self.zero_unix_s,
             self.figures
         )?;
+        self.write_summary(f)?;
+        if let Some(Stolen { median, most, .. }) = self.steal.as_ref().filter(|it| it.most >= 0.01)
+        {
+            let (median, most) = (median * 100.0, most * 100.0);
+            writeln!(f, "steal: {median:.0}% at the median machine, and {most:.0}% at the worst")?;
+        }
         if let Some(lag) = &self.generator_lag {
             let (cores, p99) = (self.generator_cores, lag.p99_ms);
             writeln!(f, "load generator: {cores:.2} cores, p99 {p99} ms late")?;
@@ -37,6 +44,35 @@ impl Display for Report {
             writeln!(f, "error at {error}")?;
         }
         f.write_str(&self.check.verdict)
+    }
+}
+
+impl Report {
+    /// One line for each set of sites, if there are several.
+    fn write_summary(&self, f: &mut Formatter<'_>) -> Result {
+        let mut rows = vec![("ungrouped", &self.figures)];
+        rows.extend(self.least_stolen.iter().map(|it| ("least-stolen", it)));
+        rows.extend(self.groups.iter().map(|(name, it)| (name.as_str(), it)));
+        rows.extend(self.pooled.iter().map(|it| ("pooled", it)));
+        if rows.len() == 1 {
+            return Ok(());
+        }
+        let header = "sites          scan  acknowledgment   oldest slot  failed  in warm-up";
+        writeln!(f, "p50 / p99, ms {header}")?;
+        for (name, figures) in rows {
+            let Figures { sites, scan, acknowledgment, failed_in_warm_up, .. } = figures;
+            let [scans, updates, age] =
+                [scan, acknowledgment, &figures.oldest_slot_age].map(|it| {
+                    let pair =
+                        |it: &Pooled| format!("{:.0} / {:.0}", it.all.p50_ms.0, it.all.p99_ms.0);
+                    it.as_ref().map_or("-".into(), pair)
+                });
+            let calls = [scan, acknowledgment, &figures.update_then_scan].into_iter().flatten();
+            let failed: usize = calls.map(|it| it.all.failed).sum();
+            write!(f, "{name:<14}{sites:>5}{scans:>14}{updates:>16}{age:>14}")?;
+            writeln!(f, "{failed:>8}{failed_in_warm_up:>12}")?;
+        }
+        writeln!(f)
     }
 }
 
