@@ -60,6 +60,13 @@ impl Held {
         Arc::new(Self { signed, value, signed_under: verdict })
     }
 
+    /// What another node of a simulator would make of the same bytes, with the work that it would do.
+    #[cfg(feature = "stand-in")]
+    pub fn afresh(&self) -> Arc<Self> {
+        crate::crypto::Work::count(|work| work.hashed_bytes += self.value.len() as u64);
+        Self::unchecked(self.signed, self.value.clone())
+    }
+
     pub fn entry(&self) -> &Entry {
         &self.signed.entry
     }

@@ -12,6 +12,10 @@ use stillframe_sim::chaos::{Ending, Plan};
 use stillframe_sim::measure;
 use stillframe_sim::trace::Trace;
 
+/// The system's allocator took a fifth of a large run's time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A deterministic simulator of Stillframe clusters
 #[derive(Parser)]
 struct Arguments {

@@ -11,6 +11,7 @@ use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 
 use crate::clients::Operation;
 use crate::load::request_of;
+use crate::network::packets;
 use crate::process::Parcel;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +20,8 @@ pub(crate) struct Traffic {
     pub messages_in: u64,
     pub bytes_out: u64,
     pub bytes_in: u64,
+    /// Of 1,500 bytes at most, without TCP's acknowledgments.
+    pub packets_in: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -32,8 +35,8 @@ pub(crate) struct Meter {
     /// For each scan, how long ago the oldest value that it shows was handed in.
     pub ages: Vec<Duration>,
     /// The stages of each round and scan at those slots' members.
-    pub rounds: Vec<RoundStages>,
-    pub scans: Vec<ScanStages>,
+    pub rounds: Vec<(NodeId, RoundStages)>,
+    pub scans: Vec<(NodeId, ScanStages)>,
     /// The request that wrote that value, by view and by the number of live slots.
     oldest: BTreeMap<(Digest, usize), Option<RequestId>>,
 }
@@ -68,6 +71,7 @@ impl Meter {
     pub(crate) fn received(&mut self, id: NodeId, parcel: &Parcel) {
         let traffic = self.traffic(id, &parcel.kind);
         traffic.messages_in += 1;
+        traffic.packets_in += packets(parcel.lane, parcel.bytes) as u64;
         traffic.bytes_in += parcel.bytes as u64;
     }
 

@@ -21,6 +21,10 @@ pub(crate) fn is_datagram(lane: Lane, bytes: usize) -> bool {
     lane != Lane::Bulk && bytes <= PART_BYTES * PARTS_MAX
 }
 
+pub(crate) fn packets(lane: Lane, bytes: usize) -> usize {
+    bytes.div_ceil(if is_datagram(lane, bytes) { PART_BYTES } else { PACKET_BYTES })
+}
+
 /// The network when nothing is wrong with it.
 #[derive(Clone, Debug)]
 pub struct Geography {
@@ -165,7 +169,7 @@ impl Network {
         let packet_loss =
             noise.packet_loss + own_loss(from) + own_loss(to) + self.uplink[usize::from(from)].1;
         if packet_loss > 0.0 && is_datagram(lane, bytes) {
-            if self.rng.f64() > (1.0 - packet_loss).powi(bytes.div_ceil(PART_BYTES) as i32) {
+            if self.rng.f64() > (1.0 - packet_loss).powi(packets(lane, bytes) as i32) {
                 return [None, None];
             }
         } else if packet_loss > 0.0 {

@@ -169,7 +169,9 @@ impl Process {
                 Input::Message(parcel) => {
                     let (from, message) = (parcel.from, parcel.message.clone());
                     match machine.plan_unpacking(now, from, &message) {
-                        Some(work) => machine.handle_unpacked(now, from, message, work.run()),
+                        Some(work) => {
+                            machine.handle_unpacked(now, from, message, work.run_shared())
+                        }
                         None => machine.handle_message(now, from, message),
                     }
                 }

@@ -400,11 +400,11 @@ impl World {
                 self.answer(pid, request, Some((seq, superseded)), &snapshot);
             }
             Output::Scanned { request, snapshot, stages } => {
-                self.meter.scans.extend(self.meter.live.contains(id).then_some(stages));
+                self.meter.scans.extend(self.meter.live.contains(id).then_some((id, stages)));
                 self.answer(pid, request, None, &snapshot)
             }
             Output::Timed(stages) => {
-                self.meter.rounds.extend(self.meter.live.contains(id).then_some(stages))
+                self.meter.rounds.extend(self.meter.live.contains(id).then_some((id, stages)))
             }
             Output::Advanced { snapshot, has_caught_up } => {
                 let seqs = fmt::from_fn(|f| {

@@ -25,7 +25,7 @@ impl Work {
         DONE.take()
     }
 
-    pub(super) fn count(add: impl FnOnce(&mut Self)) {
+    pub(crate) fn count(add: impl FnOnce(&mut Self)) {
         let mut done = DONE.get();
         add(&mut done);
         DONE.set(done);

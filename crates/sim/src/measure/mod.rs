@@ -36,6 +36,8 @@ const CONTROL_STALLS_AFTER: Duration = Duration::from_millis(400);
 type Link = (Duration, f64, f64);
 const CELLULAR: Link = (ms(40), 0.005, 20.0);
 const THIN: Link = (ms(75), 0.01, 3.0);
+/// What each adds with `--slow-uplinks`.
+const UPLINK_DELAYS: [Duration; 2] = [ms(60), ms(150)];
 
 /// Members whose waits are given apart, and the name for them.
 type Group = (&'static str, Vec<Pid>);
@@ -78,9 +80,12 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         let (count, liars) = (world.told.count(), cast.len());
         report += &format!("{count} lies were told by {liars} liars: {kinds:?}\n");
     }
+    let mut ungrouped = live.clone();
     for (name, pids) in groups.iter().filter(|(_, pids)| !pids.is_empty()) {
         let apart = Vec::from_iter(operations.extract_if(.., |op| pids.contains(&op.pid)));
-        let _ = writeln!(report, "{name} members\n{}\n", latencies(&apart, &[], options.n));
+        let (waits, stages) = (latencies(&apart, &[], options.n), stages(&meter, pids));
+        let _ = writeln!(report, "{name} members\n{waits}\n\n{stages}\n");
+        ungrouped.retain(|pid| !pids.contains(pid));
     }
     if let Some(guests) = &world.guests {
         let _ = writeln!(report, "light sites\n{}\n", light_latencies(guests, span.clone()));
@@ -99,7 +104,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
         end.round.saturating_sub(start.round) as f64 / seconds,
         messages as f64 / (last - first) as f64,
         latencies(&operations, &meter.ages, options.n),
-        stages(&meter),
+        stages(&meter, &ungrouped),
         costs(&meter, &live, seconds),
     );
     if options.real_work {
@@ -183,11 +188,16 @@ impl Options {
         let nodes = world.nodes_a_machine();
         let mut machines = order.iter().filter(|pid| *pid % nodes == 0);
         let kinds = [("cellular", self.cellular, CELLULAR), ("thin", self.thin, THIN)];
-        let mut groups = kinds.map(|(name, portion, (lag, loss, mbit))| {
+        let mut groups = [0, 1].map(|kind| {
+            let (name, portion, (lag, loss, mbit)) = kinds[kind];
             let picked = machines.by_ref().take(portion.of(self.n).div_ceil(nodes));
             let pids = Vec::from_iter(picked.flat_map(|first| *first..self.n.min(first + nodes)));
             for &pid in &pids {
-                (world.network.lag[pid], world.network.packet_loss[pid]) = (lag, loss);
+                if self.slow_uplinks {
+                    world.network.uplink[pid] = (UPLINK_DELAYS[kind], loss);
+                } else {
+                    (world.network.lag[pid], world.network.packet_loss[pid]) = (lag, loss);
+                }
                 self.set_link(world, pid, Some(mbit));
             }
             (name, pids)
@@ -325,7 +335,11 @@ impl Options {
 
     fn strike(&self, world: &mut World, witness: usize) -> Vec<usize> {
         let lead = world.status(witness).map(|status| usize::from(status.lead));
-        let victims = if self.kill.is_empty() { Vec::from_iter(lead) } else { self.kill.clone() };
+        let victims = match self.kill_region {
+            Some(region) => self.members_of(region).collect(),
+            None if self.kill.is_empty() => Vec::from_iter(lead),
+            None => self.kill.clone(),
+        };
         for &pid in &victims {
             world.meter.live.remove(world.processes[pid].id);
             if self.hang { world.set_paused(pid, true) } else { world.crash(pid) }

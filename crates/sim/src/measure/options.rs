@@ -33,6 +33,8 @@ const MIXED_FLEET: &[(&str, &str)] = &[
     ("link_mbit", "100"),
     ("cellular", "20%"),
     ("thin", "5%"),
+    ("slow_uplinks", "true"),
+    ("drain", "2s"),
 ];
 
 fn with_presets(option: clap::Arg) -> clap::Arg {
@@ -112,6 +114,9 @@ pub struct Options {
     /// The same, for links that add 150 ms, lose 1% and carry 3 Mbit/s
     #[arg(long, default_value = "0")]
     pub(super) thin: Portion,
+    /// Those links delay and lose only what they send, as the real fleet's do: by 60 ms if cellular, and 150 if thin
+    #[arg(long)]
+    pub(super) slow_uplinks: bool,
     /// Regions whose members add 60 ms and 1% loss to all that they send. Their waits are given apart
     #[arg(long, value_delimiter = ',', conflicts_with = "cellular")]
     pub(super) slow_region: Vec<usize>,
@@ -223,6 +228,9 @@ pub struct Options {
     /// Which members to kill [default: the round's first cutter]
     #[arg(long, value_delimiter = ',', requires = "kill_at")]
     pub(super) kill: Vec<usize>,
+    /// Or every member of this region
+    #[arg(long, requires = "kill_at", conflicts_with = "kill")]
+    pub(super) kill_region: Option<usize>,
     /// They hang with their connections open instead of dying
     #[arg(long, requires = "kill_at")]
     pub(super) hang: bool,

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use comfy_table::{CellAlignment, Table, presets};
-use stillframe_core::Time;
 use stillframe_core::stages::Stage;
+use stillframe_core::{NodeId, Time};
 
 use crate::clients::Operation;
 use crate::effort::Effort;
 use crate::guests::{Guests, Wish};
 use crate::host::{Role, Usage};
 use crate::meter::{Meter, Traffic};
+use crate::process::Pid;
 
 pub(super) fn table(header: &[&str]) -> Table {
     let mut table = Table::new();
@@ -62,7 +63,9 @@ pub(super) fn latencies(operations: &[&Operation], ages: &[Duration], members: u
         }
         add(name, by_node);
     }
-    add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    if !ages.is_empty() {
+        add("oldest slot's age", vec![ages.iter().map(Duration::as_secs_f64).collect()]);
+    }
     table
 }
 
@@ -80,7 +83,11 @@ pub(super) fn light_latencies(guests: &Guests, span: std::ops::Range<Time>) -> T
 }
 
 /// The stages that a node's metrics have, under the same names.
-pub(super) fn stages(Meter { rounds, scans, .. }: &Meter) -> String {
+pub(super) fn stages(meter: &Meter, pids: &[Pid]) -> String {
+    fn own<'a, T>(all: &'a [(NodeId, T)], pids: &[Pid]) -> Vec<&'a T> {
+        all.iter().filter(|(id, _)| pids.contains(&(*id).into())).map(|(_, it)| it).collect()
+    }
+    let (rounds, scans) = (own(&meter.rounds, pids), own(&meter.scans, pids));
     let mut table = table(&["stage in a node, ms", "count", "mean", "p50", "p99"]);
     let mut add = |name: &str, times: &mut dyn Iterator<Item = Duration>| {
         let mut all = Vec::from_iter(times.map(|time| time.as_secs_f64() * 1e3));
@@ -147,7 +154,14 @@ pub(super) fn processors(usage: &[(Usage, Usage)], seconds: f64) -> Table {
 }
 
 pub(super) fn costs(meter: &Meter, live: &[usize], seconds: f64) -> Table {
-    let header = ["a second: median / busiest", "messages out", "messages in", "KB out", "KB in"];
+    let header = [
+        "a second: median / busiest",
+        "messages out",
+        "messages in",
+        "KB out",
+        "KB in",
+        "packets in",
+    ];
     let mut table = table(&header);
     let cell = |unit: f64, count: &dyn Fn(usize) -> u64| {
         let mut rates: Vec<_> =
@@ -164,6 +178,7 @@ pub(super) fn costs(meter: &Meter, live: &[usize], seconds: f64) -> Table {
             column(1.0, |node| node.messages_in),
             column(1e3, |node| node.bytes_out),
             column(1e3, |node| node.bytes_in),
+            column(1.0, |node| node.packets_in),
         ]
     };
     table.add_rows(meter.traffic.iter().map(|(kind, nodes)| row(kind, &[nodes])));
