@@ -107,6 +107,7 @@ impl View {
     }
 
     /// The sum of the seqs. Of two comparable views, the one that covers the other weighs more.
+    /// Only a false view can reach the highest weight (H14).
     pub fn weight(&self) -> u64 {
         self.cells().map(|(_, version)| version.seq).fold(0, u64::saturating_add)
     }

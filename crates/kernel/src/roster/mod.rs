@@ -14,6 +14,7 @@ mod settings;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
 mod versions;
+mod weight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
-pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub use self::change::{Change, Edit, OperatorKey, SignedChange};
 pub use self::founding::Founding;
 pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
 pub use self::guests::{LIGHT_BYTES_PER_SECOND, LIGHT_ENTRY_BYTES, LIGHT_VALUE_BYTES_MAX};
@@ -32,6 +33,7 @@ pub use self::past::SigningKey;
 use self::pools::PoolError;
 pub use self::roles::{Owners, Peers, Role, Voters};
 pub use self::versions::{Challenge, FIRST_WIRE_VERSION, Versions};
+pub use self::weight::number_max;
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{Round, View};
 use crate::members::Members;
@@ -95,8 +97,13 @@ pub enum RosterError {
     NotSigned(u32),
     #[error("roster {offered} was not made from this roster {current}")]
     DoesNotFollow { offered: u32, current: u32 },
-    #[error("a cluster's roster can change only {NUMBER_MAX} times")]
-    TooManyChanges,
+    #[error("a roster of {slots} slots can change only {most} times: make a new cluster")]
+    TooManyChanges { slots: usize, most: u32 },
+    #[error(
+        "a roster of {slots} slots can change only {most} times, and this change would leave fewer \
+         than {kept} of those: add fewer sites"
+    )]
+    TooLateToGrow { slots: usize, most: u32, kept: u32 },
     #[error("slot {0} has no member: it is retired, or was never given out")]
     NoMember(NodeId),
     #[error("{0} is no light site or observer: it votes, is retired, or was never given out")]
