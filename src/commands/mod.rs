@@ -1,5 +1,6 @@
 //! The operator's commands.
 
+pub mod archive;
 pub mod first_start;
 pub mod init;
 pub mod join;

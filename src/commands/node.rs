@@ -53,6 +53,12 @@ pub fn run(args: &Args) -> ExitCode {
     code.into()
 }
 
+pub fn die_with(parent: u32) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
+    Ok(())
+}
+
 fn serve(args: &Args) -> Result<()> {
     // Clap would ignore the variable as soon as the flag is given.
     let inherited = std::env::var_os("STILLFRAME_SET").unwrap_or_default();
@@ -63,10 +69,7 @@ fn serve(args: &Args) -> Result<()> {
         folder.check_version()?;
         return stillframe_node::check_api(&folder.read_settings(&set)?.api);
     }
-    if let Some(parent) = args.parent {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-        ensure!(std::os::unix::process::parent_id() == parent, "the parent process has ended");
-    }
+    args.parent.map_or(Ok(()), die_with)?;
     let folder = Folder(args.dir.clone());
     super::owner::check_for_node(&folder)?;
     // A site may wait for weeks, so whoever starts it must hear of a mistake now.

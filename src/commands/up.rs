@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{note, say};
 use stillframe_client::Client;
 use stillframe_config::{Folder, ROSTER_FILE, keys, read_roster};
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 
 use super::{CLUSTER_DIR_DEFAULT, init};
@@ -28,6 +28,9 @@ pub struct Args {
     /// Simulate a fleet of batteries, and show live scans
     #[arg(long)]
     demo: bool,
+    /// Keep a history in the folder `archive`, and serve it on the port below node 0's
+    #[arg(long)]
+    archive: bool,
     #[command(flatten, next_help_heading = "Ports of a new cluster")]
     ports: init::Ports,
     #[command(flatten, next_help_heading = "Pools of a new cluster")]
@@ -43,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (stop, stopped) = tokio::sync::watch::channel(());
     let mut nodes = Nodes::new();
     for slot in slots {
-        let mut child = node_command(&Folder::of(&args.dir, slot).0)?
+        let mut child = child_command("node", &Folder::of(&args.dir, slot).0)?
             .spawn()
             .with_context(|| format!("cannot start node {slot}"))?;
         let mut stopped = stopped.clone();
@@ -56,11 +59,15 @@ pub async fn run(args: Args) -> Result<()> {
             (slot, child.wait().await)
         });
     }
+    let mut archive = args.archive.then(|| Archive::start(&args.dir, &urls)).transpose()?;
     let outcome = tokio::select! {
         biased;
         () = interruption => Ok(()),
-        outcome = supervise(&args, urls, &mut nodes) => outcome,
+        outcome = supervise(&args, urls, &mut nodes, archive.as_mut()) => outcome,
     };
+    if let Some(Archive { mut process, .. }) = archive {
+        process.kill().await.ok();
+    }
     drop(stop);
     nodes.join_all().await;
     outcome
@@ -103,9 +110,29 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     Ok((slots, urls))
 }
 
-fn node_command(dir: &Path) -> Result<Command> {
+struct Archive {
+    process: Child,
+    url: String,
+}
+
+impl Archive {
+    /// It records the last of the nodes, which is an observer if there is one.
+    fn start(dir: &Path, urls: &[String]) -> Result<Self> {
+        let mut listen = Folder::of(dir, 0).read_settings(&[])?.api.listen;
+        listen.set_port(listen.port().saturating_sub(1));
+        let mut command = child_command("archive", &dir.join("archive"))?;
+        command
+            .arg(format!("--listen={listen}"))
+            .args(urls.last().map(|it| format!("--node={it}")));
+        command.env_remove("STILLFRAME_TOKEN_FILE").env_remove("STILLFRAME_CA_FILE");
+        let process = command.spawn().context("cannot start the archive")?;
+        Ok(Self { process, url: format!("http://{listen}") })
+    }
+}
+
+fn child_command(subcommand: &str, dir: &Path) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg("node").arg("--dir").arg(dir).arg(format!("--parent={}", std::process::id()));
+    command.arg(subcommand).arg("--dir").arg(dir).arg(format!("--parent={}", std::process::id()));
     if std::env::var_os("STILLFRAME_LOG_LEVEL").is_none() {
         command.arg("--log-level=warn");
     }
@@ -113,7 +140,12 @@ fn node_command(dir: &Path) -> Result<Command> {
     Ok(command)
 }
 
-async fn supervise(args: &Args, urls: Vec<String>, nodes: &mut Nodes) -> Result<()> {
+async fn supervise(
+    args: &Args,
+    urls: Vec<String>,
+    nodes: &mut Nodes,
+    archive: Option<&mut Archive>,
+) -> Result<()> {
     tokio::select! {
         biased;
         Some(ended) = nodes.join_next() => {
@@ -123,6 +155,12 @@ async fn supervise(args: &Args, urls: Vec<String>, nodes: &mut Nodes) -> Result<
         ready = all_ready(&urls) => ready?,
     }
     say!("The cluster is up. Node 0 serves clients, and its status page, at {}/", urls[0]);
+    if let Some(Archive { process, url }) = archive {
+        if let Some(status) = process.try_wait()? {
+            bail!("the archive did not start ({status}): its own message is above");
+        }
+        say!("Its archive serves the history at {url}/");
+    }
     say!("Press Ctrl-C to stop it.");
     tokio::select! {
         outcome = stillframe_bench::demo(urls), if args.demo => outcome,

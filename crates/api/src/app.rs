@@ -27,6 +27,7 @@ use crate::probe::{Probe, probe};
 use crate::reserve::{self, Reservations};
 use crate::scrapes::Scrapes;
 use crate::sent::SentViews;
+use crate::service::Routes;
 use crate::waits::Waits;
 use crate::{Handle, fleet, floor, monitor, operations, page, roster, status};
 
@@ -85,7 +86,14 @@ pub(crate) struct Routers {
     pub refusing: Router,
 }
 
-pub(crate) fn routers(handle: Handle, challenges: Challenges) -> Routers {
+impl From<Routes> for Routers {
+    fn from(Routes { usual, probing }: Routes) -> Self {
+        let refuse = async |Extension(refusal): Extension<Failure>| refusal;
+        Self { usual, probing, refusing: Router::new().fallback(refuse).with_state(()) }
+    }
+}
+
+pub(crate) fn routes(handle: Handle, challenges: Challenges) -> Routes {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(operations::ticket))
         .routes(routes!(operations::update))
@@ -130,9 +138,7 @@ pub(crate) fn routers(handle: Handle, challenges: Challenges) -> Routers {
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)
         .with_state(app.clone());
-    let refuse = async |Extension(refusal): Extension<Failure>| refusal;
-    let probing = Router::new().fallback(probe).with_state(app);
-    Routers { usual, probing, refusing: Router::new().fallback(refuse).with_state(()) }
+    Routes { usual, probing: Router::new().fallback(probe).with_state(app) }
 }
 
 async fn not_found(uri: Uri) -> Failure {
@@ -140,7 +146,7 @@ async fn not_found(uri: Uri) -> Failure {
     Failure::new(StatusCode::NOT_FOUND, "not_found", message)
 }
 
-async fn wrong_method(method: Method, uri: Uri) -> Failure {
+pub async fn wrong_method(method: Method, uri: Uri) -> Failure {
     let message = format!("{} does not take {method}: the Allow header says what does", uri.path());
     Failure::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
 }

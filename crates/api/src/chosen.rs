@@ -49,7 +49,7 @@ fn check_last(slots: usize, last: Option<u16>) -> Result<(), Failure> {
     Err(no_such_slot(format!("there is no slot {slot}: the cluster has {slots}, from 0")))
 }
 
-fn no_such_slot(message: String) -> Failure {
+pub(crate) fn no_such_slot(message: String) -> Failure {
     Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message)
 }
 

@@ -48,8 +48,8 @@ const CHUNK_BYTES: usize = 512;
 #[derive(Clone)]
 pub(crate) struct Port {
     pub routers: Routers,
-    pub handle: crate::Handle,
-    pub challenges: crate::pass::Challenges,
+    /// What checks the operator's passes. Only a node takes any.
+    pub passes: Option<(crate::Handle, crate::pass::Challenges)>,
     pub protection: watch::Receiver<Protection>,
 }
 
@@ -129,10 +129,11 @@ impl Desk {
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let account = self.account.clone();
-        let Port { routers, handle, challenges, protection } = &self.port;
+        let Port { routers, passes, protection } = &self.port;
         let (protection, by_pass) = (protection.borrow(), Cell::new(false));
         let route = Pass::route(request.uri().path_and_query().map_or("/", |it| it.as_str()));
         let is_pass = |token: &str| {
+            let Some((handle, challenges)) = passes else { return false };
             let (certificate, now) = (protection.certificate.as_ref(), crate::clock::since_boot());
             let route = (request.method(), route);
             by_pass.set(challenges.admits(&handle.roster(), now, token, certificate, route));

@@ -9,7 +9,7 @@ use stillframe_client::wire::{Belated, Problem};
 use crate::handle::Stopped;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Failure(StatusCode, Problem);
+pub struct Failure(StatusCode, Problem);
 
 impl Failure {
     pub fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {

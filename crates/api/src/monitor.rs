@@ -24,7 +24,7 @@ use crate::shown::{Row, Shown};
 use crate::status::diagnosis;
 
 const SCAN_WAIT: Duration = Duration::from_secs(2);
-const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+pub const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

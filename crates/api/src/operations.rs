@@ -11,10 +11,10 @@ use base64_simd::STANDARD as BASE64;
 use serde::Deserialize;
 use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
 use stillframe_client::{Ack, Format, Proof};
-use stillframe_core::Snapshot;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Body, Equivocation, annex_of};
 use stillframe_core::roster::number_at;
+use stillframe_core::{Roster, Snapshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -25,7 +25,7 @@ use crate::chosen::{self, Chosen};
 use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
-use crate::follower::Terms;
+use crate::follower::{Follower, Terms};
 use crate::gate::Rank;
 use crate::handle::Purpose;
 use crate::monitor::NoQuery;
@@ -113,6 +113,9 @@ pub(crate) struct WatchQuery {
     /// A view may then name the one before it in `since`, and list only the slots that differ.
     #[serde(default)]
     changes: bool,
+    /// Sends all slots whatever `slots` says, with certificates, in the binary form that an archive reads.
+    #[serde(default)]
+    cells: bool,
     /// Lists only these slots, such as `0-19,40`.
     slots: Option<String>,
 }
@@ -280,7 +283,7 @@ pub(crate) async fn update_then_scan(
     params(WatchQuery),
     responses(
         (status = 200, description = "A stream of views, each covering the last. It is aborted if the node cannot finish a scan",
-            content(("application/x-ndjson"), ("application/cbor-seq"))),
+            content(("application/x-ndjson"), ("application/cbor-seq"), ("application/octet-stream"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = 503, description = "The node has been retired, or is below the request's floor", body = Problem),
     )
@@ -291,8 +294,8 @@ pub(crate) async fn watch(
     mut demand: Demand,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let (chosen, limit) =
-        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let slots = query.slots.as_deref().filter(|_| !query.cells);
+    let (chosen, limit) = chosen::read(&app.handle, slots, query.timeout_ms.0).await?;
     // A guest holds no recent view of these slots until it asks for one.
     let interest = app.handle.choose(Purpose::Watch, &chosen).await?;
     if interest.is_some() {
@@ -305,6 +308,12 @@ pub(crate) async fn watch(
     }
     let interval = query.interval_ms.map_or(Duration::ZERO, |gap| gap.0);
     let terms = Terms { chosen, interval, floor: demand.round(), limit };
+    if query.cells {
+        app.handle.check_membership()?;
+        let follower = Follower::new(app.handle.clone(), terms, interest);
+        let answer = crate::cells::stream(follower, app.handle.clone(), reader.account);
+        return Ok((demand.naming_so_far(&app), answer));
+    }
     Ok((
         demand.naming_so_far(&app),
         reader.follow(app.handle.clone(), terms, query.changes, interest),
@@ -409,12 +418,23 @@ pub(crate) fn describe(
     chosen: &Chosen,
     has_proof: bool,
 ) -> (Preamble, Shown) {
-    let mut evidence = app.handle.evidence_for(snapshot);
+    let evidence = app.handle.evidence_for(snapshot);
+    describe_under(&app.handle.roster(), evidence, &app.paths, snapshot, chosen, has_proof)
+}
+
+pub(crate) fn describe_under(
+    roster: &Roster,
+    mut evidence: Vec<Equivocation>,
+    paths: &chosen::Paths,
+    snapshot: &Arc<Snapshot>,
+    chosen: &Chosen,
+    has_proof: bool,
+) -> (Preamble, Shown) {
     evidence.retain(|proof| chosen::has(chosen, proof.0.entry.slot));
     let shown = Shown::new(snapshot.clone(), &evidence).only(chosen);
-    let mut preamble = Preamble::of(&shown, &app.handle.roster());
+    let mut preamble = Preamble::of(&shown, roster);
     preamble.proof = has_proof.then(|| {
-        let path = chosen.as_ref().and_then(|chosen| app.paths.to(snapshot, chosen));
+        let path = chosen.as_ref().and_then(|chosen| paths.to(snapshot, chosen));
         let path = path.map(|path| BASE64.encode_to_string(encode(&path)));
         Proof { path, ..proof_of(&shown, &evidence) }
     });

@@ -17,7 +17,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
                       require-trusted-types-for 'script'";
 
 pub(crate) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+    router_of(FILES)
+}
+
+/// Serves a page. Only the paths of a node's own page need no token.
+pub fn router_of<S: Clone + Send + Sync + 'static>(
+    files: [(&'static str, &'static str, &'static str); 3],
+) -> Router<S> {
+    files.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         let headers =
             [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
         router.route(path, get((headers, text)))

@@ -26,7 +26,7 @@ const _: () = assert!(VALUE_BYTES_MAX == stillframe_core::VALUE_BYTES_MAX);
 const LINGER: Duration = Duration::from_secs(5);
 
 /// A query string, whose faults are reported as JSON.
-pub(crate) struct Params<T>(pub T);
+pub struct Params<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     type Rejection = Failure;
@@ -43,7 +43,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
 /// A span of `MIN` ms to ten minutes.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "u64")]
-pub(crate) struct Millis<const MIN: u64>(pub Duration);
+pub struct Millis<const MIN: u64>(pub Duration);
 
 impl<const MIN: u64> TryFrom<u64> for Millis<MIN> {
     type Error = String;

@@ -10,6 +10,8 @@ use crate::account::Accounts;
 use crate::connection::Port;
 use crate::entrance::Entrance;
 use crate::guard::Rights;
+use crate::pass::Challenges;
+use crate::service::Routes;
 use crate::settings::Protection;
 use crate::{Handle, ServeError, Settings, app};
 
@@ -57,17 +59,33 @@ impl Server {
         settings: Settings,
         capacity: Capacity,
     ) -> Result<Self, ServeError> {
+        let challenges = Challenges::new();
+        let routes = app::routes(handle.clone(), challenges.clone());
+        Self::open(listener, routes, Some((handle, challenges)), settings, capacity)
+    }
+
+    /// The port of a service that is no node.
+    pub fn for_routes(
+        listener: TcpListener,
+        routes: Routes,
+        settings: Settings,
+        capacity: Capacity,
+    ) -> Result<Self, ServeError> {
+        Self::open(listener, routes, None, settings, capacity)
+    }
+
+    fn open(
+        listener: TcpListener,
+        routes: Routes,
+        passes: Option<(Handle, Challenges)>,
+        settings: Settings,
+        capacity: Capacity,
+    ) -> Result<Self, ServeError> {
         // Connections inherit it before they announce a window.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&listener).set_recv_buffer_size(UNREAD_BYTES_MAX)?;
         let protection = watch::Sender::new(settings.load(listener.local_addr()?)?);
-        let challenges = crate::pass::Challenges::new();
-        let port = Port {
-            routers: app::routers(handle.clone(), challenges.clone()),
-            handle,
-            challenges,
-            protection: protection.subscribe(),
-        };
+        let port = Port { routers: routes.into(), passes, protection: protection.subscribe() };
         let accounts = Accounts::new(capacity.connections);
         let entrance = Entrance::new(port, accounts.clone(), capacity.waiting);
         Ok(Self { listener, settings, protection, accounts, entrance })

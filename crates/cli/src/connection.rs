@@ -1,7 +1,7 @@
 //! The options of every command that talks to a node.
 
 use std::fs::{read, read_to_string};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -44,20 +44,22 @@ impl Connection {
     }
 
     pub fn client(&self) -> Result<Client> {
-        let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
-        let mut client = match &self.ca_file {
-            Some(path) => {
-                Client::trusting(&self.node, &read(path).with_context(|| unreadable(path))?)?
-            }
-            None => Client::new(&self.node)?,
-        };
-        if let Some(path) = &self.token_file {
-            client = client.with_token(&read_to_string(path).with_context(|| unreadable(path))?)?;
-        }
+        let mut client = connect(&self.node, self.token_file.as_deref(), self.ca_file.as_deref())?;
         // The next command knows only what this one has saved.
         if let Some(folder) = floor_folder() {
             client = client.with_floors(FloorKeeping::EachRound(folder));
         }
         Ok(client.with_timeout(self.timeout()))
     }
+}
+
+/// A client that shows the token in one file, and trusts only the certificates in another.
+pub fn connect(url: &str, token_file: Option<&Path>, ca_file: Option<&Path>) -> Result<Client> {
+    let unreadable = |path: &Path| format!("cannot read {}", path.display());
+    let client = match ca_file {
+        Some(path) => Client::trusting(url, &read(path).with_context(|| unreadable(path))?)?,
+        None => Client::new(url)?,
+    };
+    let Some(path) = token_file else { return Ok(client) };
+    Ok(client.with_token(&read_to_string(path).with_context(|| unreadable(path))?)?)
 }

@@ -6,6 +6,7 @@
 mod connection;
 mod display;
 mod fleet;
+mod history;
 mod json;
 mod read;
 mod receipt;
@@ -21,7 +22,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-pub use crate::connection::Connection;
+pub use crate::connection::{Connection, connect};
 pub use crate::saved::Saved;
 pub use crate::verify::certificate_of;
 
@@ -61,7 +62,9 @@ pub enum ClientCommand {
     Free(reserve::Free),
     /// Explain the state of a node and its cluster
     Status(read::Status),
-    /// Check a saved scan or receipt against the roster, offline
+    /// Read past views, series and ledgers from an archive
+    History(history::History),
+    /// Check a saved scan or receipt, or a folder of them, against the roster, offline
     Verify(verify::Verify),
 }
 
@@ -75,6 +78,7 @@ pub async fn run(command: ClientCommand) -> Result<()> {
         ClientCommand::GiveBack(give_back) => give_back.run().await,
         ClientCommand::Free(free) => until_output_closes(free.run().await),
         ClientCommand::Status(status) => status.run().await,
+        ClientCommand::History(history) => until_output_closes(history.run().await),
         ClientCommand::Verify(verify) => verify.run(),
     }
 }

@@ -1,27 +1,27 @@
 //! `stillframe verify`, given the saved answer to a reservation.
 
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use stillframe_core::Roster;
-use stillframe_reserve::{Grant, Receipt, Tally};
+use stillframe_core::lattice::Height;
+use stillframe_reserve::{Grant, Receipt, Seen, Tally};
 
 use crate::reserve::holder;
-use crate::verify::decode;
+use crate::verify::{decode, load};
 
 /// No later time can be written as a date.
 const YEAR_10000_MS: u64 = 253_402_300_800_000;
 
-/// Whether the text is the answer to a reservation, and not a scan.
-pub(crate) fn is_one(text: &str) -> bool {
+/// `None` unless the text is the answer to a reservation.
+pub(crate) fn is_granted(text: &str) -> Option<bool> {
     #[derive(Deserialize)]
     struct Answer {
-        #[serde(rename = "granted")]
-        _granted: IgnoredAny,
+        granted: serde_json::Value,
     }
-    serde_json::from_str::<Answer>(text).is_ok()
+    serde_json::from_str::<Answer>(text).ok().map(|it| it.granted != false)
 }
 
 /// Every key that a grant has. Any other would be text that nobody signed.
@@ -38,19 +38,36 @@ struct Saved {
     receipt: String,
 }
 
-/// Checks the receipt, and says what its site saw, in words and as JSON.
-pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json::Value)> {
+/// The receipt in a grant, if it is for what the grant says. Nothing else of it is checked.
+fn read(text: &str) -> Result<Receipt> {
     let Saved { granted, slot, pool, period, amount, id, receipt } = serde_json::from_str(text)
         .context("it is not a grant with its receipt and nothing else")?;
     let receipt: Receipt = decode(&receipt).context("its receipt is damaged")?;
     let time_ms = receipt.grant.time_ms;
     ensure!(
-        granted
-            && receipt.grant
-                == Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms },
+        granted && receipt.grant == Grant { slot, pool, period, amount, id, time_ms },
         "its text is not what the site signed"
     );
+    Ok(receipt)
+}
+
+/// That of the view on which the grant in the file was made.
+pub(crate) fn height_in(path: &Path) -> Result<Height> {
+    let receipt = read(&encoding_rs::UTF_8.decode(&load(path)?).0);
+    Ok(receipt.with_context(|| format!("cannot use {}", path.display()))?.certificate.height())
+}
+
+/// The grant's receipt, and what its site saw.
+pub(crate) fn check(text: &str, roster: &Roster) -> Result<(Receipt, Seen)> {
+    let receipt = read(text)?;
     let seen = receipt.check(roster)?;
+    Ok((receipt, seen))
+}
+
+/// Checks the receipt, and says what its site saw, in words and as JSON.
+pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json::Value)> {
+    let (receipt, seen) = check(text, roster)?;
+    let Grant { slot, pool, period, amount, id, time_ms } = receipt.grant;
     let tally =
         Tally::of(&seen, seen.roster.pools().named(&pool).context("it names no pool")?, period);
     let (signers, quorum) = (receipt.certificate.votes.signers.len(), seen.roster.quorum());
@@ -78,7 +95,7 @@ pub(crate) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
         "verified": true, "slot": slot, "pool": pool, "period": period, "amount": amount, "id": id,
         "time_ms": time_ms, "round": round, "signers": signers, "quorum": quorum, "limit": limit,
         "taken": taken, "had_room": true, "sites": Vec::from_iter(sites), "cluster": cluster,
-        "roster": number,
+        "roster": number, "weight": receipt.certificate.ballot.weight.to_string(),
     });
     Ok((words, json))
 }

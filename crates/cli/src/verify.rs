@@ -1,5 +1,7 @@
 //! `stillframe verify`.
 
+mod folder;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -19,7 +21,8 @@ use crate::{print, print_json, receipt};
 
 #[derive(Debug, clap::Args)]
 pub struct Verify {
-    /// What `stillframe scan --proof` or `reserve --json` printed, or the same answer over HTTP
+    /// What `stillframe scan --proof` or `reserve --json` printed, or the same answer over HTTP.
+    /// A folder of them is checked whole, and its grants are added up
     #[arg(value_name = "SAVED")]
     scan: PathBuf,
     /// The cluster's roster, from a source that you trust
@@ -32,38 +35,22 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
+        if self.scan.is_dir() {
+            return folder::verify(&self.scan, &self.roster, self.json);
+        }
         let name = self.scan.display();
         let saved = load(&self.scan)?;
         let text = encoding_rs::UTF_8.decode(&saved).0;
-        if receipt::is_one(&text) {
+        if receipt::is_granted(&text).is_some() {
             let explained = receipt::explain(&text, &stillframe_config::read_roster(&self.roster)?);
             let (words, json) = explained.with_context(|| format!("{name} is NOT verified"))?;
             return if self.json { print_json(&json) } else { print(words) };
         }
-        let Answer { view, update, .. } = scan_in(saved, &self.scan)?;
-        let roster = stillframe_config::read_roster(&self.roster)?;
-        // Its shards have no signatures, and can hold anything.
-        ensure!(
-            view.proof.as_ref().is_none_or(|proof| proof.beyond.is_none()),
-            "{name} is NOT verified: it is a salvage, with more in `proof.beyond` than a quorum \
-             has signed. `stillframe roster restart --dry-run` checks what a restart can use of it"
-        );
-        let roster = earlier_for(&view, &roster).unwrap_or(roster);
-        let lost = roster.lost_by(roster.number(), |slot| Some(view.slot(slot)?.seq));
-        let check = || {
-            let certificate = certificate_of(&view, &roster)?;
-            ensure!(
-                update.as_ref().is_none_or(|it| may_hold(&view, &roster, it)),
-                "its `update` is not in its view"
-            );
-            // A node of release 0.4.0 lists none.
-            ensure!(
-                view.lost.is_empty() || view.lost == lost,
-                "its `lost` is not the roster's, which is {lost:?}"
-            );
-            Ok((certificate, equivocations(&view, &roster)?))
-        };
-        let (certificate, caught) = check().with_context(|| format!("{name} is NOT verified"))?;
+        let answer = scan_in(saved, &self.scan)?;
+        let (view, roster) = (&answer.view, stillframe_config::read_roster(&self.roster)?);
+        let roster = earlier_for(view, &roster).unwrap_or(roster);
+        let (certificate, caught, lost) =
+            check_scan(&answer, &roster).with_context(|| format!("{name} is NOT verified"))?;
         let signers = certificate.votes.signers.len();
         let (round, slots, quorum) = (view.round, view.slots.len(), roster.quorum());
         let (cluster, number) = (hex::encode(roster.listing().cluster), roster.number());
@@ -95,6 +82,30 @@ impl Verify {
     }
 }
 
+/// The scan's certificate, an entry that convicts each marked slot, and the slots that a restart lost.
+/// `roster` is the scan's own.
+fn check_scan(answer: &Answer, roster: &Roster) -> Result<(Certificate, Vec<Entry>, Vec<u16>)> {
+    let Answer { view, update, .. } = answer;
+    // Its shards have no signatures, and can hold anything.
+    ensure!(
+        view.proof.as_ref().is_none_or(|proof| proof.beyond.is_none()),
+        "it is a salvage, with more in `proof.beyond` than a quorum has signed. \
+         `stillframe roster restart --dry-run` checks what a restart can use of it"
+    );
+    let lost = roster.lost_by(roster.number(), |slot| Some(view.slot(slot)?.seq));
+    let certificate = certificate_of(view, roster)?;
+    ensure!(
+        update.as_ref().is_none_or(|it| may_hold(view, roster, it)),
+        "its `update` is not in its view"
+    );
+    // A node of release 0.4.0 lists none.
+    ensure!(
+        view.lost.is_empty() || view.lost == lost,
+        "its `lost` is not the roster's, which is {lost:?}"
+    );
+    Ok((certificate, equivocations(view, roster)?, lost))
+}
+
 pub(crate) fn earlier_for(view: &View, roster: &Roster) -> Option<Roster> {
     roster.earlier(view.proof.as_ref().filter(|proof| proof.roster < roster.number())?.roster)
 }
@@ -103,7 +114,7 @@ pub(crate) fn read(path: &Path) -> Result<View> {
     Ok(scan_in(load(path)?, path)?.view)
 }
 
-fn load(path: &Path) -> Result<Vec<u8>> {
+pub(crate) fn load(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 

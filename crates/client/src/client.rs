@@ -1,6 +1,7 @@
 //! The calls that a node answers.
 
 mod ahead;
+pub(crate) mod archive;
 mod reserving;
 mod updating;
 
@@ -375,6 +376,19 @@ impl Client {
         body: Payload,
         deadline: Instant,
     ) -> Result<(Incoming, Option<Floor>), Error> {
+        let (body, named, _) =
+            self.open_with_headers(method, target, accept, body, deadline).await?;
+        Ok((body, named))
+    }
+
+    async fn open_with_headers(
+        &self,
+        method: Method,
+        target: &str,
+        accept: &'static str,
+        body: Payload,
+        deadline: Instant,
+    ) -> Result<(Incoming, Option<Floor>, http::HeaderMap), Error> {
         let uri = format!("{}{target}", self.transport.origin());
         let path = crate::wire::Pass::route(target);
         let authorization = self.authorization.as_ref().map(|make| make(&method, path));
@@ -394,7 +408,7 @@ impl Client {
         if head.status.is_success() {
             let named = named_in(&head.headers)?;
             named.map_or(Ok(()), |shown| self.floors.accept(&demand, shown))?;
-            return Ok((body, named));
+            return Ok((body, named, head.headers));
         }
         let Problem { error, message } =
             match serde_json::from_slice(&self.read(body, deadline).await?) {

@@ -16,6 +16,7 @@ mod error;
 pub mod fleet;
 mod floors;
 mod gather;
+pub mod history;
 mod items;
 mod order;
 pub mod pools;
@@ -28,6 +29,7 @@ pub mod wire;
 
 pub use choice::Choice;
 pub use client::Client;
+pub use client::archive::{Archive, Download};
 pub use error::Error;
 pub use floors::{FloorKeeping, floor_folder};
 pub use pools::{Claim, Reservation, Room};

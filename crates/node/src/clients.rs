@@ -4,11 +4,15 @@ use std::net::TcpListener;
 use std::pin::Pin;
 
 use anyhow::Result;
-use stillframe_api::{Capacity, Handle, Server, TlsFiles};
+use stillframe_api::service::Routes;
+use stillframe_api::{Capacity, Handle, ServeError, Server, TlsFiles};
 use stillframe_config::ApiSettings;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
+
+use crate::daemon::listen;
+use crate::files::Shares;
 
 pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
     let tls = api.tls_certificate.zip(api.tls_key);
@@ -47,12 +51,32 @@ pub fn serve(
     handle: Handle,
     settings: stillframe_api::Settings,
     capacity: Capacity,
+    signals: Signals,
+    stopped: oneshot::Receiver<()>,
+) -> Result<()> {
+    let open = |listener| Server::new(listener, handle, settings, capacity);
+    serve_port(listener, open, signals, stopped)
+}
+
+/// Serves the routes that `start` gives on a port like a node's, until a signal ends it.
+pub fn serve_routes(api: ApiSettings, start: impl FnOnce() -> Result<Routes>) -> Result<()> {
+    check_api(&api)?;
+    let (signals, capacity) = (Signals::catch()?, Shares::of_process(0).clients);
+    let (listener, (_running, stopped)) = (listen(api.listen, "clients")?, oneshot::channel());
+    let routes = start()?;
+    let open = |listener| Server::for_routes(listener, routes, protection(api), capacity);
+    serve_port(listener, open, signals, stopped)
+}
+
+/// Runs the server that `open` makes, until a signal or `stopped` ends it. SIGHUP reloads it.
+fn serve_port(
+    listener: TcpListener,
+    open: impl FnOnce(tokio::net::TcpListener) -> Result<Server, ServeError>,
     Signals { runtime, mut hangups, interruption }: Signals,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     runtime.block_on(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        let server = Server::new(listener, handle, settings, capacity)?;
+        let server = open(tokio::net::TcpListener::from_std(listener)?)?;
         let reloads = async {
             while hangups.recv().await.is_some() {
                 match server.reload() {

@@ -12,6 +12,7 @@
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
 //! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
 //! | `receipt` | What a site signs for a grant | |
+//! | `ledger` | What each site has claimed, given back and kept, over a series of views | C7 |
 //!
 //! The kernel carries claims from one entry to the next (C1), and works out the doubts (C5).
 
@@ -22,6 +23,7 @@ mod claims;
 mod desk;
 mod dropped;
 mod extent;
+pub mod ledger;
 mod queue;
 mod receipt;
 mod room;

@@ -1,0 +1,182 @@
+//! Certified views as the cells that differ from the view before, which is how an archive gets them.
+//!
+//! Nothing here knows what a cell means. A reader rebuilds each view, and its certificate says whether
+//! that is right.
+
+use std::collections::BTreeMap;
+
+use axum::response::Response;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use stillframe_core::crypto::{Digest, Signature, encode};
+use stillframe_core::lattice::{Certificate, Entry, Equivocation, Seq, Version, View, slot_of};
+use stillframe_core::roster::{
+    Edit, Founding, GuestEdit, Listing, OperatorKey, RosterError, SLOTS_MAX, SignedChange,
+};
+use stillframe_core::{NodeId, Roster, Snapshot};
+
+use crate::Handle;
+use crate::account::Account;
+use crate::body::endless;
+use crate::follower::{Follower, Item};
+
+/// Archives store this encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cell {
+    pub number: u32,
+    /// 0 if it is unwritten again, as it can be after a disaster.
+    pub seq: Seq,
+    /// `None` if it is void.
+    pub body: Option<Bytes>,
+}
+
+impl Cell {
+    /// The slot that it belongs to.
+    pub fn slot(&self) -> u32 {
+        slot_of(self.number as NodeId).into()
+    }
+}
+
+/// The cells that turn `old` into `new`, in order.
+pub fn changes(old: Option<&View>, new: &Snapshot) -> Vec<Cell> {
+    let cell = |(number, Version { seq, digest }): (_, Version), body: &Bytes| Cell {
+        number: u32::from(number),
+        seq,
+        body: (digest != Digest::VOID).then(|| body.clone()),
+    };
+    let before = |number| old.map_or_else(Version::default, |it| it.version(number));
+    let changed = new.view.cells().zip(&new.values).filter(|(it, _)| it.1 != before(it.0));
+    let gone = old.into_iter().flat_map(View::cells).filter(|it| new.view.index(it.0).is_none());
+    let gone = gone.map(|(number, _)| cell((number, Version::default()), &Bytes::new()));
+    let mut cells = Vec::from_iter(changed.map(|(it, body)| cell(it, body)).chain(gone));
+    cells.sort_by_key(|it| it.number);
+    cells
+}
+
+/// The written cells of one view, each with its digest once that has been needed.
+#[derive(Default)]
+pub struct Cells(BTreeMap<u32, (Cell, Option<Digest>)>);
+
+impl Cells {
+    pub fn get(&self, number: u32) -> Option<&Cell> {
+        self.0.get(&number).map(|(cell, _)| cell)
+    }
+
+    pub fn set(&mut self, cell: Cell) {
+        match cell.seq {
+            0 => self.0.remove(&cell.number),
+            _ => self.0.insert(cell.number, (cell, None)),
+        };
+    }
+
+    /// `None` unless they make up the view that `certificate` names. Its votes are not checked.
+    pub fn snapshot(&mut self, certificate: Certificate, slots: u32) -> Option<Snapshot> {
+        self.unchecked(certificate, slots).filter(|it| it.certificate.ballot.is_for(&it.view))
+    }
+
+    /// For a reader that holds only some slots' cells. The others look unwritten.
+    pub fn unchecked(&mut self, certificate: Certificate, slots: u32) -> Option<Snapshot> {
+        let mut view = View::empty(usize::try_from(slots).ok().filter(|it| *it <= SLOTS_MAX)?);
+        for (Cell { number, seq, body }, digest) in self.0.values_mut() {
+            let digest =
+                *digest.get_or_insert_with(|| body.as_deref().map_or(Digest::VOID, Digest::of));
+            view.join(&Entry { slot: (*number).try_into().ok()?, seq: *seq, digest });
+        }
+        let body = |entry: &Entry| self.get(entry.slot.into())?.body.clone();
+        let values = view.values(body).ok()?;
+        Some(Snapshot { certificate, view, values, part: None })
+    }
+}
+
+/// All that a roster's file holds.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct RosterHistory {
+    first: Listing,
+    guests: Vec<GuestEdit>,
+    operator: Option<OperatorKey>,
+    founding: Option<(Vec<Edit>, Signature)>,
+    changes: Vec<SignedChange>,
+}
+
+impl RosterHistory {
+    fn of(roster: &Roster) -> Self {
+        Self {
+            first: roster.first().clone(),
+            guests: roster.first().guests.clone(),
+            operator: roster.first_operator(),
+            founding: roster.founding().map(|it| (it.edits.clone(), it.signature)),
+            changes: roster.changes().to_vec(),
+        }
+    }
+
+    /// Checks the operator's signatures, but not the proofs of the keys.
+    pub fn into_roster(self) -> Result<Roster, RosterError> {
+        let Self { first, guests, operator, founding, changes } = self;
+        let founding = founding.map(|(edits, signature)| Founding { edits, signature });
+        Roster::from_history(Listing { guests, ..first }, operator, founding, &changes)
+    }
+}
+
+/// One item of the stream. Each follows its length, which takes four bytes, the lowest first.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Piece {
+    Heartbeat,
+    /// It has the roster of each later view, until the next of these.
+    Roster(Box<RosterHistory>),
+    Cell(Cell),
+    /// The cells so far make up this view.
+    View {
+        certificate: Certificate,
+        slots: u32,
+        evidence: Vec<Equivocation>,
+    },
+}
+
+/// The answer to a watch that asks for cells.
+pub(crate) fn stream(follower: Follower, handle: Handle, account: Account) -> Response {
+    let items = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
+    let (mut last, mut sent_roster) = (None, None);
+    let send = move |item| {
+        let (mut pieces, mut charge) = (Vec::new(), None);
+        match item {
+            Item::Heartbeat => pieces.push(Piece::Heartbeat),
+            Item::View(shown) => {
+                let (snapshot, roster) = (&shown.snapshot, handle.roster());
+                if sent_roster.replace(roster.digest()) != Some(roster.digest()) {
+                    pieces.push(Piece::Roster(RosterHistory::of(&roster).into()));
+                }
+                let kept = account.charge_bytes(size_of_val(&*snapshot.view.0));
+                let old = last.replace((snapshot.view.clone(), kept));
+                let cells = changes(old.as_ref().map(|(view, _)| view), snapshot);
+                pieces.extend(cells.into_iter().map(Piece::Cell));
+                pieces.push(Piece::View {
+                    certificate: snapshot.certificate.clone(),
+                    slots: snapshot.view.slots() as u32,
+                    evidence: handle.evidence_for(snapshot),
+                });
+                charge = Some(account.charge_view(snapshot));
+            }
+        }
+        let (mut pieces, account) = (pieces.into_iter(), account.clone());
+        stream::iter(std::iter::from_fn(move || {
+            let _until_sent = &charge;
+            chunk_of(&mut pieces, account.chunk_bytes())
+        }))
+    };
+    endless("application/octet-stream", items.flat_map(send))
+}
+
+/// The next pieces, until they fill `size` bytes.
+fn chunk_of(pieces: &mut impl Iterator<Item = Piece>, size: usize) -> Option<Bytes> {
+    let mut chunk = Vec::new();
+    for piece in pieces {
+        let piece = encode(&piece);
+        chunk.extend((piece.len() as u32).to_le_bytes());
+        chunk.extend(piece);
+        if chunk.len() >= size {
+            break;
+        }
+    }
+    (!chunk.is_empty()).then(|| chunk.into())
+}

@@ -1,0 +1,70 @@
+//! The archive's routes. `docs/archive.md` describes them.
+
+mod export;
+mod ledger;
+mod monitor;
+mod spans;
+mod views;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{StatusCode, Uri};
+use axum::routing::get;
+use stillframe_api::service::{Failure, Routes, wrong_method};
+use tokio::sync::Semaphore;
+
+use crate::store::{Damage, Store};
+
+/// So many threads read the disk for clients, and so many exports may be under way.
+const READERS_MAX: usize = 8;
+const EXPORTS_MAX: usize = 32;
+
+#[derive(Clone)]
+struct App {
+    store: Arc<Store>,
+    readers: Arc<Semaphore>,
+    exports: Arc<Semaphore>,
+}
+
+impl App {
+    /// Runs `read` on another thread, when its turn comes.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (turn, store) = (self.readers.clone().acquire_owned().await, self.store.clone());
+        let outcome = tokio::task::spawn_blocking(move || (read(&store), turn).0).await;
+        outcome.expect("a panic ends the process").map_err(|error| match error.is::<Damage>() {
+            true => Failure::new(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),
+            false => Failure::new(StatusCode::SERVICE_UNAVAILABLE, "disk", format!("{error:#}")),
+        })
+    }
+}
+
+async fn not_found(uri: Uri) -> Failure {
+    let message = format!("an archive has no {}: docs/archive.md lists its routes", uri.path());
+    Failure::new(StatusCode::NOT_FOUND, "not_found", message)
+}
+
+fn not_kept(message: impl ToString) -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, "not_kept", message)
+}
+
+pub fn routes(store: Arc<Store>) -> Routes {
+    let [readers, exports] = [READERS_MAX, EXPORTS_MAX].map(|most| Arc::new(Semaphore::new(most)));
+    let app = App { store, readers, exports };
+    let usual = Router::new()
+        .route("/v1/scan", get(views::scan))
+        .route("/v1/sale", get(views::sale))
+        .route("/v1/slots/{slot}/values", get(spans::values))
+        .route("/v1/pools/{pool}/ledger", get(ledger::ledger))
+        .route("/v1/status", get(monitor::status))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(monitor::readyz))
+        .route("/metrics", get(monitor::metrics))
+        .fallback(not_found)
+        .method_not_allowed_fallback(wrong_method)
+        .with_state(app.clone());
+    Routes { usual, probing: Router::new().fallback(monitor::probe).with_state(app) }
+}

@@ -1,0 +1,97 @@
+//! How the archive is doing.
+
+use anyhow::Result;
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use redb::ReadableTableMetadata;
+use stillframe_api::service::{Failure, PROMETHEUS_TEXT};
+use stillframe_client::history::{Gap, Status, Time};
+
+use super::App;
+use crate::index::VIEWS;
+use crate::store::{SILENCE_MS_MAX, Store};
+
+const GAPS_MAX: usize = 1000;
+
+/// The newest gaps, in order.
+pub fn gaps(store: &Store) -> Result<Vec<Gap>> {
+    let open = store.progress.borrow().open_gap();
+    let mut gaps: Vec<_> =
+        store.index.read(|index| index.gaps_after(0)?.rev().take(GAPS_MAX).collect())?;
+    gaps.reverse();
+    gaps.extend(open.filter(|open| gaps.last().is_none_or(|it| it.from < open.from)));
+    Ok(gaps)
+}
+
+fn status_of(store: &Store) -> Result<Status> {
+    let progress = store.progress.borrow().clone();
+    let (first, last, views) = store.index.read(|index| {
+        Ok((index.first_in(..)?, index.last_in(..)?, index.0.open_table(VIEWS)?.len()?))
+    })?;
+    let path = |name: &u64| store.segment_path(*name).display().to_string();
+    let damaged = Vec::from_iter(store.damaged().iter().map(path));
+    let trouble = progress.trouble().map(|(_, why)| format!("It is not recording: {why}."));
+    let (recording, mut warnings) = (trouble.is_none(), Vec::from_iter(trouble));
+    warnings.extend(damaged.iter().map(|path| format!("{path} is damaged.")));
+    if progress.known_until > Time::now().0 + SILENCE_MS_MAX {
+        let until = Time(progress.known_until);
+        warnings.push(format!("The clock has gone back, so new views are dated {until}."));
+    }
+    let [first, last] = [first, last].map(|place| place.map(|it| it.entry()));
+    let (bytes, gaps) = (progress.bytes, gaps(store)?);
+    Ok(Status { recording, warnings, first, last, views, bytes, gaps, damaged })
+}
+
+pub async fn status(State(app): State<App>) -> Result<Json<Status>, Failure> {
+    app.read(status_of).await.map(Json)
+}
+
+pub async fn readyz(State(app): State<App>) -> Result<&'static str, Failure> {
+    match app.store.progress.borrow().trouble() {
+        None => Ok("ready\n"),
+        Some((_, why)) => Err(not_recording(why)),
+    }
+}
+
+/// The same with no reason, for those that have no token.
+pub async fn probe(app: State<App>) -> Result<&'static str, Failure> {
+    readyz(app).await.map_err(|_| not_recording("send a token to be told why".into()))
+}
+
+fn not_recording(why: String) -> Failure {
+    let message = format!("the archive is not recording: {why}");
+    Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
+}
+
+pub async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Failure> {
+    let read = |store: &Store| Ok((status_of(store)?, rustix::fs::statvfs(&store.dir)?));
+    let (status, disk) = app.read(read).await?;
+    let [first, last] =
+        [status.first, status.last].map(|it| it.map_or(0, |it| it.seen_at.0 / 1000));
+    let gauges = [
+        (
+            "recording",
+            "1 while it is in touch with its node, and can write",
+            status.recording.into(),
+        ),
+        ("views", "Views that are kept", status.views),
+        ("bytes", "The size of the segments", status.bytes),
+        ("free_bytes", "What is left of the disk", disk.f_bavail * disk.f_frsize),
+        ("first_view_timestamp_seconds", "When the oldest view was seen", first),
+        ("last_view_timestamp_seconds", "When the newest view was seen", last),
+        ("gaps", "Gaps in what is kept, up to about a thousand", status.gaps.len() as u64),
+        ("damaged_segments", "Segments that have failed a check", status.damaged.len() as u64),
+    ];
+    let (mut registry, mut text) = (Registry::with_prefix("stillframe_archive"), String::new());
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("a string takes any text");
+    Ok(([(CONTENT_TYPE, PROMETHEUS_TEXT)], text))
+}

@@ -1,0 +1,142 @@
+//! Single views: by round, by time, or around a sale.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use stillframe_api::service::{Failure, Millis, Params, Viewer, choice_in};
+use stillframe_client::history::{GAP_HEADER, Gap, Moment, SEEN_AT_HEADER, Sale, Time};
+use stillframe_core::lattice::Height;
+use stillframe_core::roster::number_at;
+
+use super::{App, not_kept};
+use crate::cursor::{Cursor, Kept};
+use crate::index::{Place, Reading};
+use crate::store::{Progress, Store};
+
+fn default_timeout() -> Millis<1> {
+    Millis(Duration::from_secs(5))
+}
+
+impl App {
+    /// The last second is not on disk yet. Waits until `is_kept`, unless nothing is being recorded.
+    async fn await_recent(&self, limit: Millis<1>, is_kept: impl Fn(&Progress) -> bool) {
+        let mut progress = self.store.progress.subscribe();
+        let is_down = |it: &Progress| it.known_until > 0 && it.outage.is_some();
+        tokio::time::timeout(limit.0, progress.wait_for(|it| is_kept(it) || is_down(it)))
+            .await
+            .ok();
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScanQuery {
+    round: Option<u64>,
+    at: Option<Time>,
+    slots: Option<String>,
+    #[serde(default)]
+    proof: bool,
+    #[serde(default = "default_timeout")]
+    timeout_ms: Millis<1>,
+}
+
+pub async fn scan(
+    State(app): State<App>,
+    Params(query): Params<ScanQuery>,
+    viewer: Viewer,
+) -> Result<Response, Failure> {
+    let slots = choice_in(query.slots.as_deref())?;
+    let moment = match (query.round, query.at) {
+        (Some(round), None) => Moment::Round(round),
+        (None, Some(time)) => Moment::At(time),
+        _ => {
+            let message =
+                "this is an archive, which has no fresh view: give either `round` or `at`";
+            return Err(Failure::bad_request(message));
+        }
+    };
+    let now = Time::now();
+    let is_kept = |it: &Progress| match moment {
+        Moment::Round(round) => it.known_until > 0 && it.height.round >= round,
+        Moment::At(time) => it.known_until >= time.0 || time > now,
+    };
+    app.await_recent(query.timeout_ms, is_kept).await;
+    let read = move |store: &Store| {
+        let Some((place, gap)) = find(store, moment)? else { return Ok(None) };
+        let kept = Cursor::default().read(store, place)?;
+        Ok(Some((place, gap, kept, store.roster_of(place.height.round)?)))
+    };
+    let Some((place, gap, Kept { snapshot, evidence }, roster)) = app.read(read).await? else {
+        return Err(not_kept(match moment {
+            Moment::Round(round) => format!("no view of round {round} or later has been kept yet"),
+            Moment::At(time) => format!("no view from {time} or earlier is kept"),
+        }));
+    };
+    let answer = viewer.answer(&snapshot, &roster, evidence, slots.as_ref(), query.proof)?;
+    let gap = gap.map(|gap| [(GAP_HEADER, serde_json::json!(gap).to_string())]);
+    Ok(([(SEEN_AT_HEADER, Time(place.time).to_string())], gap, answer).into_response())
+}
+
+/// The view for `moment`, and the gap that the moment may lie in.
+fn find(store: &Store, moment: Moment) -> Result<Option<(Place, Option<Gap>)>> {
+    // It is read first, so that a gap which ends meanwhile is in the index.
+    let open_gap = store.progress.borrow().open_gap();
+    store.index.read(|index| {
+        Ok(match moment {
+            Moment::Round(round) => match index.reaching(Height { round, weight: 0 })? {
+                Some(place) if place.height.round == round => Some((place, None)),
+                Some(place) => Some((place, gap_before(index, place)?)),
+                None => None,
+            },
+            Moment::At(time) => {
+                let next = index.gaps_after(time.0)?.next().transpose()?.or(open_gap);
+                index.last_in(..=time.0)?.map(|place| (place, next.filter(|it| it.from < time)))
+            }
+        })
+    })
+}
+
+/// All time before the first view counts as a gap.
+fn gap_before(index: &Reading, place: Place) -> Result<Option<Gap>> {
+    if index.last_in(..place.time)?.is_some() {
+        return index.gap_ended_at(place.time);
+    }
+    Ok(Some(Gap { from: Time(0), until: Some(Time(place.time)), cause: "not_kept".into() }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SaleQuery {
+    round: u64,
+    weight: u64,
+    #[serde(default = "default_timeout")]
+    timeout_ms: Millis<1>,
+}
+
+pub async fn sale(
+    State(app): State<App>,
+    Params(SaleQuery { round, weight, timeout_ms }): Params<SaleQuery>,
+) -> Result<Json<Sale>, Failure> {
+    let height = Height { round, weight };
+    app.await_recent(timeout_ms, |it| it.height >= height).await;
+    let open_gap = app.store.progress.borrow().open_gap();
+    let find = move |index: &Reading| {
+        let after = index.reaching(height)?;
+        let before = index.last_in(..after.map_or(u64::MAX, |it| it.time))?;
+        // Views form a chain, so under one roster those of equal weight are equal.
+        let is_same = |it: &Place| {
+            it.height.weight == weight && number_at(it.height.round) == number_at(round)
+        };
+        if let Some(same) = after.into_iter().chain(before).find(is_same) {
+            return Ok(Sale { view: Some(same.entry()), before: None, after: None, gap: None });
+        }
+        let gap = after.map_or(Ok(open_gap), |after| gap_before(index, after))?;
+        let [before, after] = [before, after].map(|it| it.as_ref().map(Place::entry));
+        Ok(Sale { view: None, before, after, gap })
+    };
+    app.read(|store| store.index.read(find)).await.map(Json)
+}

@@ -1,0 +1,204 @@
+//! Chooses the views to keep, and notices gaps.
+//!
+//! It keeps the last view of each interval of the clock, each view with a new roster or new claims, and
+//! the views on both sides of a gap. It believes the node's first roster, and nothing else unchecked.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use stillframe_client::history::Time;
+
+use crate::follow::{Event, Sighting};
+use crate::retention::Retention;
+use crate::segment::Cause;
+use crate::store::{Progress, SILENCE_MS_MAX, Store};
+use crate::writer::Writer;
+
+const TICK_MS: u64 = 250;
+/// How long a disk that has failed is left alone.
+const REST: Duration = Duration::from_secs(1);
+
+pub struct Recorder {
+    store: Arc<Store>,
+    interval_ms: u64,
+    retention: Retention,
+    /// When it failed, if there is none.
+    writer: Result<Writer, Instant>,
+    /// The last view on this connection, unless it was refused.
+    newest: Option<Sighting>,
+    /// `newest` is to be kept, unless its interval has a later one.
+    is_waiting: bool,
+    heard: u64,
+    outage: Option<(Cause, String)>,
+}
+
+impl Recorder {
+    pub fn open(store: Arc<Store>, interval: Duration, retention: Retention) -> Result<Self> {
+        let recorder = Self {
+            writer: Ok(Writer::open(store.clone(), retention)?),
+            store,
+            interval_ms: interval.as_millis().clamp(1, u64::MAX.into()) as u64,
+            retention,
+            newest: None,
+            is_waiting: false,
+            heard: 0,
+            outage: Some((Cause::Stopped, "the node has given no view yet".into())),
+        };
+        recorder.publish();
+        Ok(recorder)
+    }
+
+    pub fn run(mut self, events: Receiver<Event>) {
+        loop {
+            let wait_ms = (self.interval_ms - Time::now().0 % self.interval_ms).min(TICK_MS);
+            match events.recv_timeout(Duration::from_millis(wait_ms)) {
+                Ok(event) => self.handle(Some(event), Time::now().0),
+                Err(RecvTimeoutError::Timeout) => self.handle(None, Time::now().0),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// With no event, none is waiting.
+    pub fn handle(&mut self, event: Option<Event>, now: u64) {
+        if self.writer.as_ref().is_err_and(|failed| failed.elapsed() >= REST) {
+            let opened = Writer::open(self.store.clone(), self.retention);
+            self.writer = opened.map_err(|_| Instant::now());
+        }
+        let handled = match event {
+            Some(Event::View(sighting)) => self.handle_view(sighting),
+            Some(Event::Unchanged(time)) => self.handle_unchanged(time),
+            Some(Event::Lost(why)) => self.interrupt(Cause::Node, why).map(|()| self.newest = None),
+            None => self.pass_time(now),
+        };
+        let expired = self.writer.as_mut().map_or(Ok(()), Writer::expire);
+        if let Err(error) = handled.and(expired) {
+            (self.writer, self.is_waiting) = (Err(Instant::now()), false);
+            self.note_outage(Cause::Disk, format!("{error:#}"));
+        }
+        self.publish();
+    }
+
+    fn handle_view(&mut self, sighting: Sighting) -> Result<()> {
+        self.pass_time(sighting.time)?;
+        if let Err(refusal) = self.check(&sighting) {
+            return self
+                .interrupt(Cause::Node, format!("{refusal:#}"))
+                .map(|()| self.newest = None);
+        }
+        let (time, height) = (sighting.time, sighting.view.snapshot.height());
+        let Ok(writer) = &self.writer else {
+            self.newest = Some(sighting);
+            return Ok(());
+        };
+        let is_new = writer.place.is_none_or(|last| last.height < height);
+        let is_urgent = self.outage.is_some() || writer.is_notable(&sighting.view)?;
+        (self.newest, self.heard) = (Some(sighting), time);
+        self.is_waiting = is_new || is_urgent;
+        if is_urgent { self.keep_waiting() } else { Ok(()) }
+    }
+
+    fn handle_unchanged(&mut self, time: u64) -> Result<()> {
+        self.pass_time(time)?;
+        let (Some(newest), Ok(writer)) = (&mut self.newest, &mut self.writer) else {
+            return Ok(());
+        };
+        self.heard = self.heard.max(time);
+        if self.outage.is_some() {
+            (newest.time, self.is_waiting) = (time, true);
+            return self.keep_waiting();
+        }
+        if self.is_waiting { Ok(()) } else { writer.confirm(time) }
+    }
+
+    fn pass_time(&mut self, now: u64) -> Result<()> {
+        if self.outage.is_none() && now > self.heard + SILENCE_MS_MAX {
+            return self.interrupt(Cause::Node, "the node has no quorum, or is too slow".into());
+        }
+        let is_over = |it: &Sighting| it.time / self.interval_ms != now / self.interval_ms;
+        if self.newest.as_ref().is_some_and(is_over) { self.keep_waiting() } else { Ok(()) }
+    }
+
+    /// Refuses a view that is not this fleet's, or is below one that has been kept.
+    fn check(&self, Sighting { view, roster, .. }: &Sighting) -> Result<()> {
+        let (certificate, height) =
+            (&view.snapshot.certificate, self.store.progress.borrow().height);
+        let earlier = self.newest.as_ref();
+        if !earlier.is_some_and(|it| Arc::ptr_eq(&it.roster, roster)) {
+            match self.store.roster() {
+                None => roster.check_proofs()?,
+                Some(own) if own.descends_from(roster) => {}
+                Some(own) if roster.descends_from(&own) => {
+                    own.follow(&roster.changes()[own.changes().len()..])?;
+                }
+                Some(_) => bail!(
+                    "the node is of another cluster, or its roster does not follow from the \
+                     archive's: give it an archive with another --dir"
+                ),
+            }
+        }
+        ensure!(certificate.ballot.round > roster.first_round(), "no quorum has signed a view yet");
+        ensure!(
+            certificate.height() >= height,
+            "the node is at round {}, and round {} has been kept",
+            certificate.ballot.round,
+            height.round
+        );
+        ensure!(certificate.is_made_under(roster), "the node sent a false certificate");
+        let is_known = |proof| earlier.is_some_and(|it| it.view.evidence.contains(proof));
+        let is_true = view.evidence.iter().all(|proof| is_known(proof) || proof.is_valid(roster));
+        ensure!(is_true, "the node sent false evidence against a site");
+        Ok(())
+    }
+
+    fn keep_waiting(&mut self) -> Result<()> {
+        let (true, Some(Sighting { time, view, roster }), Ok(writer)) =
+            (std::mem::take(&mut self.is_waiting), &self.newest, &mut self.writer)
+        else {
+            return Ok(());
+        };
+        if let Err(full) = writer.check_space() {
+            self.note_outage(Cause::Disk, full.to_string());
+            return Ok(());
+        }
+        if self.store.roster().is_none_or(|own| own.number() < roster.number()) {
+            self.store.save_roster(roster.clone())?;
+        }
+        writer.append(*time, view.clone(), self.outage.as_ref().map(|(cause, _)| *cause))?;
+        if self.outage.take().is_some() {
+            tracing::info!(round = view.snapshot.round(), "recording");
+        }
+        Ok(())
+    }
+
+    /// Begins a gap where the node was last heard.
+    fn interrupt(&mut self, cause: Cause, why: String) -> Result<()> {
+        self.keep_waiting()?;
+        if let (None, Ok(writer)) = (&self.outage, &mut self.writer) {
+            writer.confirm(self.heard)?;
+        }
+        self.note_outage(cause, why);
+        Ok(())
+    }
+
+    /// A gap keeps its first cause, but the words are those for the latest.
+    fn note_outage(&mut self, cause: Cause, why: String) {
+        let (cause, earlier) = self.outage.take().unwrap_or((cause, String::new()));
+        if why != earlier {
+            tracing::warn!("not recording: {why}");
+        }
+        self.outage = Some((cause, why));
+    }
+
+    fn publish(&self) {
+        self.store.progress.send_modify(|progress| {
+            (progress.heard, progress.outage) = (self.heard, self.outage.clone());
+            if let Ok(&Writer { place, known_until, bytes, .. }) = self.writer.as_ref() {
+                let height = place.map(|it| it.height).unwrap_or_default();
+                *progress = Progress { height, known_until, bytes, ..progress.clone() };
+            }
+        });
+    }
+}

@@ -1,0 +1,199 @@
+//! A segment: a file of records, each of which turns one kept view into the next.
+//!
+//! A record is the length of its [`Head`] in four bytes, a checksum of the head, the head, and then its
+//! pages. A page has the changed cells of some adjacent slots, compressed against their earlier bodies.
+//! So one slot's history can be read without the others. A **key** record builds on nothing, and each
+//! segment begins with one.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_api::cells::{Cell, Cells};
+use stillframe_core::crypto::{Digest, encode};
+use stillframe_core::lattice::{Certificate, Equivocation};
+use zstd_safe::{CCtx, DCtx};
+
+/// journal/archive.md has the sizes and times for other choices of these two.
+const SLOTS_A_PAGE: u32 = 16;
+const ZSTD_LEVEL: i32 = 3;
+
+type Checksum = [u8; 8];
+const FRAME_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
+
+pub fn checksum(bytes: &[u8]) -> Checksum {
+    *Digest::plain(bytes).0.first_chunk().expect("a digest is longer")
+}
+
+pub fn page_of(slot: u32) -> u32 {
+    slot / SLOTS_A_PAGE
+}
+
+/// Why there is a gap. Segments store this encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    Stopped,
+    Node,
+    Disk,
+    Damaged,
+    Disaster,
+    SetBack,
+}
+
+impl Cause {
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Stopped => "stopped",
+            Self::Node => "node",
+            Self::Disk => "disk",
+            Self::Damaged => "damaged",
+            Self::Disaster => "disaster",
+            Self::SetBack => "set_back",
+        }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// When the view was seen, in ms since 1970. It rises with each record, and so names it.
+    pub time: u64,
+    /// That of the record before, which shows if one is missing.
+    pub previous: u64,
+    /// The beginning of a gap that this view ends.
+    pub gap: Option<(u64, Cause)>,
+    pub is_key: bool,
+    pub certificate: Certificate,
+    pub slots: u32,
+    /// `None` if it is that of the record before.
+    pub evidence: Option<Vec<Equivocation>>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page {
+    number: u32,
+    stored_bytes: u32,
+    plain_bytes: u32,
+    checksum: Checksum,
+}
+
+/// What the cells held before. The first byte keeps zstd from taking a value for a dictionary's header.
+fn dictionary(numbers: &[u32], before: &Cells) -> Vec<u8> {
+    let bodies = numbers.iter().filter_map(|it| before.get(*it)?.body.as_deref());
+    [&[0][..]].into_iter().chain(bodies).collect::<Vec<_>>().concat()
+}
+
+/// The record for `cells`, which replace those `before`, and how many bytes they have uncompressed.
+pub fn encode_record(head: &Head, cells: &[Cell], before: &Cells) -> (Vec<u8>, usize) {
+    let mut cells = Vec::from_iter(cells);
+    cells.sort_by_key(|cell| page_of(cell.slot()));
+    let (mut zstd, mut pages, mut stored) = (CCtx::create(), Vec::new(), Vec::new());
+    for cells in cells.chunk_by(|a, b| page_of(a.slot()) == page_of(b.slot())) {
+        let (numbers, plain) = (Vec::from_iter(cells.iter().map(|it| it.number)), encode(&cells));
+        let mut packed = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
+        zstd.compress_using_dict(&mut packed, &plain, &dictionary(&numbers, before), ZSTD_LEVEL)
+            .expect("there is room for any outcome");
+        let page = [encode(&numbers), packed].concat();
+        pages.push(Page {
+            number: page_of(cells[0].slot()),
+            stored_bytes: page.len() as u32,
+            plain_bytes: plain.len() as u32,
+            checksum: checksum(&page),
+        });
+        stored.extend(page);
+    }
+    let plain_bytes = pages.iter().map(|it| it.plain_bytes as usize).sum();
+    let head = encode(&(head, pages));
+    (
+        [&(head.len() as u32).to_le_bytes()[..], &checksum(&head), &head, &stored].concat(),
+        plain_bytes,
+    )
+}
+
+/// A record whose head has been read.
+pub struct Record {
+    pub head: Head,
+    pages: Vec<Page>,
+    first_page: u64,
+    /// Where the next begins.
+    pub end: u64,
+}
+
+pub struct Segment {
+    file: File,
+    length: u64,
+}
+
+fn mismatch() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "a checksum does not match")
+}
+
+impl Segment {
+    pub fn new(file: File) -> io::Result<Self> {
+        Ok(Self { length: file.metadata()?.len(), file })
+    }
+
+    /// Whether it had so many bytes when it was opened.
+    pub fn reaches(&self, end: u64) -> bool {
+        end <= self.length
+    }
+
+    fn read(&self, offset: u64, count: u32) -> io::Result<Vec<u8>> {
+        // A damaged length must not be allocated.
+        if !self.reaches(offset + u64::from(count)) {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it is cut short"));
+        }
+        let mut bytes = vec![0; count as usize];
+        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
+    pub fn record(&self, offset: u64) -> io::Result<Record> {
+        let (length, sum): (u32, Checksum) =
+            borsh::from_slice(&self.read(offset, FRAME_BYTES as u32)?)?;
+        let bytes = self.read(offset + FRAME_BYTES as u64, length)?;
+        (checksum(&bytes) == sum).then_some(()).ok_or_else(mismatch)?;
+        let (head, pages): (Head, Vec<Page>) = borsh::from_slice(&bytes)?;
+        let first_page = offset + (FRAME_BYTES + bytes.len()) as u64;
+        let end = first_page + pages.iter().map(|it| u64::from(it.stored_bytes)).sum::<u64>();
+        Ok(Record { head, pages, first_page, end })
+    }
+
+    /// The record's pages as they are stored, each checked. With `only`, the others are left out.
+    fn pages<'a>(
+        &'a self,
+        record: &'a Record,
+        only: Option<u32>,
+    ) -> impl Iterator<Item = io::Result<(&'a Page, Vec<u8>)>> {
+        let placed = record.pages.iter().scan(record.first_page, |next, page| {
+            Some((page, std::mem::replace(next, *next + u64::from(page.stored_bytes))))
+        });
+        placed.filter(move |(page, _)| only.is_none_or(|it| it == page.number)).map(|(page, at)| {
+            let bytes = self.read(at, page.stored_bytes)?;
+            (checksum(&bytes) == page.checksum).then_some((page, bytes)).ok_or_else(mismatch)
+        })
+    }
+
+    pub fn check(&self, record: &Record) -> io::Result<()> {
+        self.pages(record, None).try_for_each(|page| page.map(drop))
+    }
+
+    /// Turns `cells`, which are those of the record before, into this record's.
+    pub fn apply(
+        &self,
+        record: &Record,
+        only: Option<u32>,
+        cells: &mut Cells,
+        zstd: &mut DCtx,
+    ) -> io::Result<()> {
+        for page in self.pages(record, only) {
+            let (page, stored) = page?;
+            let mut packed = &stored[..];
+            let numbers = Vec::<u32>::deserialize(&mut packed)?;
+            let mut plain = Vec::with_capacity(page.plain_bytes as usize);
+            zstd.decompress_using_dict(&mut plain, packed, &dictionary(&numbers, cells))
+                .map_err(|code| io::Error::other(zstd_safe::get_error_name(code)))?;
+            borsh::from_slice::<Vec<Cell>>(&plain)?.into_iter().for_each(|cell| cells.set(cell));
+        }
+        Ok(())
+    }
+}

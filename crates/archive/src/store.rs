@@ -1,0 +1,164 @@
+//! An archive's folder, and the state that its threads share.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::{Context, Result, ensure};
+use stillframe_client::history::{Gap, Time};
+use stillframe_config::{ROSTER_FILE, create_folder, read_roster, replace_roster, replace_text};
+use stillframe_core::Roster;
+use stillframe_core::lattice::{Height, Round};
+use stillframe_core::roster::number_at;
+use tokio::sync::watch;
+
+use crate::index::Index;
+use crate::segment::{Cause, Segment};
+
+/// The text of the file `format`.
+const FORMAT: &str = "stillframe archive 1\n";
+/// A longer time with no view, and no word that nothing has changed, is a gap.
+pub const SILENCE_MS_MAX: u64 = 3000;
+
+/// How far the recorder has come.
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// That of the last view that was kept.
+    pub height: Height,
+    /// All that will be kept of the time until then is on disk. It is 0 before the first view.
+    pub known_until: u64,
+    /// When the node last gave a view, or said that there is no newer one.
+    pub heard: u64,
+    /// The cause of a gap that has not ended, and the same in words.
+    pub outage: Option<(Cause, String)>,
+    /// The size of the segments.
+    pub bytes: u64,
+}
+
+impl Progress {
+    /// The outage, also if the recorder is too stuck to report it.
+    pub fn trouble(&self) -> Option<(Cause, String)> {
+        let is_stuck = Time::now().0 > self.heard + SILENCE_MS_MAX;
+        let stuck = || (Cause::Node, "no view has been saved or confirmed for seconds".into());
+        self.outage.clone().or(is_stuck.then(stuck))
+    }
+
+    pub fn open_gap(&self) -> Option<Gap> {
+        let (cause, _) = self.trouble().filter(|_| self.known_until > 0)?;
+        Some(Gap { from: Time(self.known_until), until: None, cause: cause.code().into() })
+    }
+}
+
+/// A segment cannot give a view that the index has.
+#[derive(Debug, thiserror::Error)]
+#[error("{} is damaged ({cause}): put a copy from a backup in its place", path.display())]
+pub struct Damage {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+pub struct Store {
+    pub dir: PathBuf,
+    pub index: Index,
+    pub progress: watch::Sender<Progress>,
+    /// The newest roster, and the last earlier one that was needed.
+    rosters: Mutex<[Option<Arc<Roster>>; 2]>,
+    damaged: Mutex<BTreeSet<u64>>,
+    _lock: File,
+}
+
+impl Store {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (name, format) = (dir.display(), dir.join("format"));
+        create_folder(dir)?;
+        let lock = File::open(dir)?;
+        lock.try_lock().with_context(|| format!("another archive is using {name}"))?;
+        if !format.exists() {
+            ensure!(
+                !dir.join(ROSTER_FILE).exists(),
+                "{name} holds a cluster or a node, and no archive: give the archive a folder of its own"
+            );
+            replace_text(&format, FORMAT)?;
+        }
+        let found = fs::read_to_string(&format)?;
+        ensure!(found == FORMAT, "{name} has the format {found:?}, which needs a later release");
+        create_folder(&dir.join("segments"))?;
+        let roster = Some(dir.join(ROSTER_FILE)).filter(|it| it.exists());
+        let roster = roster.map(|path| read_roster(&path).map(Arc::new)).transpose()?;
+        let index = Index::open(dir.join("index.redb"))?;
+        lock.sync_all()?;
+        Ok(Self {
+            dir: dir.into(),
+            index,
+            progress: watch::Sender::default(),
+            rosters: Mutex::new([roster, None]),
+            damaged: Mutex::default(),
+            _lock: lock,
+        })
+    }
+
+    fn rosters(&self) -> MutexGuard<'_, [Option<Arc<Roster>>; 2]> {
+        self.rosters.lock().expect("nothing panics under this lock")
+    }
+
+    /// That of the newest view.
+    pub fn roster(&self) -> Option<Arc<Roster>> {
+        self.rosters()[0].clone()
+    }
+
+    /// The roster of a view that has been kept.
+    pub fn roster_of(&self, round: Round) -> Result<Arc<Roster>> {
+        let ([newest, other], number) = (self.rosters().clone(), number_at(round));
+        if let Some(known) =
+            [&newest, &other].into_iter().flatten().find(|it| it.number() == number)
+        {
+            return Ok(known.clone());
+        }
+        let earlier = newest.and_then(|it| it.earlier(number)).with_context(|| {
+            format!("the archive's {ROSTER_FILE} lacks roster {number}: put a node's in its place")
+        })?;
+        Ok(self.rosters()[1].insert(earlier.into()).clone())
+    }
+
+    /// `roster` must descend from the one that it replaces.
+    pub fn save_roster(&self, roster: Arc<Roster>) -> Result<()> {
+        replace_roster(&self.dir.join(ROSTER_FILE), &roster, &Default::default())?;
+        self.rosters()[0] = Some(roster);
+        Ok(())
+    }
+
+    pub fn segment_path(&self, name: u64) -> PathBuf {
+        self.dir.join(format!("segments/{name:015}.segment"))
+    }
+
+    pub fn segment(&self, name: u64) -> io::Result<Segment> {
+        Segment::new(File::open(self.segment_path(name))?)
+    }
+
+    /// The names of the segments' files, in order, whether they are indexed or not.
+    pub fn segment_files(&self) -> Result<BTreeSet<u64>> {
+        let name = |file: fs::DirEntry| {
+            file.file_name().to_str()?.strip_suffix(".segment")?.parse::<u64>().ok()
+        };
+        let files = fs::read_dir(self.dir.join("segments"))?;
+        Ok(files.filter_map(|file| file.map(name).transpose()).collect::<Result<_, _>>()?)
+    }
+
+    pub fn damaged(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.damaged.lock().expect("nothing panics under this lock")
+    }
+
+    /// Notes that reading a segment has failed, unless it has expired meanwhile.
+    pub fn report(&self, name: u64, cause: io::Error) -> anyhow::Error {
+        if self.index.read(|index| index.time(crate::index::KEPT_FROM)).is_ok_and(|it| it > name) {
+            return anyhow::anyhow!("the view has just expired");
+        }
+        let damage = Damage { path: self.segment_path(name), cause };
+        if self.damaged().insert(name) {
+            tracing::error!("{damage}");
+        }
+        damage.into()
+    }
+}

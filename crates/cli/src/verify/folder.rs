@@ -1,0 +1,203 @@
+//! `stillframe verify`, given a folder of grants, scans and ledgers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ParallelProgressIterator, ProgressBar, ProgressFinish};
+use rayon::prelude::*;
+use serde_json::json;
+use stillframe_client::history::Ledger;
+use stillframe_core::lattice::{Height, Part};
+use stillframe_core::{NodeId, Roster, Snapshot};
+use stillframe_reserve::ledger::{Account, Balance, Key, changed};
+use stillframe_reserve::{Grant, Seen};
+
+use super::{check_scan, contents, decode, load, scan_in};
+use crate::display::escape;
+use crate::{note, print, print_json, receipt};
+
+enum Proof {
+    Grant(Grant),
+    /// It proves nothing, and is often saved beside grants.
+    Refusal,
+    Scan(Height, Seen),
+    Ledger(Ledger),
+}
+
+/// The roster that was given, and the earlier ones that have been needed.
+struct Rosters(Arc<Roster>, Mutex<BTreeMap<u32, Option<Arc<Roster>>>>);
+
+impl Rosters {
+    /// The newest, if it has no such number. A check under that then says what is wrong.
+    fn numbered(&self, number: u32) -> Arc<Roster> {
+        let mut known = self.1.lock().expect("nothing panics under this lock");
+        let earlier = known.entry(number).or_insert_with(|| self.0.earlier(number).map(Arc::new));
+        earlier.clone().unwrap_or_else(|| self.0.clone())
+    }
+}
+
+pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
+    let rosters = Rosters(stillframe_config::read_roster(roster_file)?.into(), Mutex::default());
+    let files = files_in(folder, &roster_file.canonicalize()?)?;
+    ensure!(!files.is_empty(), "{} has no files", folder.display());
+    let bar = ProgressBar::new(files.len() as u64).with_finish(ProgressFinish::AndClear);
+    let proofs: Vec<_> =
+        files.par_iter().progress_with(bar).map(|it| check(it, &rosters)).collect();
+
+    let (mut grants, mut scans, mut ledgers) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let (mut refusals, mut failures) = (0, 0);
+    let mut fail = |path: &Path, error: anyhow::Error| {
+        note!("{}", escape(&format!("{} is NOT verified: {error:#}", path.display())));
+        failures += 1;
+    };
+    for (path, proof) in files.iter().zip(proofs) {
+        match proof {
+            // A repeated call has a receipt too, and claims only once.
+            Ok(Proof::Grant(Grant { pool, period, slot, id, amount, .. })) => {
+                grants.insert((pool, period, slot, id, amount));
+            }
+            Ok(Proof::Refusal) => refusals += 1,
+            Ok(Proof::Scan(height, seen)) => scans.push((height, seen)),
+            Ok(Proof::Ledger(ledger)) => ledgers.push((path, ledger)),
+            Err(error) => fail(path, error),
+        }
+    }
+    scans.sort_by_key(|(height, _)| *height);
+    for (path, ledger) in &ledgers {
+        check_ledger(ledger, &scans, &rosters.0).unwrap_or_else(|error| fail(path, error));
+    }
+    ensure!(failures == 0, "{failures} of {} files are NOT verified", files.len());
+
+    let mut pools = BTreeMap::<&str, [BTreeMap<u64, u128>; 2]>::new();
+    for (pool, period, slot, _, amount) in &grants {
+        let [periods, sites] = pools.entry(pool).or_default();
+        *periods.entry(*period).or_default() += u128::from(*amount);
+        *sites.entry((*slot).into()).or_default() += u128::from(*amount);
+    }
+    let total = |sums: &BTreeMap<_, u128>| sums.values().sum::<u128>();
+    let ledgers = ledgers.into_iter().map(|(_, ledger)| ledger);
+    if json {
+        let pools = pools.iter().map(|(pool, [periods, sites])| {
+            json!({"pool": pool, "granted": total(sites), "periods": periods, "sites": sites})
+        });
+        let ledgers = ledgers.map(|Ledger { pool, from, count, amounts, .. }| {
+            json!({
+                "pool": pool, "from": from, "count": count, "claimed": amounts.claimed,
+                "given_back": amounts.given_back, "kept": amounts.kept,
+            })
+        });
+        return print_json(&json!({
+            "verified": true, "files": files.len(), "grants": grants.len(), "scans": scans.len(),
+            "refusals": refusals, "pools": Vec::from_iter(pools), "ledgers": Vec::from_iter(ledgers),
+        }));
+    }
+    let mut words = format!("Verified: {} grant(s) and {} scan(s).\n", grants.len(), scans.len());
+    words.extend((refusals > 0).then(|| format!("{refusals} refusal(s) prove nothing.\n")));
+    for (pool, [periods, sites]) in &pools {
+        let (pool, granted, count) = (escape(pool), total(sites), periods.len());
+        words += &format!(
+            "Pool {pool}: {granted} granted in {count} period(s), before any give-back.\n"
+        );
+        words.extend(sites.iter().map(|(slot, amount)| format!("  site {slot}: {amount}\n")));
+    }
+    words.extend(ledgers.map(|Ledger { pool, from, count, amounts, .. }| {
+        format!(
+            "Pool {}, {count} period(s) from {from}: the scans show {} claimed, {} given back and {} \
+             kept. They cannot show that no view was left out.\n",
+            escape(&pool),
+            amounts.claimed,
+            amounts.given_back,
+            amounts.kept
+        )
+    }));
+    print(words)
+}
+
+/// All but the roster and what is hidden, at any depth.
+fn files_in(folder: &Path, roster: &Path) -> Result<Vec<PathBuf>> {
+    let is_shown = |it: &walkdir::DirEntry| {
+        it.depth() == 0 || !it.file_name().as_encoded_bytes().starts_with(b".")
+    };
+    let walk = walkdir::WalkDir::new(folder).follow_links(true).sort_by_file_name();
+    let mut files = Vec::new();
+    for entry in walk.into_iter().filter_entry(is_shown) {
+        let path = entry?.into_path();
+        if path.is_file() && path.canonicalize()? != roster {
+            files.push(path);
+        }
+    }
+    Ok(files)
+}
+
+fn check(path: &Path, rosters: &Rosters) -> Result<Proof> {
+    let saved = load(path)?;
+    let text = encoding_rs::UTF_8.decode(&saved).0;
+    match receipt::is_granted(&text) {
+        Some(false) => return Ok(Proof::Refusal),
+        Some(true) => return Ok(Proof::Grant(receipt::check(&text, &rosters.0)?.0.grant)),
+        None => {}
+    }
+    if let Ok(ledger) = serde_json::from_str(&text) {
+        return Ok(Proof::Ledger(ledger));
+    }
+    let answer = scan_in(saved, path)?;
+    let proof = answer.view.proof.as_ref();
+    let roster = rosters.numbered(proof.map_or(0, |it| it.roster));
+    let (certificate, ..) = check_scan(&answer, &roster)?;
+    let (view, values) = contents(&answer.view, roster.slots())?;
+    let path = proof.and_then(|it| decode(it.path.as_ref()?));
+    let part = answer.view.chosen.as_ref().zip(path);
+    let part = part.map(|(slots, path)| Arc::new(Part { slots: slots.iter().collect(), path }));
+    // `contents` gives only the listed slots' bodies, and a snapshot has one for each cell.
+    let (mut listed, slots) = (values.into_iter(), view.slots());
+    let is_listed = |cell: NodeId| usize::from(cell) >= slots || answer.view.slot(cell).is_some();
+    let values = view.cells().map(|(cell, _)| is_listed(cell).then(|| listed.next()).flatten());
+    let values = values.map(Option::unwrap_or_default).collect();
+    let snapshot = Snapshot { certificate, view, values, part };
+    let seen = Seen::of(roster, &snapshot, None).context("its round is of another roster")?;
+    Ok(Proof::Scan(snapshot.height(), seen))
+}
+
+/// Works the ledger's decided amounts out again, from `scans` in the order of their heights.
+fn check_ledger(ledger: &Ledger, scans: &[(Height, Seen)], roster: &Roster) -> Result<()> {
+    let pool = roster.pools().named(&ledger.pool).context("the roster lacks its pool")?.number;
+    let is_in_range = |key: &Key| {
+        key.pool == pool && key.period.checked_sub(ledger.from).is_some_and(|it| it < ledger.count)
+    };
+    let mut accounts = BTreeMap::<Key, Account>::new();
+    for (_, seen) in scans {
+        for key in changed(None, seen).into_iter().filter(is_in_range) {
+            accounts.entry(key).or_default().observe(key, seen, 0, true);
+        }
+    }
+    let (mut all, mut sites) = (Balance::default(), BTreeMap::<NodeId, Balance>::new());
+    for (key, account) in accounts {
+        all.add(account.balance());
+        sites.entry(key.slot).or_default().add(account.balance());
+    }
+    let stated = ledger.sites.iter().map(|site| {
+        (
+            format!("site {}", site.slot),
+            site.amounts,
+            sites.get(&site.slot).copied().unwrap_or_default(),
+        )
+    });
+    let mut listed = 0u64;
+    for (whom, stated, shown) in stated.chain([("all sites".into(), ledger.amounts, all)]) {
+        listed = listed.saturating_add(stated.claimed);
+        ensure!(
+            (stated.claimed, stated.given_back, stated.kept)
+                == (shown.claimed(), shown.given_back, shown.kept),
+            "for {whom}, the folder's scans show {} given back and {} kept, and it says {} and {} of {}",
+            shown.given_back,
+            shown.kept,
+            stated.given_back,
+            stated.kept,
+            stated.claimed
+        );
+    }
+    ensure!(listed == all.claimed().saturating_mul(2), "it leaves a site out, or lists one twice");
+    Ok(())
+}

@@ -1,0 +1,205 @@
+//! What each site has claimed, given back and kept, worked out from a series of views.
+//!
+//! A view shows only what a claim holds now, and sites drop old periods. So an [`Account`] remembers
+//! what earlier views showed. All of it is the site's own word (C7), which a quorum has certified.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::NodeId;
+
+use crate::claims::{CLAIMS_A_PERIOD_MAX, Claim, Stage, Tag, sum};
+use crate::{Amount, Period, Seen};
+
+/// The caller's name for a view.
+pub type ViewName = u64;
+
+/// An account merges the claims that its site no longer lists once it has more than this many.
+const LINES_MAX: usize = 4 * CLAIMS_A_PERIOD_MAX;
+
+/// Names an [`Account`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub pool: u16,
+    pub period: Period,
+    pub slot: NodeId,
+}
+
+/// The accounts for which `seen` shows something else than `earlier`, or anything if there is none.
+pub fn changed(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<Key> {
+    let mut keys = BTreeSet::new();
+    for slot in 0..seen.roster.slots() as NodeId {
+        let (old, Some(new)) = (earlier.and_then(|it| it.listed(slot)), seen.listed(slot)) else {
+            continue;
+        };
+        if old.is_some_and(|old| std::ptr::eq(old, new)) {
+            continue;
+        }
+        for pool in seen.roster.pools().of(slot).map(|it| it.number) {
+            let books = old.into_iter().chain([new]).filter_map(|it| it.0.get(&pool));
+            let periods = books.flat_map(|book| &book.pages).map(|page| page.period);
+            let differs = |at: &_| old.and_then(|it| it.page(pool, *at)) != new.page(pool, *at);
+            keys.extend(periods.filter(differs).map(|period| Key { pool, period, slot }));
+        }
+    }
+    keys
+}
+
+/// Whether any site still lists the period.
+pub fn is_listed(seen: &Seen, pool: u16, period: Period) -> bool {
+    let mut lists = (0..seen.roster.slots() as NodeId).filter_map(|slot| seen.listed(slot));
+    lists.any(|claims| claims.page(pool, period).is_some())
+}
+
+/// One claim.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Line {
+    tag: Tag,
+    /// The most that it was seen to hold, and a view that shows that.
+    claimed: (Amount, ViewName),
+    /// What it holds since its site marked it as granted or given back, and a view that shows that.
+    kept: Option<(Amount, ViewName)>,
+    /// It had been given back when it was first seen, so it may have been larger.
+    was_missed: bool,
+    /// Its site will not withdraw it, so it leaves the list only by being merged or forgotten.
+    is_final: bool,
+    is_listed: bool,
+}
+
+impl Line {
+    fn of(claim: &Claim, view: ViewName) -> Self {
+        let (tag, was_missed) = (claim.tag, claim.stage == Stage::GivenBack);
+        let claimed = (claim.amount, view);
+        Self { tag, claimed, kept: None, was_missed, is_final: false, is_listed: true }
+    }
+
+    fn observe(&mut self, claim: &Claim, view: ViewName) {
+        (self.is_listed, self.is_final) = (true, claim.since().is_none());
+        let is_decided = matches!(claim.stage, Stage::Granted | Stage::GivenBack);
+        // A refused id may be tried again with another amount, between two views.
+        if self.kept.is_none() && claim.stage != Stage::GivenBack || claim.amount > self.claimed.0 {
+            self.claimed = (claim.amount, view);
+        }
+        // A disaster can undo a give-back, which its caller still keeps to.
+        if is_decided && self.kept.is_none_or(|(kept, _)| claim.amount < kept) {
+            self.kept = Some((claim.amount, view));
+        }
+    }
+
+    fn held(&self) -> Amount {
+        self.kept.unwrap_or(self.claimed).0
+    }
+}
+
+/// One site's claims on one period of one pool. Archives store this encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    lines: Vec<Line>,
+    /// The sum of the claims that the site has merged, and a view that shows it.
+    merged: Option<(Amount, ViewName)>,
+    /// What had been given back of the lines that were merged here.
+    merged_given_back: Amount,
+    is_doubtful: bool,
+}
+
+/// The totals of some accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Balance {
+    pub given_back: Amount,
+    pub kept: Amount,
+    /// Claims that are not marked as granted or given back. Any of them may have been granted.
+    pub undecided: Amount,
+    /// Some claim was given back or merged before any view showed it, so `given_back` may be too low.
+    pub is_partial: bool,
+    /// A site has listed more than its rating, or its key was caught lying.
+    pub is_doubtful: bool,
+}
+
+impl Balance {
+    pub fn claimed(&self) -> Amount {
+        sum([self.kept, self.given_back])
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.given_back = sum([self.given_back, other.given_back]);
+        self.kept = sum([self.kept, other.kept]);
+        self.undecided = sum([self.undecided, other.undecided]);
+        self.is_partial |= other.is_partial;
+        self.is_doubtful |= other.is_doubtful;
+    }
+}
+
+impl Account {
+    /// Takes in what `seen` shows. `follows` is false if a disaster came between it and the last view,
+    /// so that a claim which is gone may be lost, and not refused.
+    pub fn observe(&mut self, key: Key, seen: &Seen, view: ViewName, follows: bool) {
+        let Some(claims) = seen.listed(key.slot) else { return };
+        if claims.has_dropped(key.pool, key.period) {
+            return;
+        }
+        let page = claims.page(key.pool, key.period);
+        let (merged, listed) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
+        self.lines.retain_mut(|line| {
+            // A site may forget a claim that holds nothing, and its id then makes a new one.
+            let is_reused = |it: &Claim| {
+                follows && line.held() == 0 && it.amount > 0 && it.stage != Stage::Unsure
+            };
+            let stays = listed.iter().any(|it| it.tag == line.tag && !is_reused(it));
+            let has_left = line.is_listed && !stays;
+            line.is_listed &= !has_left;
+            !(has_left && follows && !line.is_final && line.kept.is_none())
+        });
+        for claim in listed {
+            let is_same = |it: &Line| it.tag == claim.tag && (it.is_listed || it.held() > 0);
+            let at = self.lines.iter().position(is_same).unwrap_or_else(|| {
+                self.lines.push(Line::of(claim, view));
+                self.lines.len() - 1
+            });
+            self.lines[at].observe(claim, view);
+        }
+        if merged > self.merged.unwrap_or_default().0 {
+            self.merged = Some((merged, view));
+        }
+        if self.lines.len() > LINES_MAX {
+            let given_back = self.balance().given_back;
+            self.lines.retain(|line| line.is_listed);
+            self.merged_given_back = 0;
+            self.merged_given_back = given_back.saturating_sub(self.balance().given_back);
+        }
+        let pool = seen.roster.pools().all().get(usize::from(key.pool));
+        let rating = pool.map_or(0, |it| it.highest_rating(key.slot));
+        self.is_doubtful |= seen.claims(key.slot).is_none() || self.balance().kept > rating;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty() && self.merged.is_none()
+    }
+
+    pub fn balance(&self) -> Balance {
+        let unlisted = sum(self.lines.iter().filter(|it| !it.is_listed).map(Line::held));
+        let unseen = self.merged.unwrap_or_default().0.saturating_sub(unlisted);
+        let mut all = Balance {
+            given_back: self.merged_given_back,
+            kept: unseen,
+            undecided: 0,
+            is_partial: unseen > 0,
+            is_doubtful: self.is_doubtful,
+        };
+        for Line { claimed: (claimed, _), kept, was_missed, .. } in &self.lines {
+            all.add(match *kept {
+                Some((kept, _)) => {
+                    let given_back = claimed.saturating_sub(kept);
+                    Balance { given_back, kept, is_partial: *was_missed, ..Balance::default() }
+                }
+                None => Balance { undecided: *claimed, ..Balance::default() },
+            });
+        }
+        all
+    }
+
+    /// The views from which its balance can be worked out again.
+    pub fn proofs(&self) -> BTreeSet<ViewName> {
+        let lines = self.lines.iter().flat_map(|line| line.kept.into_iter().chain([line.claimed]));
+        lines.chain(self.merged).map(|(_, view)| view).collect()
+    }
+}

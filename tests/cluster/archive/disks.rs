@@ -1,0 +1,168 @@
+//! Full and failing disks, power cuts, damage and retention.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use stillframe_client::history::{Moment, Past};
+
+use super::{Fleet, OBSERVER, refusal};
+use crate::common::{succeed, until};
+
+impl Fleet {
+    /// The archive's command, with one of this folder's C files preloaded.
+    fn preloaded(&self, source: &str) -> Command {
+        let (mut command, library) = (self.command(OBSERVER), self.path("preloaded.so"));
+        let source = format!("{}/tests/cluster/{source}", env!("CARGO_MANIFEST_DIR"));
+        succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
+        command.env("LD_PRELOAD", library).env("FAULTS", self.path(""));
+        command.env("SYNCED", self.path("synced"));
+        command
+    }
+
+    /// Keeps a view that takes about 48 KB.
+    async fn keep_noise(&self) -> Past {
+        self.keep(&String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(65_000)))
+            .await
+    }
+}
+
+#[tokio::test]
+async fn a_full_or_failing_disk_costs_a_gap_and_nothing_that_was_shown() {
+    let mut fleet = Fleet::start().await;
+    fleet.record_with(&mut fleet.preloaded("faulty_disk.c")).await;
+    let mut shown = Vec::new();
+    for fault in ["full", "fsync"] {
+        shown.push(fleet.keep_noise().await);
+        fs::write(fleet.path(fault), "").unwrap();
+        fleet.cluster.update(0, "not kept").await;
+        fleet
+            .process
+            .as_ref()
+            .unwrap()
+            .logs(if fault == "full" { "No space" } else { "Input/output" })
+            .await;
+        until("it says that it is not ready", async || !fleet.client().is_ready().await).await;
+        fleet.cluster.update(0, "nor this").await;
+        fs::remove_file(fleet.path(fault)).unwrap();
+        shown.push(fleet.keep(fault).await);
+        let gaps = fleet.archive().status().await.unwrap().gaps;
+        let [before, after] = [2, 1].map(|back| shown[shown.len() - back].seen_at);
+        assert!(gaps.iter().any(|it| before <= it.from && it.until <= Some(after)), "{gaps:?}");
+    }
+    fleet.gap("disk").await;
+    fleet.record(&[]).await;
+    for past in &shown {
+        fleet.assert_has(past).await;
+    }
+    assert_eq!(fleet.archive().status().await.unwrap().damaged, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_power_cut_loses_no_view_that_was_shown() {
+    let mut fleet = Fleet::start().await;
+    fleet.record_with(fleet.preloaded("synced.c").arg("--keep-bytes=2MB")).await;
+    let mut shown = Vec::new();
+    for _ in 0..8 {
+        shown.push(fleet.keep_noise().await);
+    }
+    fleet.process = None;
+
+    let notes = fs::read_to_string(fleet.path("synced")).unwrap();
+    let sizes = BTreeMap::from_iter(notes.lines().filter_map(|line| line.split_once(' ')));
+    let names = BTreeSet::from_iter(notes.lines().filter_map(|it| Some(it.split_once('/')?.1)));
+    assert!(
+        ["format", "roster.toml", "segments", "index.redb"].iter().all(|it| names.contains(it))
+    );
+    assert!(fleet.segments().len() > 1);
+    for path in fleet.segments() {
+        let file = File::options().append(true).open(&path).unwrap();
+        let synced = sizes.get(&*file.metadata().unwrap().ino().to_string());
+        file.set_len(synced.map_or(0, |it| it.parse().unwrap())).unwrap();
+        // A write that was under way can leave anything behind.
+        std::io::Write::write_all(&mut &file, &[0x55; 700]).unwrap();
+        if !names.contains(path.file_name().unwrap().to_str().unwrap()) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for loses_index in [false, true] {
+        if loses_index {
+            fleet.process = None;
+            fs::remove_file(fleet.path("archive/index.redb")).unwrap();
+        }
+        fleet.record(&[]).await;
+        for past in &shown {
+            fleet.assert_has(past).await;
+        }
+        let status = fleet.archive().status().await.unwrap();
+        assert!(status.damaged.is_empty() && status.gaps.iter().all(|it| it.cause != "damaged"));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_segment_is_found_unasked_and_spoils_no_other() {
+    let mut fleet = Fleet::recording().await;
+    let mut shown = Vec::new();
+    for _ in 0..3 {
+        shown.push(fleet.keep_noise().await);
+        fleet.cluster.update(0, "small").await;
+        fleet.record(&[]).await;
+    }
+    let path = &fleet.segments()[1];
+    let whole = fs::read(path).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for damaged in [Some(&flipped[..]), Some(&whole[..whole.len() / 2]), None] {
+        damaged.map_or_else(|| fs::remove_file(path), |it| fs::write(path, it)).unwrap();
+        fleet.record(&[]).await;
+        let status = fleet.await_status("it finds the damage", |it| !it.damaged.is_empty()).await;
+        assert_eq!(status.damaged, [path.to_str().unwrap()]);
+        let answer = fleet.archive().scan(Moment::At(shown[1].seen_at)).await;
+        assert_eq!(refusal(answer), (500, "damaged".into()));
+        fleet.assert_has(&shown[0]).await;
+        fleet.assert_has(&shown[2]).await;
+        assert!(fleet.rows("values 0").iter().any(|it| it["gap"]["cause"] == "damaged"));
+    }
+
+    // An index that is made without the segment has a gap in its place.
+    fleet.process = None;
+    fs::remove_file(fleet.path("archive/index.redb")).unwrap();
+    fleet.record(&[]).await;
+    let gap = fleet.archive().scan(Moment::At(shown[1].seen_at)).await.unwrap().gap;
+    assert_eq!(gap.unwrap().cause, "damaged");
+
+    fleet.process = None;
+    fs::write(path, whole).unwrap();
+    fs::remove_file(fleet.path("archive/index.redb")).unwrap();
+    fleet.record(&[]).await;
+    fleet.assert_has(&shown[1]).await;
+}
+
+#[tokio::test]
+async fn retention_deletes_the_oldest_files_by_size_or_by_age() {
+    for limit in ["--keep-bytes=1MB", "--keep-for=2s"] {
+        let mut fleet = Fleet::start().await;
+        fleet.record(&[limit]).await;
+        let (first, mut last) = (fleet.keep_noise().await, None);
+        for _ in 0..30 {
+            last = Some(fleet.keep_noise().await);
+        }
+        let has_expired = |it: &stillframe_client::history::Status| {
+            it.first.as_ref().unwrap().seen_at > first.seen_at && it.bytes <= 1_000_000
+        };
+        let status = fleet.await_status("old views expire", has_expired).await;
+        if limit.contains("bytes") {
+            assert!(status.bytes > 750_000);
+        }
+        let on_disk =
+            || fleet.segments().iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+        until("their files are gone", async || on_disk() <= 1_000_000).await;
+        let answer = fleet.archive().scan(Moment::At(first.seen_at)).await;
+        assert_eq!(refusal(answer), (404, "not_kept".into()));
+        let oldest = fleet.archive().scan(Moment::Round(0)).await.unwrap();
+        assert_eq!(oldest.gap.as_ref().unwrap().cause, "not_kept");
+        fleet.assert_verifies(&oldest);
+        fleet.assert_has(&last.unwrap()).await;
+    }
+}

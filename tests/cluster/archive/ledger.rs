@@ -1,0 +1,129 @@
+//! What was sold, and what the fleet looked like at a sale.
+
+use std::fs;
+
+use serde_json::json;
+use stillframe_client::Claim;
+use stillframe_client::history::Moment;
+
+use super::Fleet;
+use crate::common::until;
+use crate::rosters::assert_says;
+
+pub fn claim(period: u64, amount: u64, id: &str) -> Claim {
+    Claim { pool: "line".into(), period, amount, id: Some(id.into()), receipt: true }
+}
+
+impl Fleet {
+    /// Saves the answer as `grants/NAME.json`, and says whether it is a grant.
+    async fn reserve(&self, node: usize, claim: Claim, name: &str) -> bool {
+        let answer = self.cluster.client(node).reserve(&claim).await.unwrap();
+        fs::create_dir_all(self.path("grants")).unwrap();
+        let path = self.path(&format!("grants/{name}.json"));
+        fs::write(path, serde_json::to_vec(&answer).unwrap()).unwrap();
+        answer.granted
+    }
+
+    /// Waits until the ledger has these totals of what was claimed, given back, kept and undecided.
+    async fn await_ledger(&self, from: u64, count: u64, expected: [u64; 4]) {
+        until(&format!("the ledger says {expected:?}"), async || {
+            let it = self.archive().ledger("line", from, count).await.unwrap().amounts;
+            [it.claimed, it.given_back, it.kept, it.undecided] == expected
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
+    let mut fleet = Fleet::recording().await;
+    fleet.cluster.operate("roster pool line --periods=2").unwrap();
+    fleet.cluster.submit_once_all_are_heard(0).await;
+    assert!(fleet.reserve(0, claim(10, 600, "a"), "a").await);
+    assert!(fleet.reserve(0, claim(10, 600, "a"), "a-again").await);
+    assert!(!fleet.reserve(1, claim(10, 600, "b"), "refused").await);
+    fleet.await_ledger(10, 1, [600, 0, 600, 0]).await;
+    assert_eq!(fleet.cluster.client(0).give_back("line", 10, "a", 250).await.unwrap(), 250);
+    assert!(fleet.reserve(1, claim(10, 500, "b"), "b").await);
+    assert!(fleet.reserve(1, claim(11, 70, "c"), "c").await);
+    fleet.await_ledger(10, 2, [1170, 350, 820, 0]).await;
+    for (node, period) in [(0, 12), (0, 13), (1, 12), (1, 13)] {
+        assert!(fleet.cluster.client(node).reserve(&claim(period, 1, "d")).await.unwrap().granted);
+    }
+    fleet.await_ledger(12, 2, [4, 0, 4, 0]).await;
+    let room = fleet.cluster.client(2).free("line", 10).await.unwrap();
+    assert!(room.sites.iter().all(|it| it.basis == "dropped") && room.sites.len() == 2);
+
+    let csv = fleet.history("ledger --pool=line --from=10 --count=2 --rows").unwrap();
+    let rows = Vec::from_iter(csv.lines().map(|row| row.rsplit_once(',').unwrap().0));
+    assert_eq!(
+        rows,
+        [
+            "pool,period,slot,claimed,given_back,kept,undecided,partial,doubtful",
+            "line,10,0,600,350,250,0,false,false",
+            "line,10,1,500,0,500,0,false,false",
+            "line,11,1,70,0,70,0,false,false",
+        ]
+    );
+    fleet.process = None;
+    fs::remove_file(fleet.path("archive/index.redb")).unwrap();
+    fleet.record(&[]).await;
+    assert_eq!(fleet.history("ledger --pool=line --from=10 --count=2 --rows").unwrap(), csv);
+    assert_says(fleet.history("ledger --pool=lime --from=10").unwrap_err(), "a pool \"lime\"");
+    assert_says(fleet.history("ledger --pool=line --from=1 --count=0").unwrap_err(), "`count`");
+
+    fleet.history("ledger --pool=line --from=10 --count=2 --proofs=day").unwrap();
+    let totals = json!({"pool": "line", "from": 10, "count": 2, "claimed": 1170, "given_back": 350, "kept": 820});
+    assert_eq!(fleet.verify("day").unwrap()["ledgers"], json!([totals]));
+    let stated = fs::read_to_string(fleet.path("day/ledger.json")).unwrap();
+    for (old, new) in [(":250,", ":251,"), (":820,", ":1170,"), ("\"count\":2", "\"count\":1")] {
+        fs::write(fleet.path("day/ledger.json"), stated.replace(old, new)).unwrap();
+        assert_says(fleet.verify("day").unwrap_err(), "ledger.json is NOT verified");
+    }
+
+    let verdict = fleet.verify("grants").unwrap();
+    assert_eq!((&verdict["grants"], &verdict["refusals"]), (&json!(3), &json!(1)));
+    let sums = json!({"pool": "line", "granted": 1170, "periods": {"10": 1100, "11": 70}, "sites": {"0": 600, "1": 570}});
+    assert_eq!(verdict["pools"], json!([sums]));
+    let grant = fs::read_to_string(fleet.path("grants/c.json")).unwrap();
+    fs::write(fleet.path("grants/c.json"), grant.replace(":70,", ":700,")).unwrap();
+    assert_says(fleet.verify("grants").unwrap_err(), "c.json is NOT verified");
+}
+
+#[tokio::test]
+async fn a_sale_has_its_own_view_or_those_on_both_sides() {
+    let mut fleet = Fleet::start().await;
+    // So it keeps nothing but what claims make it keep.
+    fleet.record_with(fleet.command(0).arg("--every=1000days")).await;
+    // On a busy machine, a node may skip a view before the archive has taken it.
+    let mut exact = None;
+    for attempt in 0..20 {
+        assert!(fleet.reserve(0, claim(attempt, 5, "seen"), "seen").await);
+        exact = fleet
+            .rows("sale grants/seen.json --proofs=seen")
+            .pop()
+            .filter(|it| it["view"].is_object());
+        if exact.is_some() {
+            break;
+        }
+    }
+    let grant = fleet.verify("grants/seen.json").unwrap();
+    let round = exact.unwrap()["view"]["round"].as_u64().unwrap();
+    let kept = fleet.archive().scan(Moment::Round(round)).await.unwrap();
+    assert!(!kept.view.proof.unwrap().claims.is_empty());
+    assert!(round.abs_diff(grant["round"].as_u64().unwrap()) <= 1);
+    assert!(fleet.verify("seen").unwrap()["scans"].as_u64() >= Some(1));
+
+    fleet.process = None;
+    assert!(fleet.reserve(1, claim(50, 400, "missed"), "missed").await);
+    fleet.cluster.client(1).give_back("line", 50, "missed", 100).await.unwrap();
+    fleet.record(&[]).await;
+    let round = fleet.verify("grants/missed.json").unwrap()["round"].as_u64();
+    let sale = fleet.rows("sale grants/missed.json --proofs=missed").pop().unwrap();
+    assert!(sale["view"].is_null() && sale["gap"]["cause"] == "stopped");
+    assert!(sale["before"]["round"].as_u64() < round && round < sale["after"]["round"].as_u64());
+    assert_eq!(fleet.verify("missed").unwrap()["scans"], 2);
+    assert_says(fleet.history("sale grants/missed.json").unwrap(), "missed that grant's view");
+    let amounts = fleet.archive().ledger("line", 50, 1).await.unwrap().amounts;
+    assert_eq!((amounts.kept, amounts.partial), (100, true));
+}
