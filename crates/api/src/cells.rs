@@ -120,6 +120,7 @@ impl RosterHistory {
 
 /// One item of the stream. Each follows its length, which takes four bytes, the lowest first.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "each is used at once")]
 pub enum Piece {
     Heartbeat,
     /// It has the roster of each later view, until the next of these.
