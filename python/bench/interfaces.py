@@ -5,7 +5,8 @@ The table has median milliseconds. `raw CBOR` is the least that a client can do:
 reads into a buffer that it keeps, and decodes nothing. curl and the commands write JSON to a pipe,
 and the time that their processes take to start and end is subtracted. `table` is a command without
 `--json`. A watch asks for changes only, and is timed from the start of an empty update until its
-view has come.
+view has come. A total is by up to 1,000 groups, and needs `--values json`. Compare it with
+`scan-one`, which is a scan of one slot.
 """
 
 import argparse
@@ -33,10 +34,13 @@ import stillframe
 ROUTES = {
     "update": ("PUT", "/v1/slot"),
     "scan": ("GET", "/v1/scan"),
+    "scan-one": ("GET", "/v1/scan?slots=1"),
+    "total": ("GET", "/v1/total?field=/kw&by=feeder"),
     "update-then-scan": ("POST", "/v1/update-then-scan"),
     "watch": ("GET", "/v1/watch?changes=true"),
     "reserve": ("POST", "/v1/reserve"),
 }
+SCANS = ["scan", "scan-one", "total"]
 POOL = "line"
 WARM_UP_CALLS = 3
 SLOT_HEAD_BYTES_MAX = 40
@@ -77,7 +81,7 @@ class Case:
     def body(self) -> bytes:
         if self.call == "reserve":
             return json.dumps({"pool": POOL, "period": period(), "amount": 1}).encode()
-        return b"" if self.call == "scan" else self.value
+        return b"" if self.call in SCANS else self.value
 
 
 class Bare:
@@ -168,7 +172,7 @@ def raw_cbor(case: Case) -> float:
 
 def curl(case: Case) -> float:
     method, path = ROUTES[case.call]
-    more = {"scan": [], "watch": ["--no-buffer"]}.get(case.call, ["--data-binary", "@-"])
+    more = ["--no-buffer"] if case.call == "watch" else ["--data-binary", "@-"] * (method != "GET")
     words = ["curl", "-sSf", "--noproxy", "*", "-X", method, *more, case.url + path]
     return case.time_process(lambda: words, idle=["curl", "-s", "file:///dev/null"])
 
@@ -177,6 +181,8 @@ def commands(case: Case, flags: tuple[str, ...] = ("--json",)) -> float:
     def words() -> list[str]:
         special = {
             "update-then-scan": ["update", "--scan"],
+            "scan-one": ["scan", "--slots=1"],
+            "total": ["total", "/kw", "--by=feeder"],
             "watch": ["watch", "--changes"],
             "reserve": ["reserve", f"--pool={POOL}", f"--period={period()}", "--amount=1"],
         }
@@ -196,6 +202,10 @@ def python(case: Case) -> float:
             return case.time_watch(node.watch().__next__)
         if case.call == "reserve":
             return case.time(lambda: node.reserve(POOL, period(), 1))
+        if case.call == "scan-one":
+            return case.time(lambda: node.scan(slots=[1]))
+        if case.call == "total":
+            return case.time(lambda: node.total("/kw", by="feeder"))
         update = node.update if case.call == "update" else node.update_then_scan
         return case.time(node.scan if case.call == "scan" else partial(update, case.value))
 
@@ -211,6 +221,8 @@ async def python_asyncio(case: Case) -> float:
         calls: dict[str, Callable[[], Awaitable[object]]] = {
             "update": lambda: node.update(case.value),
             "scan": node.scan,
+            "scan-one": lambda: node.scan(slots=[1]),
+            "total": lambda: node.total("/kw", by="feeder"),
             "update-then-scan": lambda: node.update_then_scan(case.value),
             "watch": watch,
             "reserve": lambda: node.reserve(POOL, period(), 1),
@@ -241,7 +253,7 @@ def main() -> None:
     parser.add_argument("server", help="the program of crates/api/benches/clients.rs")
     parser.add_argument("--slots", type=int, nargs="+", default=[4, 100, 600])
     parser.add_argument("--bytes", type=int, nargs="+", default=[100, 2048, 65536])
-    parser.add_argument("--values", choices=["binary", "text"], default="binary")
+    parser.add_argument("--values", choices=["binary", "text", "json"], default="binary")
     parser.add_argument("--calls", choices=ROUTES, nargs="+", default=list(ROUTES))
     parser.add_argument("--count", type=int, default=25, help="calls for each figure")
     parser.add_argument("--one-in", type=int, default=1, help="one slot in so many changes")
@@ -258,7 +270,7 @@ def main() -> None:
             for call in flags.calls:
                 case = Case(flags.program, flags.server, url, call, slots, last, value, count)
                 # The quorum's wait is no interface's share.
-                wait_ms = flags.wait_ms if call == "scan" else 0
+                wait_ms = flags.wait_ms if call in SCANS else 0
                 waits = [1e3 * measure(case) - wait_ms for measure in INTERFACES.values()]
                 print(f"{call:16} {slots:5} {size:6}", *(f"{it:8.2f}" for it in waits), flush=True)
 

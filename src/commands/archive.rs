@@ -85,7 +85,8 @@ pub fn run(args: Args) -> Result<()> {
     connect()?;
     let retention = Retention { age: args.keep_for, bytes: args.keep_bytes };
     let token_file = args.api_token_file;
-    let api = ApiSettings { listen, token_file, read_token_file: None, tls_certificate, tls_key };
+    let api =
+        ApiSettings { listen, token_file, tls_certificate, tls_key, ..ApiSettings::default() };
     stillframe_node::serve_routes(api, || {
         let routes = stillframe_archive::start(&dir, connect, args.every, retention)?;
         tracing::info!(%listen, "serving");

@@ -27,6 +27,7 @@ mod slow_members;
 mod small_files;
 mod status;
 mod systemd;
+mod totals;
 mod twins;
 mod upgrades;
 mod versions;

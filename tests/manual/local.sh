@@ -29,10 +29,11 @@ value 0 0.82
 stop $up && rm -r stillframe-cluster
 stillframe up --pool line=1000 --rating 600 &
 up=$!
-for port in 7400 7401; do soon stillframe status --node "http://127.0.0.1:$port"; done
+for port in 740{0..3}; do soon stillframe status --node "http://127.0.0.1:$port"; done
 cp stillframe-cluster/roster.toml .
 
 for words in /v1/slot /v1/scan /v1/ticket; do block docs/api.md $words; done
+block docs/totals.md 'curl -X PUT' | grep -F '"total":412.5,'
 block docs/api.md /v1/reserve | grep -F '"limit":1000,"free":750,"available":600'
 block docs/reservations.md grant.json
 block docs/cli.md verify

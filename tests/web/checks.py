@@ -15,6 +15,9 @@ def only_a_bad_choice_of_slots_gets_422(
     case: schemathesis.Case,
 ) -> None:
     if response.status_code == 422:
+        labels = {"by", "bound_by"} & set(case.query or {})
+        if labels and response.json()["error"] == "no_such_label":
+            return
         choice = (case.query or {}).get("slots")
         assert choice is not None, "the request chose no slots"
         assert not re.fullmatch(rf"{RUN}(,{RUN})*", str(choice)), (

@@ -1,7 +1,7 @@
 //! Times a scan's way from the driver to a client that has every value, without the protocol.
 //!
 //! `cargo bench -p stillframe-api` prints a table. With `-- serve SLOTS BYTES ONE_IN WAIT_MS KIND` it
-//! serves such scans instead, of `text` or `binary` values, so that other clients can be timed. With
+//! serves such scans instead, of `text`, `json` or `binary` values, so that other clients can be timed. With
 //! `-- URL CALL BYTES COUNT` it prints how many seconds each of the Rust client's calls took there.
 //! `scripts/bench/interfaces` uses both.
 
@@ -20,11 +20,11 @@ use rustix::time::{ClockId, clock_gettime};
 use snapshots::{after, in_second_roster, random, refilled};
 use stillframe_api::{Command, Settings, channel, serve};
 use stillframe_client::pools::Claim;
-use stillframe_client::{Client, Format};
+use stillframe_client::{Client, Format, TotalQuery};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::{Draft, Version};
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{GuestEdit, GuestKeys, Limits};
+use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits};
 use stillframe_core::{NodeId, Roster, Snapshot};
 
 #[global_allocator]
@@ -38,6 +38,8 @@ const VIEWS: usize = 48;
 const VIEWS_BYTES_MAX: usize = 128 << 20;
 /// Further slots are those of light sites.
 const VOTERS_MAX: usize = 600;
+/// How many groups the label `feeder` makes.
+const FEEDERS: usize = 1000;
 const POOL: &str = "line";
 
 /// A scan is timed from the end of this wait, which stands for the protocol's.
@@ -56,7 +58,9 @@ fn roster(slots: usize) -> Arc<Roster> {
     let light = GuestEdit::Admit((VOTERS_MAX..slots).map(keys).collect(), Some(Limits::default()));
     let guests = Vec::from_iter((slots > VOTERS_MAX).then_some(light));
     let first = Arc::new(Roster::stand_in_with(slots.min(VOTERS_MAX), 1, guests).0);
-    let change = first.propose(vec![Terms::new(POOL, 1 << 30, 1 << 30).into()]);
+    let feeder = |slot| [("feeder".into(), format!("feeder-{}", slot % FEEDERS))].into();
+    let labels = (0..slots).map(|slot| Edit::Label(slot as NodeId, feeder(slot)));
+    let change = first.propose(labels.chain([Terms::new(POOL, 1 << 30, 1 << 30).into()]).collect());
     Arc::new(first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap())
 }
 
@@ -64,6 +68,12 @@ fn roster(slots: usize) -> Arc<Roster> {
 fn text(length: usize) -> Bytes {
     let reading = String::from_iter((24..length).map(|_| fastrand::alphanumeric()));
     Bytes::from(format!("{{\"unit\":\"°C\",\"log\":\"{reading}\"}}\n")).split_to(length)
+}
+
+/// About `length` bytes of numbers, of which the last is `kw`.
+fn json(length: usize) -> Bytes {
+    let cells = (1..length / 14).map(|cell| format!("\"c{cell:04}\":{:.3},", fastrand::f64()));
+    format!("{{{}\"kw\":{:.3}}}", String::from_iter(cells), fastrand::f64() * 10.0).into()
 }
 
 /// Serves views in which one slot in `one_in` changes from each scan to the next.
@@ -189,6 +199,8 @@ fn claim() -> Claim {
 #[tokio::main(flavor = "current_thread")]
 async fn print_waits(url: &str, call: &str, bytes: usize, count: usize) {
     let client = Client::new(url).unwrap();
+    let (one, total) =
+        (client.clone().with_slots([1].into_iter().collect()), TotalQuery::new("/kw").by("feeder"));
     let mut watch = None;
     if call == "watch" {
         watch.insert(client.watch(Duration::ZERO).await.unwrap()).next().await.unwrap();
@@ -198,6 +210,8 @@ async fn print_waits(url: &str, call: &str, bytes: usize, count: usize) {
         match (call, &mut watch) {
             ("update", _) => drop(client.update(value).await.unwrap()),
             ("scan", _) => drop(client.scan().await.unwrap()),
+            ("scan-one", _) => drop(one.scan().await.unwrap()),
+            ("total", _) => drop(client.total(&total).await.unwrap()),
             ("update-then-scan", _) => drop(client.update_then_scan(value).await.unwrap()),
             ("reserve", _) => assert!(client.reserve(&claim()).await.unwrap().granted),
             (_, Some(views)) => drop(tokio::try_join!(client.update(""), views.next()).unwrap()),
@@ -216,7 +230,11 @@ fn main() {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             println!("http://{}", listener.local_addr().unwrap());
             let wait = Duration::from_millis(number(wait_ms) as u64);
-            let value = if kind == "text" { text } else { random };
+            let value = match kind.as_str() {
+                "text" => text,
+                "json" => json,
+                _ => random,
+            };
             node(listener, number(slots), number(bytes), number(one_in), wait, value);
         }
         _ => compare(),

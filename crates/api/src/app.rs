@@ -28,6 +28,7 @@ use crate::reserve::{self, Reservations};
 use crate::scrapes::Scrapes;
 use crate::sent::SentViews;
 use crate::service::Routes;
+use crate::totals::{self, Exports, Totaling};
 use crate::waits::Waits;
 use crate::{Handle, fleet, floor, monitor, operations, page, roster, status};
 
@@ -39,6 +40,7 @@ pub(crate) struct App {
     /// The name that answers give the cluster.
     pub cluster: u128,
     pub challenges: Challenges,
+    pub exports: Exports,
     pub gate: Gate,
     pub holdings: Holdings,
     pub reservations: Reservations,
@@ -48,6 +50,7 @@ pub(crate) struct App {
     pub scrapes: Scrapes,
     pub sent: SentViews,
     pub scans: Waits,
+    pub totaling: Totaling,
     pub updates: Waits,
 }
 
@@ -93,13 +96,15 @@ impl From<Routes> for Routers {
     }
 }
 
-pub(crate) fn routes(handle: Handle, challenges: Challenges) -> Routes {
+pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -> Routes {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(operations::ticket))
         .routes(routes!(operations::update))
         .routes(routes!(operations::scan))
         .routes(routes!(operations::update_then_scan))
         .routes(routes!(operations::watch))
+        .routes(routes!(totals::total))
+        .routes(routes!(totals::watch_total))
         .routes(routes!(reserve::reserve))
         .routes(routes!(reserve::give_back))
         .routes(routes!(reserve::free))
@@ -120,6 +125,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges) -> Routes {
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         challenges,
+        exports,
         gate: Gate::new(handle.clone()),
         reservations: Reservations::default(),
         handle,
@@ -130,6 +136,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges) -> Routes {
         scrapes: Scrapes::default(),
         sent: SentViews::default(),
         scans: Waits::default(),
+        totaling: Totaling::default(),
         updates: Waits::default(),
     });
     let usual = router

@@ -36,7 +36,17 @@ pub(crate) fn describe(api: &mut OpenApi) {
     let named = (HeaderBuilder::new().schema(Some(one)))
         .description(Some("`CLUSTER.ROUND`, which the node has reached"))
         .build();
-    for route in ["slot", "scan", "update-then-scan", "watch", "reserve", "give-back", "free"] {
+    for route in [
+        "slot",
+        "scan",
+        "update-then-scan",
+        "watch",
+        "total",
+        "total/watch",
+        "reserve",
+        "give-back",
+        "free",
+    ] {
         let path = api.paths.paths.get_mut(&format!("/v1/{route}")).expect("the route exists");
         for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
             operation.parameters.get_or_insert_default().push(RefOr::T(asked.clone()));
@@ -73,6 +83,11 @@ impl FromRequestParts<Arc<App>> for Demand {
 }
 
 impl Demand {
+    /// For a scan that no client has a floor for.
+    pub fn none(app: &App) -> Self {
+        Self { floor: Floor { cluster: app.cluster, round: 0 }, stuck_at: None }
+    }
+
     pub fn round(&self) -> Round {
         self.floor.round
     }

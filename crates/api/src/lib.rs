@@ -49,6 +49,7 @@ mod stamp;
 mod status;
 mod stream;
 mod ticket;
+mod totals;
 mod turns;
 mod vitals;
 mod waits;

@@ -129,7 +129,7 @@ pub(crate) async fn overview(
     let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot, seq);
         let mut labels = roster.labels(slot).clone();
-        let region = member.region.is_empty().then(|| labels.remove(REGION)).flatten();
+        labels.remove(REGION);
         Outline {
             seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),
             bytes: value.map_or(0, |value| value.len()),
@@ -138,7 +138,7 @@ pub(crate) async fn overview(
             age_min_ms: least.map(|age| age.as_millis() as u64),
             light: roster.guest(slot).is_some(),
             address: member.address.clone(),
-            region: region.unwrap_or_else(|| member.region.clone()),
+            region: roster.label(slot, REGION).unwrap_or_default().into(),
             labels,
         }
     });
@@ -196,5 +196,7 @@ pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, 
     )
 )]
 pub(crate) async fn metrics(State(app): State<Arc<App>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, PROMETHEUS_TEXT)], app.scrapes.share(|| app.handle.metrics()).await)
+    let totals = app.exports.text(&app).await;
+    let text = app.scrapes.share(|| format!("{totals}{}", app.handle.metrics()));
+    ([(CONTENT_TYPE, PROMETHEUS_TEXT)], text.await)
 }

@@ -212,7 +212,7 @@ pub(crate) async fn scan(
     Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, &chosen, snapshot, None)))
 }
 
-async fn fresh_view(
+pub(crate) async fn fresh_view(
     app: &App,
     demand: &mut Demand,
     limit: Duration,

@@ -13,6 +13,7 @@ use crate::guard::Rights;
 use crate::pass::Challenges;
 use crate::service::Routes;
 use crate::settings::Protection;
+use crate::totals::Exports;
 use crate::{Handle, ServeError, Settings, app};
 
 /// Caps what the kernel keeps for a client that sends faster than it is heard. Linux doubles this,
@@ -60,7 +61,8 @@ impl Server {
         capacity: Capacity,
     ) -> Result<Self, ServeError> {
         let challenges = Challenges::new();
-        let routes = app::routes(handle.clone(), challenges.clone());
+        let routes =
+            app::routes(handle.clone(), challenges.clone(), Exports::new(&settings.totals)?);
         Self::open(listener, routes, Some((handle, challenges)), settings, capacity)
     }
 

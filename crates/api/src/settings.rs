@@ -1,5 +1,6 @@
-//! How the client port is protected.
+//! How the client port is protected, and which totals it exports.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::guard::Tokens;
+use crate::totals::Exports;
 
 /// A shorter token could be guessed.
 const TOKEN_CHARACTERS_MIN: usize = 16;
@@ -25,6 +27,8 @@ pub struct Settings {
     pub token_file: Option<PathBuf>,
     /// A file that holds a second token, which can read everything and change nothing.
     pub read_token_file: Option<PathBuf>,
+    /// The totals that `/metrics` has: each one's name, and its query string.
+    pub totals: BTreeMap<String, String>,
 }
 
 /// PEM files.
@@ -45,6 +49,8 @@ pub enum ServeError {
     Exposed { address: SocketAddr, missing: &'static str },
     #[error("cannot use {} as the client port's {role}: {cause}", path.display())]
     File { role: &'static str, path: PathBuf, cause: String },
+    #[error("the setting totals.{name} is no query such as \"field=/free_kw&by=region\": {cause}")]
+    Total { name: String, cause: String },
 }
 
 pub(crate) struct Protection {
@@ -56,6 +62,7 @@ pub(crate) struct Protection {
 impl Settings {
     /// Finds, before anything listens on `address`, what would make [`serve`](crate::serve) fail.
     pub fn check(&self, address: SocketAddr) -> Result<(), ServeError> {
+        Exports::new(&self.totals)?;
         self.load(address).map(drop)
     }
 

@@ -21,7 +21,7 @@ use crate::prepared::{Encoded, Prepared};
 use crate::sent::Held;
 use crate::shown::Shown;
 
-const JSON_LINES: &str = "application/x-ndjson";
+pub(crate) const JSON_LINES: &str = "application/x-ndjson";
 
 /// The client that views go to.
 #[derive(Clone)]
@@ -124,12 +124,8 @@ impl Reader {
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {
         let account = self.account.clone();
-        let mut rest =
-            Bytes::from_owner(Lent { _charge: account.charge_encoded(&encoded), encoded });
-        stream::iter(std::iter::from_fn(move || {
-            let size = rest.len().min(account.slice_bytes());
-            (size > 0).then(|| rest.split_to(size))
-        }))
+        let lent = Lent { _charge: account.charge_encoded(&encoded), encoded };
+        slices(Bytes::from_owner(lent), account)
     }
 
     fn chunks(
@@ -145,6 +141,14 @@ impl Reader {
         let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
         (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))
     }
+}
+
+/// `rest`, in slices of the size that suits the connection when each is taken.
+pub(crate) fn slices(mut rest: Bytes, account: Account) -> impl Stream<Item = Bytes> {
+    stream::iter(std::iter::from_fn(move || {
+        let size = rest.len().min(account.slice_bytes());
+        (size > 0).then(|| rest.split_to(size))
+    }))
 }
 
 /// An encoded view, charged for until the last slice of it has been sent.

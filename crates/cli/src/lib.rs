@@ -12,6 +12,7 @@ mod read;
 mod receipt;
 mod reserve;
 mod saved;
+mod total;
 mod update;
 mod verify;
 
@@ -54,6 +55,8 @@ pub enum ClientCommand {
     Scan(read::Scan),
     /// Follow a node's newest view, which is not a fresh scan
     Watch(read::Watch),
+    /// Add up one field of the slots' JSON values, over one scan
+    Total(total::Total),
     /// Claim an amount of a pool for one period. It exits with status 4 unless that is granted
     Reserve(reserve::Reserve),
     /// Free what has not been sold of a claim
@@ -74,6 +77,7 @@ pub async fn run(command: ClientCommand) -> Result<()> {
         ClientCommand::Update(update) => update.run().await,
         ClientCommand::Scan(scan) => until_output_closes(scan.run().await),
         ClientCommand::Watch(watch) => until_output_closes(watch.run().await),
+        ClientCommand::Total(total) => until_output_closes(total.run().await),
         ClientCommand::Reserve(reserve) => reserve.run().await,
         ClientCommand::GiveBack(give_back) => give_back.run().await,
         ClientCommand::Free(free) => until_output_closes(free.run().await),

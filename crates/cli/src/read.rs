@@ -11,7 +11,7 @@ use crate::connection::Connection;
 use crate::{display, json, note, output, print, print_json, print_table};
 
 /// Moves to the top of a terminal and clears it.
-const CLEAR: &str = "\x1b[H\x1b[J";
+pub(crate) const CLEAR: &str = "\x1b[H\x1b[J";
 
 #[derive(Debug, clap::Args)]
 pub struct Scan {

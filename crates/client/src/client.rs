@@ -3,6 +3,7 @@
 mod ahead;
 pub(crate) mod archive;
 mod reserving;
+mod totaling;
 mod updating;
 
 use std::sync::{Arc, Mutex};
@@ -129,7 +130,7 @@ impl Client {
         Self { proofs, ..self }
     }
 
-    /// Scans and watches then list only these slots. Find one in a view with [`View::slot`].
+    /// Scans, watches and totals then have only these slots. Find one in a view with [`View::slot`].
     pub fn with_slots(self, slots: Choice) -> Self {
         Self { slots: format!("&slots={slots}").into(), stock: Arc::default(), ..self }
     }

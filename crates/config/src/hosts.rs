@@ -1,5 +1,6 @@
 //! A fleet's host list: a table of hosts, with their regions, nodes and labels, as a spreadsheet saves it.
 
+pub mod particulars;
 mod skipped;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -243,7 +244,7 @@ pub fn parse(text: &str) -> Result<HostList> {
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
     let body =
         Vec::from_iter(body.filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1)));
-    let (labels, ignored, unfit) =
+    let labels::Read { rows: labels, ignored, unfit, .. } =
         labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
     let hosts = (body.iter().zip(labels))
         .map(|((line, cells), labels)| {
@@ -278,8 +279,12 @@ pub fn parse(text: &str) -> Result<HostList> {
 
 /// The form that all spellings of a region share, whatever their spaces, case and encoding of accents.
 pub fn plain_region(region: &str) -> String {
-    let region = region.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
-    icu_normalizer::ComposingNormalizer::new_nfc().normalize(&region).into_owned()
+    composed(&labels::tidy(region).to_lowercase())
+}
+
+/// The same text, with one encoding of its accents.
+fn composed(text: &str) -> String {
+    icu_normalizer::ComposingNormalizer::new_nfc().normalize(text).into_owned()
 }
 
 fn is_full(name: &str) -> bool {
@@ -338,6 +343,11 @@ fn check_first_row(rows: &[Row]) -> Result<()> {
     Ok(())
 }
 
+/// Spreadsheets may show 4 as 4.0.
+fn whole_number<T: std::str::FromStr>(cell: &str) -> Option<T> {
+    cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell).parse().ok()
+}
+
 fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<Host> {
     if let Some(extra) = cells.iter().skip(columns.len()).find(|cell| !cell.is_empty()) {
         bail!("{extra:?} is in no column: begin the list with the headings host, region, nodes");
@@ -348,9 +358,7 @@ fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<
     };
     let number = |column| {
         let parse = |cell: &String| {
-            // Spreadsheets may show 4 as 4.0.
-            let whole = cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell);
-            let number = whole.parse::<u16>().ok().filter(|number| *number > 0);
+            let number = whole_number::<u16>(cell).filter(|number| *number > 0);
             number.with_context(|| format!("{column:?} is {cell:?}, not a whole number above 0"))
         };
         cell(column).map(parse).transpose()

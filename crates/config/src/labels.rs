@@ -10,12 +10,18 @@ const SECRETS: [&str; 8] = ["pass", "pwd", "secret", "token", "key", "credential
 /// The key of a label whose column gives none, and the first row whose cell does not fit, unless the column itself does not.
 type Unfit = (String, Option<usize>);
 
-/// Each row's labels, the headings of the columns that give none, and those of them that do not
-/// fit. `columns` are the places and headings of those that may give labels.
-pub(crate) fn read(
-    columns: &[(usize, &str)],
-    rows: &[&[String]],
-) -> (Vec<Labels>, Vec<String>, Vec<Unfit>) {
+pub(crate) struct Read {
+    pub rows: Vec<Labels>,
+    /// Those of the columns that give labels, even if all their cells are empty.
+    pub keys: Vec<String>,
+    /// The headings of the columns that give none.
+    pub ignored: Vec<String>,
+    /// Those of them that do not fit.
+    pub unfit: Vec<Unfit>,
+}
+
+/// `columns` are the places and headings of those that may give labels.
+pub(crate) fn read(columns: &[(usize, &str)], rows: &[&[String]]) -> Read {
     let mut columns =
         Vec::from_iter(columns.iter().map(|&(at, it)| (tidy(it).to_lowercase(), at, it)));
     let is = |wanted: &str| columns.iter().position(|it| it.0.replace('_', " ") == wanted);
@@ -29,10 +35,7 @@ pub(crate) fn read(
         let cells = Vec::from_iter(
             rows.iter().map(|row| row.get(at).map(|it| tidy(it)).unwrap_or_default()),
         );
-        let is_text = |it: &String| {
-            it.is_empty() || is_label(it) && !it.contains(char::REPLACEMENT_CHARACTER)
-        };
-        let is_fit = cells.iter().chain([&key]).all(is_text) && !is_private(&key);
+        let is_fit = cells.iter().chain([&key]).all(|it| is_text(it)) && !is_private(&key);
         if !is_fit || taken.contains(&key) || taken.len() == LABELS_MAX {
             ignored.push(heading.to_owned());
             let row = cells.iter().position(|it| !is_text(it));
@@ -44,10 +47,19 @@ pub(crate) fn read(
         }
         taken.push(key);
     }
-    (all, ignored, unfit)
+    Read { rows: all, keys: taken, ignored, unfit }
 }
 
-fn is_private(key: &str) -> bool {
+/// Whether a cell is empty, or can be a label.
+pub(crate) fn is_text(cell: &str) -> bool {
+    cell.is_empty() || is_label(cell) && !cell.contains(char::REPLACEMENT_CHARACTER)
+}
+
+pub(crate) fn is_name(heading: &str) -> bool {
+    NAMES.contains(&tidy(heading).to_lowercase().replace('_', " ").as_str())
+}
+
+pub(crate) fn is_private(key: &str) -> bool {
     let is_secret =
         |word: &str| SECRETS.iter().any(|it| word.starts_with(it) || word.ends_with(it));
     key.starts_with('_')
@@ -55,14 +67,14 @@ fn is_private(key: &str) -> bool {
         || key.split(|c: char| !c.is_alphabetic()).any(is_secret)
 }
 
-fn tidy(cell: &str) -> String {
+pub(crate) fn tidy(cell: &str) -> String {
     Vec::from_iter(cell.split_whitespace()).join(" ")
 }
 
 /// The labels of one of a row's `nodes`. Several get their numbers after the name.
 pub(crate) fn of_node(row: &Labels, index: usize, nodes: usize) -> Labels {
     let mut labels = row.clone();
-    if let Some(name) = labels.get_mut(NAME).filter(|_| nodes > 1) {
+    if let Some(name) = labels.get_mut(NAME).filter(|it| nodes > 1 && !it.is_empty()) {
         *name = format!("{name}-{}", index + 1);
     }
     labels

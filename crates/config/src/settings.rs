@@ -1,5 +1,6 @@
 //! `node.toml`. The file of that name beside this one describes each setting.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ const TEMPLATE: &str = include_str!("node.toml");
 pub struct Settings {
     pub api: ApiSettings,
     pub(crate) peers: PeerSettings,
+    totals: BTreeMap<String, String>,
     tuning: TuningSettings,
 }
 
@@ -30,6 +32,9 @@ pub struct ApiSettings {
     pub tls_key: Option<PathBuf>,
     pub token_file: Option<PathBuf>,
     pub read_token_file: Option<PathBuf>,
+    /// The section `[totals]`, which the client port serves.
+    #[serde(skip)]
+    pub totals: BTreeMap<String, String>,
 }
 
 impl ApiSettings {
@@ -45,6 +50,7 @@ impl Default for ApiSettings {
             tls_key: None,
             token_file: None,
             read_token_file: None,
+            totals: BTreeMap::new(),
         }
     }
 }
@@ -98,6 +104,7 @@ impl Settings {
                 .with_context(|| format!("cannot set {assignment:?}"))?;
         }
         ensure!(settings.peers.bulk_nice <= 19, "peers.bulk_nice must be from 0 to 19");
+        settings.api.totals = std::mem::take(&mut settings.totals);
         let ApiSettings { tls_certificate, tls_key, token_file, read_token_file, .. } =
             &mut settings.api;
         let usual = std::env::var_os("STILLFRAME_DEFAULT_TOKEN_FILE").filter(|it| !it.is_empty());

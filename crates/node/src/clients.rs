@@ -20,6 +20,7 @@ pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
         tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
         token_file: api.token_file,
         read_token_file: api.read_token_file,
+        totals: api.totals,
     }
 }
 

@@ -10,6 +10,7 @@ from ._async_client import VALUE_BYTES_MAX, AsyncClient
 from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._pools import Holder, Reservation, Room
+from ._totals import Sum, Totals
 from ._types import Ack, NewKey, Proof, Slot, Status, View
 from ._watch import AsyncWatch, Watch
 
@@ -29,6 +30,8 @@ __all__ = [
     "Slot",
     "Status",
     "StillframeError",
+    "Sum",
+    "Totals",
     "Unavailable",
     "View",
     "Watch",

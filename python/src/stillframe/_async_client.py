@@ -1,5 +1,6 @@
 """The asyncio client."""
 
+import asyncio
 import math
 from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
 from contextlib import closing, suppress
@@ -19,6 +20,7 @@ from ._newest import NewestView
 from ._order import Order
 from ._pools import Kept, Reservation, Room, reservation_in
 from ._scans import Scans
+from ._totals import Totals, total_query
 from ._transport import FilePath, Query, Transport
 from ._types import Ack, Issued, Status, UpdatedAnswer, View
 from ._watch import AsyncWatch
@@ -65,7 +67,7 @@ class AsyncClient:
         self._order = Order()
         self._fetch = Scans(self._transport, values_ahead).fetch
         self._updates, self._scans, self._statuses = Lane(), Lane(), Lane()
-        self._claims, self._rooms = Lane(), Lane()
+        self._claims, self._rooms, self._totals = Lane(), Lane(), Lane()
         self._last_stamp, self._rising_steps = (0, 0), object()
 
     async def __aenter__(self) -> Self:
@@ -163,7 +165,7 @@ class AsyncClient:
         key = self._series(fence, stamp), proof, chosen
         return await self._write(key, deadline, send, lambda it: (_superseded(it[0]), it[1]))
 
-    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> AsyncWatch:
+    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> AsyncWatch[View]:
         """Yields the node's newest view whenever it changes, at most one every `interval` seconds.
 
         Each view covers the last, and a slow reader skips to the newest. Only the first is as fresh
@@ -174,8 +176,7 @@ class AsyncClient:
         return AsyncWatch(partial(self._views, interval, spell(slots)))
 
     async def _views(self, interval: float, chosen: str | None) -> AsyncGenerator[View, None]:
-        if not 0 <= interval <= SECONDS_MAX:
-            raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
+        _check_interval(interval)
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=_WATCH_SILENCE_SECONDS_MAX)
         query: Query = {
             **_query(chosen=chosen),
@@ -205,6 +206,63 @@ class AsyncClient:
                         floor, seqs = floors.known.get(cluster, 0), floors.seqs
         why = "it has no quorum, is stopping or is behind"
         raise Unavailable("stopped", f"the node ended the watch, because {why}")
+
+    async def total(
+        self,
+        field: str,
+        *,
+        by: str | None = None,
+        slots: Slots | None = None,
+        min: float | None = None,
+        max: float | None = None,
+        bound_by: str | None = None,
+        max_age: float | None = None,
+        timeout: float | None = None,
+    ) -> Totals:
+        """Adds up the numbers at a JSON pointer, such as "/free_kw", over one scan.
+
+        `by` names a label of the roster, such as "region", to give a total for each of its values.
+
+        A number is left out if it is below `min`, above `max`, or farther from zero than its site's
+        label `bound_by` says. So is a value that may be over `max_age` seconds old.
+        """
+        query = total_query(field, by, slots, min, max, bound_by, max_age)
+        return await self._total(query, timeout)
+
+    def watch_total(
+        self,
+        field: str,
+        *,
+        by: str | None = None,
+        slots: Slots | None = None,
+        min: float | None = None,
+        max: float | None = None,
+        bound_by: str | None = None,
+        max_age: float | None = None,
+        interval: float = 0.2,
+    ) -> AsyncWatch[Totals]:
+        """Yields a `total` after each change, but at most one every `interval` seconds.
+
+        Without a change it yields one after half of the timeout. Each is as fresh as a scan, and is
+        asked for when it is read, so a slow reader gets no old one. Read on after an error.
+        """
+        _check_interval(interval)
+        query = total_query(field, by, slots, min, max, bound_by, max_age)
+        return AsyncWatch(partial(self._follow_total, query, interval))
+
+    async def _follow_total(self, query: Query, interval: float) -> AsyncGenerator[Totals, None]:
+        clock = asyncio.get_running_loop().time
+        while True:
+            due = clock() + interval
+            totals = await self._total(query, None)
+            yield totals
+            query = {**query, "after": totals.round}
+            await asyncio.sleep(due - clock())
+
+    async def _total(self, query: Query, timeout: float | None) -> Totals:
+        deadline = self._deadline(timeout)
+        call = partial(self._transport.call, Totals, "GET", "v1/total", deadline, query)
+        return await self._totals.run(tuple(query.items()), deadline.seconds, call)
 
     async def reserve(
         self,
@@ -286,6 +344,11 @@ class AsyncClient:
 
     def _deadline(self, timeout: float | None) -> Deadline:
         return Deadline(self.timeout if timeout is None else timeout)
+
+
+def _check_interval(interval: float) -> None:
+    if not 0 <= interval <= SECONDS_MAX:
+        raise ValueError(f"interval must be 0 to {SECONDS_MAX} s, not {interval}")
 
 
 def _superseded(ack: Ack) -> Ack:

@@ -14,9 +14,10 @@ from typing import Self, TypeVar
 from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
 from ._choice import Slots, spell
 from ._pools import Reservation, Room
+from ._totals import Totals
 from ._transport import FilePath
 from ._types import Ack, Status, View
-from ._watch import Watch
+from ._watch import AsyncWatch, Watch
 
 T = TypeVar("T")
 
@@ -108,15 +109,52 @@ class Client:
             )
         )
 
-    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> Watch:
+    def watch(self, *, interval: float = 0.0, slots: Slots | None = None) -> Watch[View]:
         """Yields the node's newest view whenever it changes. See `AsyncClient.watch`."""
-        return Watch(partial(self._views, interval, spell(slots)))
+        return self._watch(partial(self._client.watch, interval=interval, slots=spell(slots)))
 
-    def _views(self, interval: float, chosen: str | None) -> Generator[View, None, None]:
-        # The event loop closes its connection once it is dropped.
-        views = self._client.watch(interval=interval, slots=chosen)
-        while True:
-            yield self._worker.run(views.__anext__)
+    def _watch(self, begin: Callable[[], AsyncWatch[T]]) -> Watch[T]:
+        def read() -> Generator[T, None, None]:
+            # The event loop closes its connection once it is dropped.
+            items = begin()
+            while True:
+                yield self._worker.run(items.__anext__)
+
+        return Watch(read)
+
+    def total(
+        self,
+        field: str,
+        *,
+        by: str | None = None,
+        slots: Slots | None = None,
+        min: float | None = None,
+        max: float | None = None,
+        bound_by: str | None = None,
+        max_age: float | None = None,
+        timeout: float | None = None,
+    ) -> Totals:
+        """Adds up one field of the slots' JSON values, over one scan. See `AsyncClient.total`."""
+        call = partial(self._client.total, field, by=by, slots=slots, timeout=timeout)
+        return self._worker.run(lambda: call(min=min, max=max, bound_by=bound_by, max_age=max_age))
+
+    def watch_total(
+        self,
+        field: str,
+        *,
+        by: str | None = None,
+        slots: Slots | None = None,
+        min: float | None = None,
+        max: float | None = None,
+        bound_by: str | None = None,
+        max_age: float | None = None,
+        interval: float = 0.2,
+    ) -> Watch[Totals]:
+        """Yields a fresh total after each change. See `AsyncClient.watch_total`."""
+        begin = partial(
+            self._client.watch_total, field, by=by, slots=spell(slots), interval=interval
+        )
+        return self._watch(partial(begin, min=min, max=max, bound_by=bound_by, max_age=max_age))
 
     def reserve(
         self,

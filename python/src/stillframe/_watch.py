@@ -1,18 +1,19 @@
 """Watches, which can be read on after an error, as a generator cannot."""
 
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator, Iterator
+from typing import TypeVar
 
-from ._types import View
+T = TypeVar("T")
 
 
-class AsyncWatch(AsyncIterator[View]):
-    """A node's views. After an error or a cancelled read, the next read connects again."""
+class AsyncWatch(AsyncIterator[T]):
+    """Views or totals. After an error or a cancelled read, the next read connects again."""
 
-    def __init__(self, connect: Callable[[], AsyncGenerator[View, None]]) -> None:
+    def __init__(self, connect: Callable[[], AsyncGenerator[T, None]]) -> None:
         self._connect = connect
         self._views = connect()
 
-    async def __anext__(self) -> View:
+    async def __anext__(self) -> T:
         try:
             return await anext(self._views)
         except StopAsyncIteration:
@@ -25,14 +26,14 @@ class AsyncWatch(AsyncIterator[View]):
         await self._views.aclose()
 
 
-class Watch(Iterator[View]):
-    """A node's views. After an error or a cancelled read, the next read connects again."""
+class Watch(Iterator[T]):
+    """Views or totals. After an error or a cancelled read, the next read connects again."""
 
-    def __init__(self, connect: Callable[[], Generator[View, None, None]]) -> None:
+    def __init__(self, connect: Callable[[], Generator[T, None, None]]) -> None:
         self._connect = connect
         self._views = connect()
 
-    def __next__(self) -> View:
+    def __next__(self) -> T:
         try:
             return next(self._views)
         except StopIteration:

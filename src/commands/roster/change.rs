@@ -13,8 +13,10 @@ use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
+use super::admit::Admit;
 use super::apply::Apply;
-use super::guests::{self, Admit, Limit, Limiting};
+use super::guests::{self, Limit, Limiting};
+use super::labels::{self, Label};
 use super::restart::{Choice, Views};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
@@ -56,6 +58,17 @@ pub enum Command {
     Admit {
         #[command(flatten)]
         admit: Admit,
+        #[command(flatten)]
+        word: FreeFrom,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Change sites' names, regions, labels or ratings
+    Label {
+        #[command(flatten)]
+        label: Label,
+        #[command(flatten)]
+        word: FreeFrom,
         #[command(flatten)]
         signing: Signing,
     },
@@ -248,6 +261,7 @@ fn sign(command: &Command) -> Result<()> {
     let (Command::Apply { signing, .. }
     | Command::Add { signing, .. }
     | Command::Admit { signing, .. }
+    | Command::Label { signing, .. }
     | Command::Limit { signing, .. }
     | Command::Demote { signing, .. }
     | Command::Retire { signing, .. }
@@ -301,7 +315,9 @@ fn sign(command: &Command) -> Result<()> {
     )?;
     let mut next = roster.follow(&[])?;
     let steps = match command {
-        Command::Apply { .. } if edits.is_empty() => {
+        Command::Apply { .. } | Command::Admit { .. } | Command::Label { .. }
+            if edits.is_empty() =>
+        {
             return deliver(&format!(
                 "{} has every site as it is listed, so there is nothing to sign.\n{remarks}",
                 path.display()
@@ -311,6 +327,7 @@ fn sign(command: &Command) -> Result<()> {
             plan::steps(&roster, &edits, &operator).context("nothing was changed")?
         }
         Command::Settle { .. } => vec![edits],
+        Command::Admit { .. } | Command::Label { .. } => labels::in_changes(edits),
         _ => guests::in_changes(edits),
     };
     // A member's file may end at any step, and must not lead the key to sign a rival of the next.
@@ -400,6 +417,15 @@ fn edits(
         ensure!(new != *old, "slot {slot} is already {}", outline(old));
         Ok(vec![Edit::Replace(slot, new)])
     };
+    // A rating that is lowered casts a doubt, as it does in `roster pool`.
+    let rated = |edits: Vec<Edit>, word: &FreeFrom| {
+        pending::check_word(roster, fate, word, |cause, is_given| {
+            is_given && matches!(cause, Cause::Ratings(_))
+        })?;
+        let has_ratings = edits.iter().any(|edit| matches!(edit, Edit::Pool(_)));
+        let words = word.edits(roster, roster.number() + 1)?;
+        Ok(if has_ratings { [edits, words].concat() } else { edits })
+    };
     // With no period, a change frees nothing. A restart's own doubt is on every site.
     if let Command::Retire { word, .. }
     | Command::Rekey { word, .. }
@@ -454,7 +480,8 @@ fn edits(
             }
             Ok(edits)
         }
-        Command::Admit { admit, .. } => admit.edits(roster, remarks),
+        Command::Admit { admit, word, .. } => rated(admit.edits(roster, remarks)?, word),
+        Command::Label { label, word, .. } => rated(label.edits(roster)?, word),
         Command::Limit { limit, .. } => limit.edits(roster),
         Command::Demote { slot, limits, .. } => {
             Ok(vec![guests::demotion(names::slot(roster, slot)?, limits)])

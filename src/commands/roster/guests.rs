@@ -1,35 +1,17 @@
-//! The edits that admit, limit, re-key and retire light sites and observers, and how those are shown.
+//! The edits that limit, re-key and retire light sites and observers, and how those are shown.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use stillframe_config::keys;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::roster::{
-    Edit, Guest, GuestEdit, GuestKeys, LIGHT_VALUE_BYTES_MAX, Limits, RosterError,
-};
+use stillframe_core::roster::{Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, RosterError};
 use stillframe_core::{NodeId, Roster};
 
 /// This many guests' keys fit in one change.
-const KEYS_PER_CHANGE: usize = 900;
-
-#[derive(clap::Args)]
-#[group(skip)]
-pub struct Admit {
-    /// Give each a slot
-    #[arg(long, required_unless_present = "observer", conflicts_with = "observer")]
-    light: bool,
-    /// Let each only read
-    #[arg(long, conflicts_with_all = ["value_bytes", "gap_ms"])]
-    observer: bool,
-    /// A public.key, or a folder of files named NAME.key, which are taken in the order of their names
-    #[arg(required = true, value_name = "KEYS")]
-    keys: Vec<PathBuf>,
-    #[command(flatten)]
-    limits: Limiting,
-}
+pub const KEYS_PER_CHANGE: usize = 900;
 
 #[derive(clap::Args)]
 pub struct Limiting {
@@ -64,7 +46,7 @@ pub fn parse_range(text: &str) -> Result<RangeInclusive<NodeId>> {
 }
 
 impl Limiting {
-    fn applied_to(&self, old: Limits) -> Limits {
+    pub fn applied_to(&self, old: Limits) -> Limits {
         Limits {
             value_bytes: self.value_bytes.unwrap_or(old.value_bytes),
             gap_ms: self.gap_ms.unwrap_or(old.gap_ms),
@@ -84,7 +66,7 @@ fn sort_key(file: &Path) -> Vec<u8> {
 }
 
 /// The file itself, or the folder's `*.key` in the order of their names.
-fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
+pub fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.into()]);
     }
@@ -94,33 +76,6 @@ fn key_files(path: &Path) -> Result<Vec<PathBuf>> {
     ensure!(!files.is_empty(), "{} has no file named NAME.key", path.display());
     files.sort_by_cached_key(|file| (sort_key(file), file.clone()));
     Ok(files)
-}
-
-impl Admit {
-    /// `remarks` gets a line for each file, with the slot or id that its key is given.
-    pub fn edits(&self, roster: &Roster, remarks: &mut String) -> Result<Vec<Edit>> {
-        let files = self.keys.iter().map(|path| key_files(path)).collect::<Result<Vec<_>>>()?;
-        let (name, first) = match self.light {
-            true => ("slot", roster.slots()),
-            false => ("observer", roster.next_observer().into()),
-        };
-        let (mut all, mut holders) = (Vec::<GuestKeys>::new(), BTreeMap::new());
-        for (id, file) in (first..).zip(files.iter().flatten()) {
-            let (keys, shown) = (keys::read_public(file)?, file.display());
-            let is_spent =
-                roster.guest_id(&keys.signing).is_some() || roster.has_ever_listed(&keys.signing);
-            ensure!(!is_spent, "the key in {shown} has been in the roster before: make a new one");
-            if let Some(other) = holders.insert(keys.signing, file) {
-                bail!("{} and {shown} hold the same key", other.display());
-            }
-            *remarks +=
-                &format!("  {name} {id} is admitted: {shown}, {}\n", outline_key(&keys.signing));
-            all.push((&keys).into());
-        }
-        let limits = self.light.then(|| self.limits.applied_to(Limits::default()));
-        let admit = |keys: &[GuestKeys]| Edit::Guests(GuestEdit::Admit(keys.into(), limits));
-        Ok(all.chunks(KEYS_PER_CHANGE).map(admit).collect())
-    }
 }
 
 impl Limit {
@@ -165,16 +120,16 @@ pub fn rekeyings(folder: &Path) -> Result<Vec<Edit>> {
 
 /// Shares `edits` out among as few changes as have room for their guests' keys.
 pub fn in_changes(edits: Vec<Edit>) -> Vec<Vec<Edit>> {
-    let per_change = match edits.first() {
-        Some(Edit::Guests(GuestEdit::Admit(..))) => 1,
-        Some(Edit::Guests(GuestEdit::Rekey(..))) => KEYS_PER_CHANGE,
-        _ => return vec![edits],
-    };
-    edits.chunks(per_change).map(<[_]>::to_vec).collect()
+    match edits.first() {
+        Some(Edit::Guests(GuestEdit::Rekey(..))) => {
+            edits.chunks(KEYS_PER_CHANGE).map(<[_]>::to_vec).collect()
+        }
+        _ => vec![edits],
+    }
 }
 
 /// Enough to compare with the start of a public.key.
-fn outline_key(key: &[u8; 32]) -> String {
+pub fn outline_key(key: &[u8; 32]) -> String {
     format!("key {}", hex::encode(&key[..8]))
 }
 

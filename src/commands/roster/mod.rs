@@ -1,10 +1,12 @@
 //! `stillframe roster`.
 
+mod admit;
 mod apply;
 mod change;
 mod first;
 mod guests;
 mod idle_guests;
+mod labels;
 mod names;
 mod overlap;
 mod pass;

@@ -14,7 +14,7 @@ use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 use super::sites::Site;
 
 /// What a signed change takes besides its edits, at most.
-const CHANGE_HEAD_BYTES: usize = 128;
+pub const CHANGE_HEAD_BYTES: usize = 128;
 
 /// `remarks` gets a line on each voter that stays although `sites` lack it.
 pub fn edits(

@@ -90,9 +90,13 @@ impl Ages {
     /// The least and the most that the age of the slot's value at `seq` can be, as far as known. An
     /// observer's scan can show another seq than its newest view does, and nothing is known of that.
     pub fn bounds(&self, slot: u16, seq: u64) -> [Option<Duration>; 2] {
+        self.times(slot, seq).map(|at| Some(since_boot() - at?))
+    }
+
+    /// The same as times: the latest and the earliest at which the value can have taken effect.
+    pub fn times(&self, slot: u16, seq: u64) -> [Option<Time>; 2] {
         let change = self.changes.get(usize::from(slot)).filter(|it| it.seq == seq && seq > 0);
         [change.map(|it| it.seen_at), change.and_then(|it| it.absent_at)]
-            .map(|at| Some(since_boot() - at?))
     }
 }
 

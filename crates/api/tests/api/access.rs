@@ -50,7 +50,7 @@ fn protected(folder: &Path) -> (Settings, String) {
     };
     let token_file = write("token", &format!("\u{feff}{TOKEN}\r\n"));
     (
-        Settings { tls: Some(tls), token_file: Some(token_file), read_token_file: None },
+        Settings { tls: Some(tls), token_file: Some(token_file), ..Settings::default() },
         identity.cert.pem(),
     )
 }

@@ -20,3 +20,4 @@ mod scrapes;
 mod snapshots;
 mod stuck;
 mod tickets;
+mod totals;

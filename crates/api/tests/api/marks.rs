@@ -14,7 +14,7 @@ use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
 use crate::snapshots::{after, refilled, roster, second_roster};
 
 /// `base` with a rival of the slot's value joined in. Its seq must be even.
-fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
+pub fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
     let mut next = base.clone();
     assert!(next.view.join(&Entry { slot, seq: base.view.seq(slot), digest: Digest::of(b"no") }));
     next.values[usize::from(slot)] = Bytes::new();

@@ -1,0 +1,205 @@
+//! Totals: the sum of one field of the slots' values, over one fresh scan.
+
+mod adder;
+mod dates;
+mod exports;
+mod question;
+mod upkeep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use stillframe_client::wire::{JSON, Problem};
+use stillframe_core::lattice::Round;
+use stillframe_totals::Totals;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+
+use self::adder::{Adder, Scan};
+pub(crate) use self::exports::Exports;
+use self::question::{Question, TotalQuery};
+use self::upkeep::Upkeep;
+use crate::account::{Account, Charge};
+use crate::app::App;
+use crate::body::{endless, of_length};
+use crate::chosen;
+use crate::clock::since_boot;
+use crate::encode::IN_MEMORY;
+use crate::failure::Failure;
+use crate::floor::{Demand, Naming};
+use crate::handle::{Newest, Purpose};
+use crate::operations::fresh_view;
+use crate::request::Params;
+use crate::stream::{JSON_LINES, Reader, slices};
+
+/// Each line of a watch costs a scan.
+const INTERVAL_DEFAULT: Duration = Duration::from_millis(200);
+/// A quiet watch sends a line at least this often, so that each end notices when the other is gone.
+const QUIET_MAX: Duration = Duration::from_secs(5);
+
+/// What the node keeps between totals.
+#[derive(Default)]
+pub(crate) struct Totaling {
+    adder: Arc<Mutex<Adder>>,
+    upkeep: Upkeep,
+}
+
+impl Totaling {
+    /// Runs `job` on another thread, since a first total parses every value, and scans must not wait
+    /// for that. Jobs run one at a time, so that totals take one core at most.
+    async fn run<T: Send + 'static>(
+        &self,
+        deadline: Instant,
+        job: impl FnOnce(&mut Adder) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let busy = || {
+            let message = "the node has more totals to add up than it can in time: ask for fewer";
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+        };
+        let turn = timeout_at(deadline, self.adder.clone().lock_owned());
+        let mut adder = turn.await.map_err(|_| busy())?;
+        tokio::task::spawn_blocking(move || job(&mut adder)).await.map_err(|_| busy())
+    }
+}
+
+/// Add up one field of the slots' JSON values, over one scan
+#[utoipa::path(
+    get,
+    path = "/v1/total",
+    params(TotalQuery),
+    responses(
+        (status = 200, description = "The totals of a view that is as fresh as a scan", body = Totals),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn total(
+    State(app): State<Arc<App>>,
+    Params(query): Params<TotalQuery>,
+    mut demand: Demand,
+    Reader { account, .. }: Reader,
+) -> Result<(Naming, Response), Failure> {
+    if query.interval_ms.is_some() {
+        return Err(Failure::bad_request("interval_ms is for /v1/total/watch"));
+    }
+    let (round, text) =
+        answer(&app, &query.question()?, query.after, &mut demand, &account).await?;
+    Ok((demand.naming(round), of_length(JSON, text.len(), slices(text, account))))
+}
+
+/// Follow a total. Each line is as fresh as a scan
+#[utoipa::path(
+    get,
+    path = "/v1/total/watch",
+    params(
+        TotalQuery,
+        ("interval_ms" = Option<u64>, Query, maximum = 600_000,
+            description = "The least gap between two lines, by default 200"),
+    ),
+    responses(
+        (status = 200, description = "A line for each total. It is aborted when one fails",
+            content(("application/x-ndjson"))),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn watch_total(
+    State(app): State<Arc<App>>,
+    Params(query): Params<TotalQuery>,
+    mut demand: Demand,
+    Reader { account, .. }: Reader,
+) -> Result<(Naming, Response), Failure> {
+    let (question, began) = (query.question()?, Instant::now());
+    let interval = query.interval_ms.map_or(INTERVAL_DEFAULT, |gap| gap.0);
+    let (round, first) = answer(&app, &question, query.after, &mut demand, &account).await?;
+    let naming = demand.naming(round);
+    let state = (app, question, demand, account.clone(), round, began);
+    let later = stream::unfold(state, move |state| async move {
+        let (app, question, mut demand, account, last, began) = state;
+        sleep_until(began + interval).await;
+        let began = Instant::now();
+        let (round, text) =
+            answer(&app, &question, Some(last), &mut demand, &account).await.ok()?;
+        Some((text, (app, question, demand, account, round, began)))
+    });
+    let chunks =
+        stream::iter([first]).chain(later).flat_map(move |text| slices(text, account.clone()));
+    Ok((naming, endless(JSON_LINES, chunks)))
+}
+
+/// One total's round, and its line of JSON.
+async fn answer(
+    app: &Arc<App>,
+    question: &Question,
+    after: Option<Round>,
+    demand: &mut Demand,
+    account: &Account,
+) -> Result<(Round, Bytes), Failure> {
+    let start = Instant::now();
+    let mut limit = question.limit;
+    if let Some(round) = after {
+        // Values grow stale though no view changes.
+        let quiet = question.max_age.map_or(QUIET_MAX, upkeep::gap).min(QUIET_MAX).min(limit / 2);
+        timeout(quiet, news(app, round)).await.ok();
+        limit = limit.saturating_sub(start.elapsed()).max(limit / 2);
+    }
+    let scan = scan(app, question, limit, demand).await?;
+    let _view = account.charge_view(&scan.shown.snapshot);
+    let _turn = account.turn_to_answer().await;
+    let question = question.clone();
+    let deadline = start + question.limit;
+    let job =
+        move |adder: &mut Adder| adder.add_up(&question, &scan).map(|it| (it.round, line(&it)));
+    let (round, text) = app.totaling.run(deadline, job).await??;
+    Ok((round, Bytes::from_owner(Charged { _charge: account.charge_bytes(text.capacity()), text })))
+}
+
+/// Waits until the node has a view of a later round, or any other view or marks than it has now.
+async fn news(app: &App, round: Round) {
+    let _interest = app.handle.choose(Purpose::Watch, &chosen::none()).await;
+    let mut newest = app.handle.newest();
+    let gist = |it: &Newest| (it.snapshot.height(), it.evidence.len());
+    let known = gist(&newest.borrow());
+    let is_news = |it: &Newest| {
+        it.snapshot.round() > round
+            || it.snapshot.round() == round && known.0.round == round && gist(it) != known
+    };
+    newest.wait_for(is_news).await.ok();
+}
+
+/// A fresh view of the question's slots.
+async fn scan(
+    app: &Arc<App>,
+    question: &Question,
+    limit: Duration,
+    demand: &mut Demand,
+) -> Result<Scan, Failure> {
+    let (chosen, limit) = chosen::read(&app.handle, question.slots.as_deref(), limit).await?;
+    question.max_age.inspect(|max_age| app.totaling.upkeep.ask(app, &chosen, *max_age));
+    let began = since_boot();
+    let snapshot = fresh_view(app, demand, limit, &chosen, false).await?;
+    Ok(Scan::new(&app.handle, snapshot, &chosen, began))
+}
+
+fn line(totals: &Totals) -> Vec<u8> {
+    let mut line = serde_json::to_vec(totals).expect(IN_MEMORY);
+    line.push(b'\n');
+    line
+}
+
+/// A text that its connection is charged for until the last slice has been sent.
+struct Charged {
+    text: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
