@@ -1,12 +1,14 @@
 """A client accepts no round below one that it has seen."""
 
 import json
+import os
 import subprocess
+import threading
 from pathlib import Path
 
 import cbor2
 import pytest
-from harness import Cluster, reply, scripted
+from harness import PATIENCE, Cluster, reply, scripted
 
 import stillframe
 from stillframe import OutcomeUnknown, Unavailable
@@ -146,6 +148,19 @@ def test_the_commands_share_the_seqs(cluster: Cluster, state: Path) -> None:
         [cluster.program, "scan", f"--node={url}", "--json"], capture_output=True
     )
     assert (refused.stdout, b"has shown seq 999" in refused.stderr) == (b"", True)
+
+
+def test_calls_go_on_while_the_disk_hangs_and_closing_saves_their_floors(
+    state: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    thaw, outcomes = threading.Event(), []
+    monkeypatch.setattr(os, "fsync", lambda _: outcomes.append(thaw.wait(PATIENCE)))
+    replies = [naming(OLD, SECOND_ROSTER + it) for it in range(3)]
+    with scripted(*replies) as (url, _), stillframe.Client(url) as node:
+        assert [node.scan().round - SECOND_ROSTER for _ in replies] == [0, 1, 2]
+        assert not outcomes
+        thaw.set()
+    assert [it.name for it in state.glob("stillframe/floors/*/*")] == [f"{OLD}.{SECOND_ROSTER + 2}"]
 
 
 @pytest.mark.xfail(raises=Unavailable, strict=True, reason="docs/limits.md lists it")

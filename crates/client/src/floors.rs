@@ -8,15 +8,17 @@
 //! Nothing signs those names. A floor therefore binds only the address that it came from, and a node
 //! that reports a huge round shuts its clients out of no other node.
 
+mod saver;
 mod seq_file;
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use http::{HeaderMap, HeaderValue};
 
+use self::saver::Saver;
 use crate::wire::{BEHIND, FLOOR_HEADER, FLOORS_MAX, Floor};
 use crate::{Error, View};
 
@@ -24,6 +26,8 @@ use crate::{Error, View};
 const ROUND_BITS: u32 = 36;
 
 /// Where a client keeps the highest round that it has seen.
+///
+/// A call waits at most 200 ms for a write. Dropping the last clone of a client waits for all of them.
 #[derive(Clone, Debug)]
 pub enum FloorKeeping {
     /// Nowhere. This is for tests of a node, which must see a stale answer in order to report it
@@ -49,13 +53,21 @@ pub(crate) struct Floors {
     /// This address's own folder. Each floor is the name of an empty file, so programs that share
     /// the folder need no lock, and a power cut tears nothing.
     folder: Option<PathBuf>,
+    memory: Arc<Memory>,
+    /// The floors that the folder had at first.
+    loaded: Arc<[Floor]>,
+    /// It starts with the first write.
+    saver: OnceLock<Option<Saver>>,
+}
+
+struct Memory {
     /// The cluster that rose last comes first.
     known: Mutex<Arc<[Floor]>>,
     seqs: Mutex<Seqs>,
 }
 
 /// The highest seq that each slot has shown, in the cluster that answered last.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 struct Seqs {
     cluster: Option<u128>,
     by_slot: Arc<Vec<u64>>,
@@ -76,28 +88,20 @@ impl Floors {
         let by_slot = folder.as_deref().zip(cluster).map(|(at, it)| seq_file::read(at, it));
         let seqs = Mutex::new(Seqs { cluster, by_slot: by_slot.unwrap_or_default().into() });
         // The rounds are read last, so that none of the seqs is from a round above them.
-        Self { keeping, known: Mutex::new(highest(saved()).into()), folder, seqs }
-    }
-
-    fn known(&self) -> MutexGuard<'_, Arc<[Floor]>> {
-        self.known.lock().expect("nothing panics under this lock")
-    }
-
-    fn seqs(&self) -> MutexGuard<'_, Seqs> {
-        self.seqs.lock().expect("nothing panics under this lock")
+        let loaded = Arc::<[Floor]>::from(highest(saved()));
+        let memory = Arc::new(Memory { known: Mutex::new(loaded.clone()), seqs });
+        Self { keeping, folder, memory, loaded, saver: OnceLock::new() }
     }
 
     pub fn demand(&self) -> Demand {
-        // Seqs rise after their round, so none of these is from a round above the floor.
-        let seqs = self.seqs().clone();
-        Demand(self.known().clone(), seqs)
+        self.memory.demand()
     }
 
     /// Notes the seqs of a view whose round was accepted, or refuses it for one that is below `demand`.
     pub fn accept_seqs(&self, demand: &Demand, view: &View) -> Result<(), Error> {
         // A restart after a disaster may lose the seqs of earlier rosters, and says so.
         let kept_from = u64::from(view.restarted.unwrap_or(0)) << ROUND_BITS;
-        let is_same_cluster = demand.1.cluster == self.seqs().cluster;
+        let is_same_cluster = demand.1.cluster == self.memory.seqs().cluster;
         for it in view.slots.iter().filter(|_| is_same_cluster) {
             let floor = demand.1.by_slot.get(usize::from(it.slot)).copied().unwrap_or(0);
             if it.seq < floor && floor >= kept_from {
@@ -112,12 +116,12 @@ impl Floors {
     }
 
     pub fn raise_seqs(&self, shown: impl IntoIterator<Item = (u16, u64)>) {
-        let Seqs { cluster: Some(cluster), by_slot } = &mut *self.seqs() else { return };
-        if seq_file::raise(Arc::make_mut(by_slot), shown)
-            && let (Some(folder), FloorKeeping::EachRound(_)) = (&self.folder, &self.keeping)
-        {
-            // The answer is right, so a folder that cannot be written must not fail the call.
-            seq_file::save(folder, *cluster, by_slot).ok();
+        let mut seqs = self.memory.seqs();
+        let has_risen =
+            seqs.cluster.is_some() && seq_file::raise(Arc::make_mut(&mut seqs.by_slot), shown);
+        drop(seqs);
+        if has_risen && self.saves_each_round() {
+            self.save();
         }
     }
 
@@ -133,7 +137,7 @@ impl Floors {
         if matches!(self.keeping, FloorKeeping::Off) {
             return Ok(());
         }
-        let (mut known, mut seqs) = (self.known(), self.seqs());
+        let (mut known, mut seqs) = (self.memory.known(), self.memory.seqs());
         if seqs.cluster.replace(shown.cluster) != Some(shown.cluster) {
             seqs.by_slot = Arc::default();
         }
@@ -144,17 +148,38 @@ impl Floors {
         *known = highest([shown].into_iter().chain(known.iter().copied())).into();
         drop((known, seqs));
 
-        let is_new_roster = round >> ROUND_BITS > before >> ROUND_BITS;
-        if let Some(folder) = &self.folder
-            && (is_new_roster || matches!(self.keeping, FloorKeeping::EachRound(_)))
-        {
-            let file = |round| folder.join(Floor { round, ..shown }.to_string());
-            if is_new_roster || fs::rename(file(before), file(round)).is_err() {
-                // The answer is right, so a folder that cannot be written must not fail the call.
-                save(folder, shown, is_new_roster).ok();
-            }
+        if is_new_roster(round, before) || self.saves_each_round() {
+            self.save();
         }
         Ok(())
+    }
+
+    fn saves_each_round(&self) -> bool {
+        matches!(self.keeping, FloorKeeping::EachRound(_))
+    }
+
+    /// The answer is right, so a folder that cannot be written must not fail the call.
+    fn save(&self) {
+        let Some(folder) = &self.folder else { return };
+        let start = || {
+            let (folder, memory) = (folder.clone(), self.memory.clone());
+            let (mut saved, saves_seqs) =
+                (Demand(self.loaded.clone(), Seqs::default()), self.saves_each_round());
+            Saver::start(move || {
+                let known = memory.demand();
+                for floor in known.0.iter().rev() {
+                    raise_file(&folder, *floor, Floor::round_in(&saved.0, floor.cluster)).ok();
+                }
+                // The seqs go last, so that none in the file is from a round above its floor.
+                if let Some(cluster) = known.1.cluster.filter(|_| saves_seqs && known.1 != saved.1)
+                    && !known.1.by_slot.is_empty()
+                {
+                    seq_file::save(&folder, cluster, &known.1.by_slot).ok();
+                }
+                saved = known;
+            })
+        };
+        self.saver.get_or_init(start).iter().for_each(Saver::save);
     }
 
     /// Adds what only the client knows to a node's refusal of its floor.
@@ -168,6 +193,22 @@ impl Floors {
             "If the later rounds are lost for good, or the node had lied, {}start the client again.",
             delete.unwrap_or_default()
         )
+    }
+}
+
+impl Memory {
+    fn known(&self) -> MutexGuard<'_, Arc<[Floor]>> {
+        self.known.lock().expect("nothing panics under this lock")
+    }
+
+    fn seqs(&self) -> MutexGuard<'_, Seqs> {
+        self.seqs.lock().expect("nothing panics under this lock")
+    }
+
+    fn demand(&self) -> Demand {
+        // Seqs rise after their round, so none of these is from a round above the floor.
+        let seqs = self.seqs().clone();
+        Demand(self.known().clone(), seqs)
     }
 }
 
@@ -212,6 +253,20 @@ fn list(folder: &Path) -> Vec<Floor> {
         Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().flat_map(read));
     files.sort_by_key(|(written, _)| std::cmp::Reverse(*written));
     files.into_iter().map(|(_, floor)| floor).collect()
+}
+
+fn is_new_roster(round: u64, before: u64) -> bool {
+    round >> ROUND_BITS > before >> ROUND_BITS
+}
+
+/// Saves `floor` if it is above `before`, the round that this client saved last.
+fn raise_file(folder: &Path, floor: Floor, before: u64) -> io::Result<()> {
+    let file = |round| folder.join(Floor { round, ..floor }.to_string());
+    let syncs = is_new_roster(floor.round, before);
+    if floor.round <= before || !syncs && fs::rename(file(before), file(floor.round)).is_ok() {
+        return Ok(());
+    }
+    save(folder, floor, syncs)
 }
 
 /// Adds `floor` to a folder, and only then deletes what it outdates.
@@ -287,12 +342,16 @@ mod tests {
         let open = || Floors::new(FloorKeeping::EachRound(folder.path().into()), "node");
         let (quick, slow) = (open(), open());
         quick.accept(&quick.demand(), floor(0, 9)).unwrap();
+        drop(quick);
         slow.accept(&slow.demand(), floor(0, 8)).unwrap();
+        drop(slow);
         assert_eq!(list(&folder.path().join("node")), [floor(0, 9)]);
 
+        let quick = open();
         (1..50).for_each(|cluster| quick.accept(&quick.demand(), floor(cluster, 1)).unwrap());
+        assert_eq!(quick.memory.known().len(), FLOORS_MAX);
+        drop(quick);
         assert_eq!(list(&folder.path().join("node")).len(), FLOORS_MAX);
-        assert_eq!(quick.known().len(), FLOORS_MAX);
-        assert!(open().known().contains(&floor(49, 1)));
+        assert!(open().memory.known().contains(&floor(49, 1)));
     }
 }

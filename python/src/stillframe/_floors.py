@@ -10,6 +10,7 @@ programs that share the folder need no lock, and a power cut tears nothing. A fi
 has a cluster's id, and then each slot's seq. Programs that race there write only true seqs.
 """
 
+import asyncio
 import itertools
 import os
 import re
@@ -21,6 +22,7 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
+from ._saver import Saver
 from ._types import Ack, Slot, View
 
 HEADER = "stillframe-floor"
@@ -48,18 +50,17 @@ class Floors:
         # The rounds are read last, so that none of the seqs is from a round above them. Both are
         # replaced and never changed, so a call can keep those that it began with.
         self.known: Mapping[str, int] = _highest(_list(self._folder) if self._folder else [])
+        self._saved: tuple[Mapping[str, int], Seqs] = self.known, self.seqs
+        self._saver = Saver(self._write)
 
     def raise_to(self, cluster: str, round_: int) -> None:
         if cluster != self.seqs[0]:
             self.seqs = cluster, {}
-        before = self.known.get(cluster, 0)
-        if round_ <= before:
+        if round_ <= self.known.get(cluster, 0):
             return
         self.known = _highest([(cluster, round_), *self.known.items()])
         if self._folder:
-            # The answer is right, so a folder that cannot be written must not fail the call.
-            with suppress(OSError):
-                _save(self._folder, (cluster, round_), before)
+            self._saver.save()
 
     def raise_seqs(self, shown: Iterable[Slot | Ack]) -> None:
         cluster, seqs = self.seqs
@@ -67,8 +68,27 @@ class Floors:
             risen = {it.slot: it.seq for it in shown if it.seq > seqs.get(it.slot, 0)}
             self.seqs = cluster, {**seqs, **risen}
             if risen and self._folder:
+                self._saver.save()
+
+    async def flush(self) -> None:
+        """Waits until all is written, however long that takes."""
+        while self._saver.is_busy():  # noqa: ASYNC110 (only a slow disk gets here)
+            await asyncio.sleep(0.01)
+
+    def _write(self) -> None:
+        """The answers were right, so a folder that cannot be written must not fail a call."""
+        assert self._folder
+        # The seqs are taken first and written last, so that none is from a round above its floor.
+        seqs, known = self.seqs, self.known
+        (known_before, seqs_before), self._saved = self._saved, (known, seqs)
+        for cluster, round_ in reversed([*known.items()]):
+            if round_ > (before := known_before.get(cluster, 0)):
                 with suppress(OSError):
-                    _save_seqs(self._folder, cluster, risen)
+                    _save(self._folder, (cluster, round_), before)
+        earlier = seqs_before[1] if seqs_before[0] == seqs[0] else {}
+        if risen := dict(seqs[1].items() - earlier.items()):
+            with suppress(OSError):
+                _save_seqs(self._folder, seqs[0], risen)
 
     def fallen(self, view: View, before: Seqs) -> str | None:
         """Names a slot that is below its seq in `before`."""

@@ -50,6 +50,7 @@ class Transport:
         session, self._session = self._session, None
         if session is not None:
             await session.close()
+        await self.floors.flush()
 
     async def call(
         self,

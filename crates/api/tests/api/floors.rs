@@ -39,6 +39,7 @@ async fn every_kind_of_answer_raises_the_floor_and_a_node_below_it_stores_nothin
             }
         };
         drive(&mut node, &mut 9, see).await.0.unwrap();
+        drop(client);
 
         let mut node = node.restarted().await;
         let client = command(&node, &folder).with_timeout(SHORT);
@@ -113,6 +114,7 @@ async fn a_later_program_knows_the_roster_and_one_nodes_round_binds_no_other() {
     node.inbox.set_roster(second_roster(5, Edit::Retire(4)));
     let (first, far) = (program(&node), in_second_roster(&node.genesis));
     node.showing(&far, first.scan()).await.unwrap();
+    drop(first);
 
     let mut node = node.restarted().await;
     let (later, elsewhere) = (program(&node).with_timeout(SHORT), program(&other));
