@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -36,3 +37,27 @@ def test_schemathesis_finds_nothing(
     ]
     hooks = {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("checks.py"))}
     subprocess.run(command, cwd=tmp_path, env=os.environ | hooks, check=True)
+
+
+def test_the_manuals_typescript_compiles_and_runs(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    manual = (Path(__file__).parents[2] / "docs/clients.md").read_text()
+    section = manual.split("## TypeScript")[1].replace(
+        "http://127.0.0.1:7400", cluster.url(0)
+    )
+    commands, program = re.findall(r"```\w+\n(.*?)```", section, re.DOTALL)
+    (tmp_path / "package.json").write_text("{}")
+    (tmp_path / "app.mts").write_text(program)
+    command = ["sh", "-ec", commands]
+    printed = subprocess.check_output(command, cwd=tmp_path, text=True)
+    assert re.search(r'^0 \d+ {"charge": 0.82}$', printed, re.MULTILINE), printed
+
+
+def test_no_format_without_a_schema_hides_the_type_of_an_answer(
+    cluster: Cluster,
+) -> None:
+    for path, methods in json.loads(cluster.call(0, "/openapi.json"))["paths"].items():
+        for operation in methods.values():
+            formats = operation["responses"].get("200", {}).get("content", {})
+            assert len({"schema" in it for it in formats.values()}) <= 1, path

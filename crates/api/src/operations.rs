@@ -175,8 +175,9 @@ pub(crate) async fn update(
                 view then comes as `application/cbor-seq`"),
     ),
     responses(
-        (status = 200, description = "A view that shows every update acknowledged before the request",
-            content((Answer = "application/json"), ("application/cbor"), ("application/cbor-seq"))),
+        (status = 200, description = "A view that shows every update acknowledged before the request. CBOR has values as bytes, and a sequence has this as its last item",
+            content((Answer = "application/json"), (Answer = "application/cbor"),
+                (Answer = "application/cbor-seq"))),
         (status = "4XX", description = "Refused", body = Problem),
         (status = "5XX", description = "No fresh view could be had", body = Problem),
     )
@@ -250,7 +251,7 @@ pub(crate) async fn fresh_view(
     request_body(content = Option<Value>, content_type = "application/octet-stream"),
     responses(
         (status = 200, description = "A view, with the acknowledgment in `update`",
-            content((Answer = "application/json"), ("application/cbor"))),
+            content((Answer = "application/json"), (Answer = "application/cbor"))),
         (status = "4XX", description = "Refused, with no effect", body = Problem),
         (status = 503, description = "Refused, with no effect", body = Problem),
         (status = 504, description = "The update may still take effect", body = Problem),

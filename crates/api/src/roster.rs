@@ -106,7 +106,7 @@ pub(crate) async fn submit(
     path = "/v1/roster/salvage",
     responses(
         (status = 200, description = "A view with its proof. It is not a fresh scan",
-            content((Answer = "application/json"), ("application/cbor"))),
+            content((Answer = "application/json"), (Answer = "application/cbor"))),
         (status = "4XX", description = "Refused, or the node holds no view", body = Problem),
         (status = 503, description = "The node has stopped", body = Problem),
     )
