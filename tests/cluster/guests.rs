@@ -119,6 +119,7 @@ async fn updates_past_the_rosters_limits_are_refused() {
     assert_eq!(refusal(light.update(long.clone()).await), (413, "value_too_large".into()));
     cluster.update(LIGHT, &long[1..]).await;
 
+    assert_says(cluster.operate("roster move 4 --address=host:1").unwrap_err(), "only dials out");
     cluster.operate("roster limit 4 --value-bytes=2048 --gap-ms=3600000").unwrap();
     assert_says(cluster.submit(LIGHT, "roster.toml").unwrap_err(), "ask a voter");
     cluster.submit_once_all_are_heard(0).await;

@@ -32,7 +32,7 @@ HIDE = """hidden => {
 @pytest.fixture
 def page() -> Iterator[Page]:
     """A page whose browser finds rebound.example on loopback, and no other name."""
-    rules = "MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
+    rules = "MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.*"
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(
             executable_path=shutil.which("chromium"),
@@ -474,6 +474,30 @@ def test_a_search_finds_what_was_meant(
     expect(page.locator("#found-note")).to_have_text(f"{count} of 4 found")
 
 
+@pytest.mark.parametrize(
+    ("query", "found"),
+    [
+        ("Battery A", []),
+        ("BAT-1", []),
+        ("tromso", ["2 · Tromsø .* matches name$"]),
+        ("weir zone a", ["3 · Weir .* matches name, region$"]),
+        ("feeder 3", ["3 · Weir .* matches feeder 3$"]),
+    ],
+)
+def test_a_search_keeps_fields_apart_and_says_which_matched(
+    cluster: Cluster, page: Page, query: str, found: list[str]
+) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    for at, name in enumerate(["Battery B", "BAT-10", "Tromsø", "Weir"]):
+        labels = {"name": name, "feeder": str(at)}
+        overview["slots"][at] |= {"region": "Zone A", "labels": labels}
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    page.locator("#query").fill(query)
+    expect(page.locator("#found-note")).to_have_text(f"{len(found)} of 4 found")
+    expect(page.locator("#found button")).to_have_text([*map(re.compile, found)])
+
+
 def test_a_long_name_stays_on_the_screen(cluster: Cluster, page: Page) -> None:
     page.set_viewport_size(PHONE)
     show_names(cluster, page, ["W" * 61, "b", "c", "d"])
@@ -511,7 +535,7 @@ def test_a_demoted_voter_says_so(cluster: Cluster, page: Page) -> None:
     expect(page.locator("#state")).to_have_text("Demoted")
 
 
-def test_a_light_site_says_why_it_lacks_a_slot_or_a_quorum(
+def test_a_light_site_fetches_a_chosen_slot_and_shows_trouble(
     tmp_path: Path, page: Page
 ) -> None:
     with harness.Cluster(
@@ -520,10 +544,15 @@ def test_a_light_site_says_why_it_lacks_a_slot_or_a_quorum(
         page.goto(fleet.urls[0])
         expect(page.locator("#calm")).to_contain_text("Every voter")
         page.goto(fleet.urls[1])
+        expect(page.locator("#summary")).to_contain_text("Light site 1 is serving")
+        expect(page.locator("#trouble")).to_be_hidden()
         page.get_by_label("Slot 0:").click()
-        expect(page.locator("#slot-why")).to_contain_text("only the slots")
+        with fleet.client(0) as voter:
+            for value in "first", "second":
+                voter.update(value)
+                expect(page.locator("#slot-value")).to_have_text(value)
         fleet.kill(0)
-        expect(page.locator("#warnings li")).not_to_have_count(0)
+        expect(page.locator("#warnings li").first).to_be_visible()
 
 
 def test_a_reservation_does_not_make_a_value_younger(
@@ -569,11 +598,14 @@ def test_a_name_as_it_was_spelt_comes_first(cluster: Cluster, page: Page) -> Non
         expect(page.locator("#found button").first).to_contain_text(name)
 
 
-def test_a_light_site_is_found_by_its_region(tmp_path: Path, page: Page) -> None:
+@pytest.mark.parametrize(("slot", "who"), [(0, "Node 0"), (1, "Light site 1 (Mill)")])
+def test_a_light_site_is_found_by_its_region_and_has_its_name(
+    tmp_path: Path, page: Page, slot: int, who: str
+) -> None:
     ports, claims = harness.claim_ports(2)
     (tmp_path / "voters.csv").write_text("host,region\n127.0.0.1,north\n")
     (tmp_path / "homes.csv").write_text(
-        "host,region\n127.0.0.2,south\n127.0.0.3,north\n"
+        "host,region,name\n127.0.0.2,south,Mill\n127.0.0.3,north,Weir\n"
     )
     program = os.environ["STILLFRAME"]
     lists = "--hosts=voters.csv", "--light-hosts=homes.csv"
@@ -581,15 +613,19 @@ def test_a_light_site_is_found_by_its_region(tmp_path: Path, page: Page) -> None
     subprocess.check_call([program, "init", *lists, *places], cwd=tmp_path)
     with (
         claims,
-        subprocess.Popen([program, "node", "--dir=fleet/node-0"], cwd=tmp_path) as node,
+        subprocess.Popen(
+            [program, "node", f"--dir=fleet/node-{slot}"], cwd=tmp_path
+        ) as node,
     ):
         try:
-            status = [program, "status", f"--node=127.0.0.1:{ports[0]}"]
+            url = f"http://127.0.0.{slot + 1}:{ports[0]}"
+            status = [program, "status", f"--node={url}"]
             harness.wait_for(
                 "the node",
                 lambda: subprocess.run(status, check=False, capture_output=True).stdout,
             )
-            page.goto(f"http://127.0.0.1:{ports[0]}")
+            page.goto(url)
+            expect(page.locator("#summary")).to_contain_text(who)
             expect(page.get_by_text("Light sites · south")).to_be_visible()
             page.locator("#query").fill("north")
             expect(page.locator("#found-note")).to_have_text("2 of 3 found")

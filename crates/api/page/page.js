@@ -4,8 +4,8 @@ const POLL_MS = 500;
 /** A large fleet's answer is large, so it is asked for less often. */
 const POLL_MS_A_SLOT = 0.2;
 const LATE_MS = 2000;
-/** An observer may wait for a poll and for a scan before it answers. */
-const OBSERVER_LATE_MS = 5000;
+/** A guest may wait for a poll and for a scan before it answers. */
+const GUEST_LATE_MS = 5000;
 const SURVEY_MS = 5000;
 const TREND_POINTS = 120;
 const FOUND_MAX = 8;
@@ -140,34 +140,46 @@ function choose(id) {
 /** A site's labels besides its name, such as "feeder 7". */
 const tagsOf = (labels = {}) => Object.entries(labels).filter(([key]) => key !== "name").map((pair) => pair.join(" "));
 
+/** Letters that Unicode does not split into a base and an accent. */
+const FOLDED = { ø: "o", ł: "l", đ: "d", ð: "d", ħ: "h", ı: "i", æ: "ae", œ: "oe", ß: "ss", þ: "th" };
+
 /** In lower case, with no accents. */
-const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().replace(/[^ -~]/gu, (letter) => FOLDED[letter] ?? letter);
+
+/** Whether a field has a word of the query, which comes after `previous` if that is given. */
+function hasWord([heading, value], word, previous) {
+  const text = plain(value);
+  const after = (part) => text.split(part).slice(1);
+  // A number is not found in a longer one, so BAT-1 is not BAT-10.
+  if (!/^(\p{sc=Latin}|\d+)$/u.test(word)) return after(word).some((rest) => !(/\d$/.test(word) && /^\d/.test(rest)));
+  // Most sites have any letter or small number somewhere. So it must stand alone, and after the same word as in the query.
+  if (previous) return after(previous).some((rest) => rest.match(/^(?:\p{L}*[^\p{L}\d]+)?(\p{L}+|\d+)/u)?.[1] === word);
+  return heading !== "address" && (text.match(/\p{L}+|\d+/gu) ?? []).includes(word);
+}
 
 /** Lists the sites whose name, label, slot, address, host or region is the query. If there are none, those that have each of its words. */
 function search() {
   const wordsOf = (text) => plain(text).match(/\S+/g) ?? [];
   const words = wordsOf($("query").value);
-  const names = ({ address, region, name, tags }, id) => [name, ...tags, `${id}`, `slot ${id}`, `node ${id}`, `slot ${id} (${name})`, `node ${id} (${name})`, address, address.replace(/^\[|]?:\d+$/g, ""), region];
-  const isNamed = (id) => names(sites[id], id).some((name) => wordsOf(name).join(" ") === words.join(" "));
-  const hasWords = (id) => {
-    const { name, address, region, tags } = sites[id];
-    const text = plain([name, address, region, ...tags].join(" "));
-    // Most sites have any letter or small number somewhere, so those must stand alone, and not in the address.
-    const has = (word) => (/^(\p{sc=Latin}|\d+)$/u.test(word) ? plain([id, name, region, ...tags].join(" ")).match(/\p{L}+|\d+/gu) : text).includes(word);
-    // Most addresses have any small number, so one that follows a word must follow it there too.
-    const follows = (digits, word) => text.split(word).slice(1).some((rest) => rest.match(/^[^a-z\d]?(\d+)/)?.[1] === digits);
-    return words.every((word, at) => (at > 0 && /^\d+$/.test(word) ? follows(word, words[at - 1]) : has(word)));
-  };
+  /** Each with the heading under which a match is shown. */
+  const fields = (id) => [["name", sites[id].name], ...sites[id].tags.map((tag) => [tag, tag]), ["slot", `${id}`], ["address", sites[id].address], ["region", sites[id].region]];
+  const aliases = ({ name, address }, id) => [
+    ...["slot", "node"].flatMap((kind) => [["slot", `${kind} ${id}`], ["slot", `${kind} ${id} (${name})`]]),
+    ["address", address.replace(/^\[|]?:\d+$/g, "")],
+  ];
+  const wholeMatches = (id) => [...fields(id), ...aliases(sites[id], id)].filter(([, text]) => wordsOf(text).join(" ") === words.join(" "));
+  const wordMatches = (id) => words.map((word, at) => fields(id).find((field) => hasWord(field, word, words[at - 1])));
+  const named = words.length ? [...sites.keys()].filter((id) => wholeMatches(id).length) : [];
+  const found = named.length ? named : [...sites.keys()].filter((id) => wordMatches(id).every(Boolean));
+  const matched = (id) => [...new Set((named.length ? wholeMatches(id) : wordMatches(id)).map(([heading]) => heading))].join(", ");
   const isSlot = (id) => String(id) === words.at(-1);
-  const named = words.length ? [...sites.keys()].filter(isNamed) : [];
-  const found = named.length ? named : [...sites.keys()].filter(hasWords);
   const spelt = (text) => text.normalize().toLowerCase().trim();
   const isSpelt = (id) => spelt([sites[id].name, sites[id].region, ...sites[id].tags].join(" ")).includes(spelt($("query").value));
   found.sort((a, b) => isSlot(b) - isSlot(a) || isSpelt(b) - isSpelt(a) || sites[a].isRetired - sites[b].isRetired);
   const wanted = new Set(found);
   cells.forEach((cell, id) => cell.classList.toggle("unwanted", !wanted.has(id)));
   const label = (id) => [id, sites[id].name, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
-  const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id)));
+  const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id), element("span", { className: "note" }, ` matches ${matched(id)}`)));
   $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
   write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
 }
@@ -252,7 +264,7 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   write("slot-name", name);
   write("slot-state", heard);
   write("slot-age", slot.seq ? age : isKnown ? "Never" : STATES.unknown);
-  write("slot-why", isKnown ? "" : state === "serving" ? "This node fetches only the slots that its clients scan." : "This node has no view of it yet.");
+  write("slot-why", isKnown ? "" : state === "serving" ? "This node could not fetch it in time." : "This node has no view of it yet.");
   write("slot-seq", slot.seq?.toLocaleString("en") ?? "–");
   const size = isKnown ? `${number(slot.bytes)} ${slot.bytes === 1 ? "byte" : "bytes"}` : "–";
   write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
@@ -280,6 +292,7 @@ function draw(overview, asked) {
   const troubles = status.warnings.length || state === "serving" ? status.warnings : [status.summary];
   $("warnings").replaceChildren(...troubles.map((warning) => element("li", {}, warning)));
   $("calm").hidden = troubles.length > 0 || status.kind !== "voter";
+  $("trouble").hidden = troubles.length === 0 && status.kind !== "voter";
   $("fleet").hidden = status.kind !== "voter";
   const states = statesOf(overview);
   if (overview.slots[asked]) drawSlot(overview, states, asked);
@@ -308,7 +321,7 @@ async function refresh() {
   if (!response.ok) return drawStale("No answer", body.message);
   main.classList.remove("lost");
   draw(body, asked);
-  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + (body.status.kind === "observer" ? OBSERVER_LATE_MS : LATE_MS));
+  staleTimer = setTimeout(() => (document.hidden ? drawPaused() : drawSilent()), pollMs() + (body.status.kind === "voter" ? LATE_MS : GUEST_LATE_MS));
 }
 
 /** Sites in trouble come first. */

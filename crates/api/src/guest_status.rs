@@ -2,13 +2,15 @@
 
 use stillframe_client::wire::Kind;
 use stillframe_client::{Standing, Status};
+use stillframe_core::Roster;
 
 /// `unlisted_in` is the roster of a voter that did not know the node's key.
-pub(crate) fn summary(report: &Status, unlisted_in: Option<u32>) -> String {
+pub(crate) fn summary(report: &Status, roster: &Roster, unlisted_in: Option<u32>) -> String {
     let Status { slot, members, quorum, lead, .. } = report;
+    let name = roster.name(*slot).map(|it| format!(" ({it})")).unwrap_or_default();
     let who = match report.kind {
-        Kind::Observer => format!("Observer {slot}"),
-        _ => format!("Light site {slot}"),
+        Kind::Observer => format!("Observer {slot}{name}"),
+        _ => format!("Light site {slot}{name}"),
     };
     match (unlisted_in, report.quorum_heard_ago_ms) {
         _ if report.ready => format!("{who} is serving, by way of node {lead}."),

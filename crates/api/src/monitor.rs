@@ -105,10 +105,18 @@ pub(crate) async fn overview(
     Params(query): Params<OverviewQuery>,
 ) -> Result<Json<Overview>, Failure> {
     let mut report = app.status().await?;
-    // An observer holds every slot only while it is asked for them. A light site shows those that it has.
+    // A guest holds slots only while it is asked for them. So an observer fetches all, and a light
+    // site the one whose value is wanted.
+    let is_other =
+        |slot: &u16| *slot != report.slot && usize::from(*slot) < app.handle.roster().slots();
+    let fetched = match report.kind {
+        Kind::Observer => Some(None),
+        Kind::Voter => None,
+        _ => query.slot.filter(is_other).map(|slot| Some(Arc::new([slot].into_iter().collect()))),
+    };
     let mut whole = None;
-    if report.ready && report.kind == Kind::Observer {
-        whole = timeout(SCAN_WAIT, app.handle.scan()).await.ok().and_then(Result::ok);
+    if let Some(slots) = fetched.filter(|_| report.ready) {
+        whole = timeout(SCAN_WAIT, app.handle.scan_of(&slots)).await.ok().and_then(Result::ok);
         if whole.is_none() {
             // It may have lost its quorum meanwhile.
             report = app.status().await?;

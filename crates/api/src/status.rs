@@ -76,7 +76,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
     (report.summary, report.warnings) =
         (summary(&report, roster, status.is_copy), warnings(&report, roster));
     if kind != Kind::Voter {
-        report.summary = crate::guest_status::summary(&report, findings.unlisted_in);
+        report.summary = crate::guest_status::summary(&report, roster, findings.unlisted_in);
     }
     report.warnings.extend(findings.volatile.clone());
     report

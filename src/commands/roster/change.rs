@@ -504,7 +504,12 @@ fn edits(
         }
         Command::Move { slot, address, region, .. } => {
             let region = region.as_ref().map(|_| choose_region(roster, region)).transpose()?;
-            replace(names::slot(roster, slot)?, address, &|member| {
+            let slot = names::slot(roster, slot)?;
+            ensure!(
+                roster.guest(slot).is_none(),
+                "{slot} is a light site or an observer. It only dials out, so it moves with no change of the roster"
+            );
+            replace(slot, address, &|member| {
                 region.iter().for_each(|region| member.region.clone_from(region));
             })
         }
