@@ -383,6 +383,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [frozen-disk-stalls-clients](frozen-disk-stalls-clients.md) | A frozen state folder stopped the clients |
 | [admission-strands-thin-site](admission-strands-thin-site.md) | A light site on a thin line never got past a large change |
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
