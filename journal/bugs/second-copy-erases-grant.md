@@ -44,7 +44,7 @@ A call that times out between the two has been granted, as its repeat says.
 **Cost.** Both copies stop if their entries cross, where one used to go on. A site whose own earlier entry lands late gets one more view. One of 0.4.0 hangs up at that view and asks again, which is why the gateway still passes the entry on.
 On a line of 30 ms, its slowest update after two abandoned ones took 0.3 s in place of 0.2. In one run of seven, on a crowded machine, one timed out and a new site's took 3.7 s. The cause of that was not found.
 
-**Left.** A gateway that lies, or that never holds the view in between, shows nothing (`known_issue_two_copies_that_claim_in_step_erase_a_grant`).
+**Left.** A gateway that lies, or that never holds the view in between, shows nothing. [Takes](../wire-9.md) have since ended that under wire version 9.
 
 | Attempt | Result |
 |---|---|

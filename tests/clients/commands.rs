@@ -117,7 +117,8 @@ async fn a_stalled_watch_holds_up_nothing_and_skips_to_the_present() {
 #[tokio::test]
 async fn a_watch_can_print_only_what_changed() {
     let cluster = Cluster::running(4).await;
-    cluster.update(1, "idle").await;
+    // A node's first update also takes its slot, in rounds that change no value.
+    tokio::join!(cluster.update(0, "idle"), cluster.update(1, "idle"), cluster.update(2, "idle"));
     cluster.client(0).scan().await.unwrap();
     let mut watch = command(&cluster, 0, &["watch", "--json", "--changes", "--count=3"]);
     let mut watch = watch.stdout(Stdio::piped()).spawn().unwrap();

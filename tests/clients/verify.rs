@@ -25,7 +25,14 @@ fn recertify(view: &mut View, change: impl FnOnce(&mut Certificate)) {
         seq: slot.seq,
         digest: slot.value.as_deref().map_or(lacking(slot.void), Digest::of),
     });
-    certificate.ballot.view = lattice::View::of(versions.collect()).hash();
+    let takes = proof.claims.iter().map(|text| {
+        let (cell, take): (_, Vec<u8>) =
+            borsh::from_slice(&BASE64.decode_to_vec(text).unwrap()).unwrap();
+        let (seq, body): (_, Vec<u8>) = borsh::from_slice(&take).unwrap();
+        (cell, Version { seq, digest: Digest::of(&body) })
+    });
+    let whole = lattice::View::of(versions.collect()).with_annexes(takes.collect()).unwrap();
+    certificate.ballot.view = whole.hash();
     view.id = hex::encode(certificate.ballot.view.0);
     change(&mut certificate);
     proof.certificate = BASE64.encode_to_string(encode(&certificate));
@@ -132,6 +139,7 @@ async fn chosen_slots_are_verified_without_the_others() {
     fails("not the ones that were certified", |view| view.slots[1].seq += 2);
     fails("not the ones that were certified", |view| {
         (view.slots[1].slot, view.chosen) = (2, "0,2".parse().ok());
+        view.proof.as_mut().unwrap().claims.clear();
     });
     fails("not the ones that were certified", |view| {
         view.slots.push(stillframe_client::Slot { slot: 2, ..Default::default() });

@@ -84,7 +84,19 @@ async fn a_copy_gives_way_although_peers_meet_the_two_by_different_transports() 
 /// The two never run at once, so only the copy's entry can give it away (R2).
 #[tokio::test]
 async fn a_node_halts_once_a_copy_of_it_has_signed() {
-    let mut cluster = Cluster::running(4).await;
+    halts_once_a_copy_has_signed(Cluster::running(4).await, Duration::ZERO).await;
+}
+
+/// With no takes, a copy must first give its original the time to show itself.
+#[tokio::test]
+async fn under_wire_version_8_a_copy_waits_before_it_signs() {
+    let cluster = Cluster::running(4).await;
+    let node = format!("--node=http://127.0.0.1:{}", cluster.ports.api(0));
+    cluster.operate(&format!("roster version 8 {node}")).unwrap();
+    halts_once_a_copy_has_signed(cluster, Duration::from_secs(3)).await;
+}
+
+async fn halts_once_a_copy_has_signed(mut cluster: Cluster, probation: Duration) {
     cluster.update(3, "original").await;
     let mut original = cluster.nodes[3].take().unwrap();
     original.signal(Signal::STOP);
@@ -92,7 +104,7 @@ async fn a_node_halts_once_a_copy_of_it_has_signed() {
     // It serves before it is ready, and that wait alone would take longer than the probation.
     cluster.ready_to_listen(COPY).await;
     cluster.client(COPY).update("copy").await.unwrap();
-    assert!(began.elapsed() >= Duration::from_secs(3), "it signed before it could be found out");
+    assert!(began.elapsed() >= probation, "it signed before it could be found out");
     cluster.ready(COPY).await;
     drop(process);
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use stillframe_config::{keys, read_roster, replace_roster};
-use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::message::{OWN_VERSIONS, WIRE_VERSION};
 use stillframe_core::roster::Edit;
 
 use crate::common::{Cluster, until};
@@ -31,7 +31,7 @@ async fn no_version_is_signed_or_taken_that_the_voters_do_not_speak() {
         cluster.operate(format!("roster version {version} {node} {flags}").trim_end())
     };
     let said = switch(UNSPOKEN, "--leave-behind=4").unwrap_err();
-    assert_says(said.clone(), &format!("Speak only {WIRE_VERSION}: 0, 1, 2."));
+    assert_says(said.clone(), &format!("Speak only {OWN_VERSIONS}: 0, 1, 2."));
     assert_says(said.clone(), "Gave no signed answer: 3.");
     assert_says(said, "4 voters would be left behind, and the fleet tolerates 1");
     assert_says(switch(WIRE_VERSION, "").unwrap(), "in force already");

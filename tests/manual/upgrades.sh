@@ -48,9 +48,9 @@ block docs/upgrades.md 'upgrade stage ./stillframe'
 block docs/upgrades.md 'upgrade now || exit'
 all_run ./next
 ssh -fN -L 7400:127.0.0.1:7400 site-41.example.net
-(cd fleet && block docs/upgrades.md 'roster version')
+(cd fleet && eval "$(text_of docs/upgrades.md 'roster version' | sed 's/version 9/version 10/')")
 all_run ./next
-(cd fleet && stillframe roster version 8)
+(cd fleet && stillframe roster version 9)
 release=$(/usr/bin/stillframe --version | awk '{ print $2; exit }')
 for site in $(<sites); do text_of docs/upgrades.md 'upgrade stage 0.4.0' | sed "s/0\.4\.0/$release/" | ssh "$site" bash -eux; done
 all_run /usr/bin/stillframe

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::crypto::encode;
-use stillframe_core::lattice::{Body, Equivocation, annex_of};
+use stillframe_core::lattice::{Body, Equivocation, annex_of, take_of};
 use stillframe_core::roster::number_at;
 use stillframe_core::{Roster, Snapshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -398,7 +398,8 @@ pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
     let tail = |cell| (cell, Body::split(snapshot.body(cell)).1);
     let tails =
         shown.numbers().map(tail).filter(|(_, tail)| !tail.is_empty()).map(|it| encode(&it));
-    let annexes = shown.numbers().map(annex_of).flat_map(|cell| {
+    let cells = shown.numbers().map(annex_of).chain(shown.numbers().map(take_of));
+    let annexes = cells.flat_map(|cell| {
         let seq = Some(snapshot.view.version(cell).seq).filter(|seq| *seq > 0)?;
         Some(encode(&(cell, encode(&(seq, snapshot.body(cell))))))
     });

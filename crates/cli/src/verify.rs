@@ -14,7 +14,7 @@ use stillframe_client::{Ack, Format, View};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{
-    self, Body, Certificate, Entry, Equivocation, Version, ViewTree, annex_of, seq_of,
+    self, Body, Certificate, Entry, Equivocation, Version, ViewTree, annex_of, seq_of, take_of,
 };
 
 use crate::{print, print_json, receipt};
@@ -263,7 +263,7 @@ pub(crate) fn decode<T: borsh::BorshDeserialize>(text: &str) -> Option<T> {
 }
 
 /// A view of so many `slots`, in which those that were not chosen are unwritten, and what was signed
-/// for each listed slot and then each annex: its value, and the claims that the proof has for it.
+/// for each listed slot and then each other cell: its value, and the claims that the proof has for it.
 pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<Bytes>)> {
     let listed = view.proof.as_ref().map_or(&[][..], |proof| &proof.claims);
     let tails = listed.iter().map(|text| decode::<(u16, Bytes)>(text));
@@ -271,7 +271,7 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
         tails.collect::<Option<_>>().context("its claims are damaged")?;
     ensure!(tails.len() == listed.len(), "it has two sets of claims for one slot");
     let mut versions = lattice::View::empty(slots);
-    let (mut bodies, mut annexes, mut annexed) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut bodies, mut annexes) = (Vec::new(), Vec::new());
     for (place, slot) in view.slots.iter().enumerate() {
         let number = usize::from(slot.slot);
         ensure!(view.chosen.is_some() || number == place, "slot {number} is out of order");
@@ -290,15 +290,17 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
         let digest = body.as_deref().map_or(lacking, Digest::of);
         versions.0[number] = Version { seq: slot.seq, digest };
         bodies.push(body.unwrap_or_default());
-        if let Some(annex) = tails.remove(&annex_of(slot.slot)) {
+    }
+    for cell_of in [annex_of, take_of] {
+        for cell in view.slots.iter().map(|it| cell_of(it.slot)) {
+            let Some(annex) = tails.remove(&cell) else { continue };
             let (seq, body): (_, Bytes) =
                 borsh::from_slice(&annex).context("its claims are damaged")?;
             let digest = if body.is_empty() { Digest::VOID } else { Digest::of(&body) };
-            annexes.push((annex_of(slot.slot), Version { seq, digest }));
-            annexed.push(body);
+            annexes.push((cell, Version { seq, digest }));
+            bodies.push(body);
         }
     }
     ensure!(tails.is_empty(), "it has claims of a slot that it does not list");
-    bodies.extend(annexed);
     Ok((versions.with_annexes(annexes).context(UNCERTIFIED)?, bodies))
 }

@@ -49,6 +49,16 @@ pub trait Machine {
         0
     }
 
+    /// The seq of its last take under this roster (R23).
+    fn taken_at(&self) -> Option<Seq> {
+        None
+    }
+
+    /// What its folder's note should be (R24).
+    fn note(&self) -> Option<Seq> {
+        None
+    }
+
     /// When its view was last known to be the newest.
     fn fresh_at(&self) -> Option<Time> {
         None

@@ -89,13 +89,13 @@ impl Publisher {
         }
         (lag == 0).then(|| self.pass(base, stock));
         let Some(bytes) = bytes else { return false };
-        let is_below_floor = base.kernel.floor().is_some_and(|floor| round < floor);
+        let awaits_rounds = base.kernel.awaits_rounds();
         // A snapshot from before the entry went out says nothing about its fate.
         let is_too_old =
             lag > 1 && self.uncovered_since.is_some_and(|(_, since)| round <= since + 3);
         // On full links, a node that is behind needs them for the view, which may well show the entry.
         let is_crowded = lag > 1 && self.are_links_full && self.gauge.has_bulk();
-        (!is_too_old && !is_crowded && self.repeat(base, stock, relay, bytes)) || is_below_floor
+        (!is_too_old && !is_crowded && self.repeat(base, stock, relay, bytes)) || awaits_rounds
     }
 
     /// Tells those who expect an entry that this wave has begun without one, so that they need not wait.

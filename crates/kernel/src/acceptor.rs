@@ -7,8 +7,9 @@ use bytes::Bytes;
 
 use crate::crypto::Digest;
 use crate::lattice::{
-    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, annex_of, is_last, slot_of,
+    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_last, slot_of,
 };
+use crate::roster::Edit;
 use crate::{Certified, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
@@ -194,7 +195,7 @@ impl Kernel {
         let filled = sealed.filled();
         let has_values = filled.is_whole() || {
             let view = self.lasting_view();
-            let mut raising = filled.batch().entries().iter().filter(|it| view.is_raised_by(it));
+            let mut raising = filled.batch().joining().iter().filter(|it| view.is_raised_by(it));
             raising.all(|entry| filled.item(entry.slot).is_some())
         };
         let is_new = has_values
@@ -315,17 +316,31 @@ impl Kernel {
         self.log.note_certified(&self.acceptor, &snapshot);
         self.shards.forget_for(snapshot.round());
         self.ending.forget_for(snapshot.round());
-        if !self.kept.is_empty() {
+        let had_kept = !self.kept.is_empty();
+        if had_kept {
             self.kept = self.kept.beyond(&snapshot);
         }
+        let is_first = self.snapshot().round() == self.roster.first_round();
         self.acceptor.snapshot = snapshot;
         self.acceptor.forget();
+        // H13: the store has the last roster's view, which a release of this version may not read.
+        if (is_first || had_kept && self.kept.is_empty()) && self.has_gone_back() {
+            self.save_checkpoint();
+        }
         self.publish();
         self.acknowledge_updates(now);
         self.announce_snapshot();
     }
 
-    /// The entry at this slot, or annex, and seq in a seal or in the snapshot. With no digest, any one
+    /// Whether the store may hold records of a later wire version than the roster's, and can be rewritten.
+    fn has_gone_back(&self) -> bool {
+        let mut edits = self.roster.changes().iter().flat_map(|it| &it.change.edits);
+        !self.roster.has_takes()
+            && !self.is_rebuilding()
+            && edits.any(|edit| matches!(edit, Edit::Version(_)))
+    }
+
+    /// The entry in this slot, or other cell, at this seq in a seal or in the snapshot. With no digest, any one
     /// will do. It is listed under the number that it was asked for by.
     pub fn find(&self, slot: NodeId, seq: Seq, digest: Option<Digest>) -> Option<Arc<Held>> {
         let is_it = |entry: &Entry| entry.seq == seq && digest.is_none_or(|it| it == entry.digest);
@@ -339,7 +354,9 @@ impl Kernel {
             (Entry { slot: cell, seq, digest }, self.snapshot().body(cell))
         };
         sealed(slot).cloned().or_else(|| {
-            let all = [slot, annex_of(slot)].into_iter().map(shown).chain(cut());
+            let cells =
+                cells_of(slot).into_iter().filter(|it| *it == slot || slot_of(slot) == slot);
+            let all = cells.map(shown).chain(cut());
             let mut fitting = all.filter(|(it, _)| Entry { slot, ..*it }.cell() == it.slot);
             let (entry, value) = fitting.find(|(it, _)| seq > 0 && is_it(it))?;
             Some(Held::unsigned(Entry { slot, ..entry }, value.clone()))

@@ -48,6 +48,11 @@ pub enum Effect {
         seq: Seq,
         round: crate::lattice::Round,
     },
+    /// R24: the view of `round` has a value from another folder, which the values that waited must not
+    /// replace. They are dropped, and get no answer.
+    Overtaken {
+        round: crate::lattice::Round,
+    },
     Halt(Halt),
 }
 

@@ -99,7 +99,7 @@ impl Kernel {
             return;
         }
         let end = view.into_iter().chain([own]).find(|it| hand_over.ballot.is_for(it));
-        if *height > hand_over.height() || end.is_some_and(|end| !end.covers(own)) {
+        if *height > hand_over.height() || end.is_some_and(|end| !end.carries_on(own)) {
             self.note_overrun(number);
         } else if end.is_some() {
             self.overrun.uncompared = None;
@@ -108,7 +108,7 @@ impl Kernel {
 
     /// H2: a hand-over, and so each later view, covers every view that its roster certified in time.
     pub(crate) fn check_for_dropped_view(&mut self, view: &View) {
-        let dropped = self.kept.certified().filter(|old| !view.covers(&old.view));
+        let dropped = self.kept.certified().filter(|old| !view.carries_on(&old.view));
         if let Some(number) = dropped.map(|old| number_at(old.round()))
             && number < self.roster.number()
             && !is_restarted_since(&self.roster, number)

@@ -1,40 +1,50 @@
 //! Signs this member's updates (R1) and acknowledges them (R2, R17).
 
+mod heritage;
+mod hold;
+mod signing;
+mod takeover;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::crypto::{Digest, SecretKeys, Statement};
+use self::heritage::Heritage;
+use self::hold::Hold;
+pub(crate) use self::signing::Signer;
+use self::takeover::Takeover;
 use crate::dating::is_timely;
-use crate::lattice::{
-    Body, Draft, Entry, Round, Seq, SignedEntry, Version, annex_of, has_seq, seq_of,
-};
+use crate::lattice::{Body, Draft, Entry, Round, Seq, Version, annex_of, seq_of, slot_of, take_of};
 use crate::waiting::Waiting;
 use crate::{Dated, Effect, Halt, Held, Kernel, NodeId, RequestId, Roster, Snapshot, Time};
+
+/// The owner's own update, which saves its claims again. No client has this number.
+const REPEAT: RequestId = RequestId::MAX;
+
+/// What an entry holds, and so which updates it acknowledges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Take,
+    Value,
+    /// It also serves [barriers](Body::barrier).
+    Claims,
+    /// The newest value, if one waits, with the claims. Wire version 8 has no other kind.
+    Both,
+}
 
 /// An entry that this process has signed.
 #[derive(Clone, Copy, Debug)]
 struct Signed {
     entry: Entry,
+    kind: Kind,
     /// The number of the last update that it acknowledges.
     update: u64,
     /// That of the update whose value it has. One that only sets claims supersedes none.
     value: u64,
     at: Time,
-    /// What the process's hold on the slot is once a view shows it.
-    hold: Hold,
-}
-
-/// G7: how far a process has come in taking its slot over from any other with the same key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Hold {
-    #[default]
-    None,
-    /// A view has shown its entry. Another process may have signed a higher one before that view.
-    Shown,
-    /// A view has shown an entry that it signed after that. Whoever can sign a higher one has seen it.
-    Firm,
+    /// How far the takeover has come once a view shows it.
+    takeover: Takeover,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,8 +55,11 @@ pub(crate) struct Owner {
     /// Those that set claims. A [barrier](Body::barrier) sets neither.
     waiting_claims: BTreeSet<RequestId>,
     newest: Draft,
-    /// The number of the last update that was a value.
+    /// The number of the last update that was a value, and of the last that was not.
     last_value: u64,
+    last_claims: u64,
+    /// Values have waited for claims, and so go before the next claims.
+    is_values_turn: bool,
     /// What this process signed above its last acknowledged entry, oldest first.
     uncovered: Vec<Signed>,
     signed_seq: Seq,
@@ -54,6 +67,8 @@ pub(crate) struct Owner {
     certified_seq: Seq,
     is_held: bool,
     hold: Hold,
+    heritage: Heritage,
+    takeover: Takeover,
     /// Its floor under the first earlier roster that gave it one, and what it signed under earlier
     /// rosters that a view may yet show.
     first_floor: Option<Round>,
@@ -62,8 +77,8 @@ pub(crate) struct Owner {
 
 /// Whose slot an [`Owner`] serves, from which round on, and where its effects go.
 pub(crate) struct Tenure<'a> {
+    pub roster: &'a Roster,
     pub slot: NodeId,
-    pub is_light: bool,
     pub floor: Option<Round>,
     pub effects: &'a mut VecDeque<Effect>,
 }
@@ -73,8 +88,12 @@ impl Tenure<'_> {
     /// earlier process may have (R2, R11).
     pub fn halt_if_twin(&mut self, seq: Seq) {
         if is_from(self.floor, seq) {
-            self.effects.push_back(Effect::Halt(Halt::Twin { slot: self.slot, seq }));
+            self.halt(seq);
         }
+    }
+
+    fn halt(&mut self, seq: Seq) {
+        self.effects.push_back(Effect::Halt(Halt::Twin { slot: self.slot, seq }));
     }
 }
 
@@ -88,24 +107,38 @@ impl Owner {
         let mut next = std::mem::take(self);
         next.earlier.extend(next.uncovered.drain(..).map(|it| it.entry));
         next.earlier.retain(|it| it.seq > next.certified_seq);
-        let first_floor = next.first_floor.or(floor);
-        Self { signed_seq: 0, signed_update: 0, hold: Hold::None, first_floor, ..next }
+        // R23: once it has signed a take, whoever wrote before it did is the one to stop.
+        let first_floor = match next.hold.take() {
+            Some(_) => next.hold.writes_from(),
+            None => next.first_floor.or(floor),
+        };
+        let (signed_seq, signed_update, hold, takeover) = Default::default();
+        Self { signed_seq, signed_update, hold, takeover, first_floor, ..next }
     }
 
-    /// G7: whether any other process that can replace this one's entries has seen one of them.
-    pub fn has_taken_over(&self) -> bool {
-        self.hold == Hold::Firm
+    /// R24: takes the note that the process has found in its folder.
+    pub fn set_note(&mut self, note: Option<Seq>) {
+        self.heritage = Heritage::new(note);
     }
 
-    /// G7: whether the last entry acknowledges no value and no claims, so that a second is to follow.
+    /// R24: what the folder's note should be.
+    pub fn note(&self) -> Option<Seq> {
+        self.heritage.note()
+    }
+
+    /// Whether a second entry must follow the last, which only begins to take the slot (R23, G7).
     pub fn needs_second_entry(&self) -> bool {
         let is_barrier = self.waiting_values.is_empty() && self.waiting_claims.is_empty();
         self.uncovered.last().is_some_and(|it| it.update == 0 || is_barrier)
     }
 
-    /// The number of the last update that it has taken.
-    pub fn last_update(&self) -> u64 {
-        self.waiting.last()
+    pub fn is_waiting(&self, request: RequestId) -> bool {
+        self.waiting.contains(request)
+    }
+
+    /// Whether it has an update of its own to sign.
+    pub fn repeats_claims(&self) -> bool {
+        self.is_waiting(REPEAT)
     }
 
     /// Whether a client waits for the update with that number, or for an earlier one.
@@ -113,12 +146,34 @@ impl Owner {
         self.waiting.first().is_some_and(|first| first <= update)
     }
 
-    fn shown_in(&self, snapshot: &Snapshot) -> Option<Signed> {
-        let is_newest = |entry: &Entry| entry.seq == snapshot.view.seq(entry.slot);
-        self.uncovered
-            .iter()
-            .find(|it| is_newest(&it.entry) && snapshot.view.holds(&it.entry))
-            .copied()
+    /// The numbers and the requests of the waiting updates that an entry of this kind serves.
+    fn served_by(&self, kind: Kind) -> impl Iterator<Item = (u64, RequestId)> {
+        let (all, values) = (self.waiting.len(), self.waiting_values.len());
+        let count = match kind {
+            Kind::Take => 0,
+            Kind::Value => values,
+            Kind::Claims => all - values,
+            Kind::Both => all,
+        };
+        let is_served = move |(_, request): &(u64, RequestId)| {
+            kind == Kind::Both || self.waiting_values.contains(request) == (kind == Kind::Value)
+        };
+        self.waiting.numbered().filter(is_served).take(count)
+    }
+
+    fn is_awaiting(&self, signed: &Signed) -> bool {
+        self.served_by(signed.kind).next().is_some_and(|(first, _)| first <= signed.update)
+    }
+
+    /// Its entries in `snapshot` that can acknowledge an update, oldest first. R23: none does once the
+    /// process has lost the slot.
+    fn shown_in(&self, snapshot: &Snapshot) -> impl Iterator<Item = Signed> {
+        let view = &snapshot.view;
+        let counts = move |it: &Signed| match it.kind {
+            Kind::Both => it.entry.seq == view.seq(it.entry.slot),
+            _ => self.hold.is_shown_in(view),
+        };
+        self.uncovered.iter().copied().filter(move |it| counts(it) && view.holds(&it.entry))
     }
 
     pub fn uncovered_entries(&self) -> Vec<Entry> {
@@ -131,7 +186,7 @@ impl Owner {
 
     /// Whether `snapshot` shows an entry that has yet to be acknowledged.
     pub fn is_shown_in(&self, snapshot: &Snapshot) -> bool {
-        self.shown_in(snapshot).is_some()
+        self.shown_in(snapshot).any(|it| it.kind != Kind::Take)
     }
 
     /// Refuses an update that no entry could hold. That has no effect, and is never acknowledged.
@@ -143,124 +198,137 @@ impl Owner {
         if self.newest.take(value.clone()) {
             self.last_value = self.waiting.last();
             self.waiting_values.insert(request);
-        } else if Body::of(&value) != Body::default() {
-            self.waiting_claims.insert(request);
+        } else {
+            self.last_claims = self.waiting.last();
+            self.waiting_claims.extend((Body::of(&value) != Body::default()).then_some(request));
         }
         true
     }
 
     pub fn cancel(&mut self, request: RequestId) {
         self.waiting.cancel(request);
-        self.note_ended(request);
-    }
-
-    /// C1: a value is signed only while a call waits for it. Afterwards, another process with this key
-    /// may save a newer one, which the old value must not replace.
-    fn note_ended(&mut self, request: RequestId) {
         self.waiting_claims.remove(&request);
         self.waiting_values.remove(&request);
+        // C1: a value is signed only while a call waits for it. Afterwards, another process with this
+        // key may save a newer one, which the old value must not replace.
         if self.waiting_values.is_empty() {
             self.newest.forget_value();
+            self.is_values_turn = false;
         }
     }
 
-    /// R1, R11: one entry a round, from the floor on, while the roster has seqs.
-    fn may_sign(&self, floor: Option<Round>, round: Round) -> bool {
-        floor.is_some_and(|floor| round >= floor)
-            && seq_of(round) > self.signed_seq
-            && !self.is_held
-            && has_seq(round)
+    fn drop_values(&mut self) {
+        std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
     }
 
-    /// G5: whether `roster` allows what it would sign after `snapshot`.
-    pub fn fits(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> bool {
-        let (seq, shown) = snapshot.newest(slot);
-        roster.allows(slot, &self.newest.body(roster, slot, seq, shown))
-    }
-
-    /// Signs the newest update in the round after `snapshot`, if a client waits and the rules allow.
-    pub fn sign(
-        &mut self,
-        now: Time,
-        (roster, keys, slot): (&Roster, &SecretKeys, NodeId),
-        floor: Option<Round>,
-        snapshot: &Snapshot,
-    ) -> Option<Arc<Held>> {
-        let round = snapshot.round() + 1;
-        if !self.may_sign(floor, round) || self.waiting.is_empty() {
-            return None;
-        }
-        let (seq, shown) = snapshot.newest(slot);
-        let (value, update) = (self.newest.body(roster, slot, seq, shown), self.waiting.last());
-        let entry = Entry { slot, seq: seq_of(round), digest: Digest::of(&value) };
-        let signature = keys.sign(Statement::Entry(&entry).topic(roster));
-        (self.signed_seq, self.signed_update) = (entry.seq, update);
-        let hold = if self.hold == Hold::None { Hold::Shown } else { Hold::Firm };
-        // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
-        let sets_claims = || !self.waiting_claims.is_empty();
-        let is_unsafe = hold < Hold::Firm && roster.limits(slot).is_some() && sets_claims();
-        let update = if is_unsafe { 0 } else { update };
-        self.uncovered.push(Signed { entry, update, value: self.last_value, at: now, hold });
-        Some(Held::own(roster, SignedEntry { entry, signature }, value))
-    }
-
-    /// R17: the overdue entry that `snapshot` shows, if a client waits for it.
+    /// R17: the last overdue entry that `snapshot` shows, if a client waits for it.
     pub fn unconfirmed(&self, snapshot: &Snapshot) -> Option<Seq> {
-        let Signed { entry, update, .. } = self.shown_in(snapshot)?;
-        self.is_awaited(update).then_some(entry.seq)
+        self.shown_in(snapshot).filter(|it| self.is_awaiting(it)).last().map(|it| it.entry.seq)
     }
 
-    /// R17: acknowledges the overdue entry at `seq`, if `dated` shows it.
-    pub fn confirm(&mut self, tenure: Tenure, seq: Seq, dated: &Arc<Snapshot>) {
+    /// R17: acknowledges the overdue entries up to `seq`, if `dated` shows them.
+    pub fn confirm(&mut self, mut tenure: Tenure, seq: Seq, dated: &Arc<Snapshot>) {
         let asked = self.uncovered.iter().find(|it| it.entry.seq == seq).copied();
         if let Some(asked) = asked.filter(|_| dated.view.seq(tenure.slot) >= seq) {
-            self.acknowledge(tenure, asked, dated);
+            // The entry in its other cell is as overdue.
+            let is_other = |it: &Signed| it.kind != asked.kind && it.entry.seq < seq;
+            let others = Vec::from_iter(self.shown_in(dated).filter(is_other));
+            for signed in others.into_iter().chain([asked]) {
+                self.acknowledge(&mut tenure, signed, dated);
+            }
         }
     }
 
     /// R2, for a view that the member had by `now`. An entry that it shows late is overdue, and waits
     /// for a scan (R17).
     pub fn take_snapshot(&mut self, mut tenure: Tenure, now: Time, snapshot: &Arc<Snapshot>) {
-        let foreign = self.foreign_seq(tenure.slot, snapshot);
+        let twin = self.look_for_others(&mut tenure, snapshot);
         self.certified_seq = self.certified_seq.max(snapshot.view.seq(tenure.slot));
-        match foreign {
-            Some(seq) if is_from(tenure.floor, seq) => return tenure.halt_if_twin(seq),
-            Some(seq) if is_from(self.first_floor, seq) => {
-                std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
-                tenure.effects.push_back(Effect::Displaced { seq, round: snapshot.round() });
+        if let Some(seq) = twin {
+            return tenure.halt(seq);
+        }
+        self.hold.note_view(&snapshot.view, snapshot.round());
+        for shown in Vec::from_iter(self.shown_in(snapshot)) {
+            self.takeover = self.takeover.max(shown.takeover);
+            self.is_values_turn = shown.kind == Kind::Claims && !self.waiting_values.is_empty();
+            if is_timely(shown.at, now) || !self.is_awaiting(&shown) {
+                self.acknowledge(&mut tenure, shown, snapshot)
+            }
+        }
+        // C1: a release of wire version 8 cannot follow a pointer to the annex.
+        let Tenure { roster, slot, floor, .. } = tenure;
+        let points = || snapshot.claims_cell(slot) != snapshot.view.newest_cell(slot);
+        if !roster.has_takes() && floor.is_some() && self.waiting.is_empty() && points() {
+            self.take(REPEAT, Body::barrier());
+        }
+    }
+
+    /// Acts on the entries of other processes that are new in `snapshot`. Returns the seq of one that
+    /// this process must stop for (R2, R23).
+    fn look_for_others(&mut self, tenure: &mut Tenure, snapshot: &Snapshot) -> Option<Seq> {
+        let (Tenure { roster, slot, floor, .. }, view) = (&*tenure, &snapshot.view);
+        let [value, claims, take] =
+            [*slot, annex_of(*slot), take_of(*slot)].map(|cell| self.foreign_seq(cell, snapshot));
+        // An own entry in one cell must not hide another's in the other.
+        let written = value.max(claims);
+        // A void take has the seq of the next round.
+        let foreign = written.max(take.map(|seq| (seq - 1) & !1));
+        let is_taking = self.hold.take().is_some();
+        if let Some(Version { seq, .. }) = self.hold.lost_to(view) {
+            return Some(seq);
+        }
+        // Once it has signed a take, the other process is the one to stop.
+        let own_from = if is_taking { self.hold.writes_from() } else { *floor };
+        if foreign.is_some_and(|seq| is_from(own_from, seq)) {
+            return foreign;
+        }
+        self.heritage.note_holder(take.unwrap_or_default());
+        let is_overtaken =
+            |seq| self.hold.writes_from().is_none() && self.heritage.is_anothers(seq, *floor);
+        let round = snapshot.round();
+        let effect = match foreign {
+            Some(seq) if !is_taking && is_from(self.first_floor, seq) => {
+                Some(Effect::Displaced { seq, round })
+            }
+            _ if roster.has_takes() => {
+                value.is_some_and(is_overtaken).then_some(Effect::Overtaken { round })
             }
             // C8: this entry has landed late, so the claims that wait may lack one of its own.
-            Some(_) if tenure.is_light && tenure.floor.is_some() => self.newest.forget_claims(),
-            _ => {}
-        }
-        let Some(shown) = self.shown_in(snapshot) else { return };
-        self.hold = self.hold.max(shown.hold);
-        if is_timely(shown.at, now) || self.unconfirmed(snapshot).is_none() {
-            self.acknowledge(tenure, shown, snapshot)
-        }
-    }
-
-    /// The seq of a new entry in the slot or its annex that this process did not sign. An own entry in
-    /// one of the two must not hide another's in the other.
-    fn foreign_seq(&self, slot: NodeId, snapshot: &Snapshot) -> Option<Seq> {
-        let foreign = |cell| {
-            let Version { seq, digest } = snapshot.view.version(cell);
-            let entry = Entry { slot, seq, digest };
-            let is_own = self.has_signed(&entry) || self.earlier.contains(&entry);
-            (seq > self.certified_seq && !is_own).then_some(seq)
+            Some(_) if roster.is_light(*slot) && floor.is_some() => {
+                self.newest.forget_claims();
+                None
+            }
+            _ => None,
         };
-        let is_new = snapshot.view.seq(slot) > self.certified_seq;
-        is_new.then(|| foreign(slot).max(foreign(annex_of(slot))))?
+        if roster.has_takes() {
+            self.heritage.note_view(round, view.seq(*slot), *floor);
+        }
+        if effect.is_some() {
+            self.drop_values();
+        }
+        tenure.effects.extend(effect);
+        None
     }
 
-    /// Acknowledges the updates up to that of this entry, if `snapshot` shows an own entry that is no older.
-    fn acknowledge(&mut self, tenure: Tenure, last: Signed, snapshot: &Arc<Snapshot>) {
-        let Some(shown) = self.shown_in(snapshot) else { return };
-        for (update, request) in self.waiting.take_up_to(last.update) {
-            let (seq, superseded, snapshot) =
-                (shown.entry.seq, update < shown.value, snapshot.clone());
-            tenure.effects.push_back(Effect::Updated { request, seq, superseded, snapshot });
-            self.note_ended(request);
+    /// The seq of the entry in that cell, if it is new, and this process did not sign it.
+    fn foreign_seq(&self, cell: NodeId, snapshot: &Snapshot) -> Option<Seq> {
+        let Version { seq, digest } = snapshot.view.version(cell);
+        let entry = Entry { slot: slot_of(cell), seq, digest };
+        let is_own = || self.has_signed(&entry) || self.earlier.contains(&entry);
+        (seq > self.certified_seq && !is_own()).then_some(seq)
+    }
+
+    /// Acknowledges the updates of the entry `last`, if `snapshot` shows one of its kind that is no older.
+    fn acknowledge(&mut self, tenure: &mut Tenure, last: Signed, snapshot: &Arc<Snapshot>) {
+        let serves = |it: &Signed| it.kind == last.kind && it.entry.seq >= last.entry.seq;
+        let Some(shown) = self.shown_in(snapshot).find(serves) else { return };
+        let served = self.served_by(last.kind).take_while(|(update, _)| *update <= last.update);
+        for (update, request) in Vec::from_iter(served) {
+            let superseded = update < shown.value;
+            let (seq, snapshot) = (shown.entry.seq, snapshot.clone());
+            let updated = Effect::Updated { request, seq, superseded, snapshot };
+            tenure.effects.extend((request != REPEAT).then_some(updated));
+            self.cancel(request);
         }
         self.certified_seq = self.certified_seq.max(last.entry.seq);
         self.uncovered.retain(|it| it.entry.seq > last.entry.seq);
@@ -280,15 +348,12 @@ impl Kernel {
 
     /// The length of the newest update, if a client waits for any and the snapshot does not show it.
     pub fn waiting_bytes(&self) -> Option<usize> {
-        let (waiting, shown) = (&self.owner.waiting, self.owner.shown_in(self.snapshot()));
-        let is_shown = shown.is_some_and(|it| it.update == waiting.last());
-        let bytes = || self.owner.newest.bytes(self.snapshot().newest(self.me).1);
-        (!waiting.is_empty() && !is_shown).then(bytes)
+        self.owner.waiting_bytes(&self.roster, self.me, self.snapshot())
     }
 
     /// Whether an update has come since the last was signed.
     pub fn has_unsigned_update(&self) -> bool {
-        self.owner.waiting.last() > self.owner.signed_update
+        self.owner.has_unsigned_update(&self.roster, self.me, self.snapshot())
     }
 
     /// How many of this process's entries the snapshot does not cover.
@@ -303,13 +368,33 @@ impl Kernel {
     }
 
     pub fn may_sign(&self) -> bool {
-        self.owner.may_sign(self.floor(), self.round())
+        self.owner.may_sign(self.floor(), self.snapshot())
+    }
+
+    /// Whether further rounds must end before it may sign: to reach its floor, or after its take (R23).
+    pub fn awaits_rounds(&self) -> bool {
+        self.owner.first_round(self.floor(), self.snapshot()) > Some(self.round())
+    }
+
+    /// R23: the seq of its last take under this roster.
+    pub fn taken_at(&self) -> Option<Seq> {
+        self.owner.hold.take().map(|it| it.seq)
+    }
+
+    /// R24: takes the note that the process has found in its folder.
+    pub fn set_note(&mut self, note: Option<Seq>) {
+        self.owner.set_note(note);
+    }
+
+    /// R24: what the folder's note should be.
+    pub fn note(&self) -> Option<Seq> {
+        self.owner.note()
     }
 
     /// Signs the newest update, if a client waits and the rules allow.
     pub fn sign_update(&mut self, now: Time) -> Option<Arc<Held>> {
-        let (signer, floor) = ((&*self.roster, &self.keys, self.me), self.floor());
-        self.owner.sign(now, signer, floor, &self.acceptor.snapshot)
+        let signer = Signer { witness: &self.witness, keys: &self.keys, slot: self.me };
+        self.owner.sign(now, signer, self.floor(), &self.acceptor.snapshot)
     }
 
     /// The seq of the last entry that this process signed.
@@ -339,12 +424,7 @@ impl Kernel {
     }
 
     fn owning(&mut self, act: impl FnOnce(&mut Owner, Tenure)) {
-        let tenure = Tenure {
-            slot: self.me,
-            is_light: false,
-            floor: self.floor(),
-            effects: &mut self.effects,
-        };
-        act(&mut self.owner, tenure);
+        let (roster, slot, floor) = (&*self.roster, self.me, self.floor());
+        act(&mut self.owner, Tenure { roster, slot, floor, effects: &mut self.effects });
     }
 }

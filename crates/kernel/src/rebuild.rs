@@ -180,8 +180,8 @@ impl Rebuild {
         // One that was never decoded is covered.
         for stored in self.lock.iter().filter(|stored| stored.entries.is_some()) {
             let sealed = stored.restore(roster.digest(), find)?;
-            sealed.filled().items().iter().for_each(|held| _ = joined.join(held.entry()));
-            sealed.filled().batch().entries().iter().for_each(|entry| _ = claimed.join(entry));
+            sealed.filled().entries().for_each(|(entry, _)| _ = joined.join(entry));
+            sealed.filled().batch().joining().iter().for_each(|entry| _ = claimed.join(entry));
             seals.push(sealed);
         }
         (joined == claimed).then_some((snapshot, seals))

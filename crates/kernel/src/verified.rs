@@ -9,6 +9,7 @@ use rand_chacha::rand_core::CryptoRng;
 use crate::crypto::{Digest, Signature, Statement};
 use crate::lattice::{
     Ballot, Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
+    is_take_cell,
 };
 use crate::members::Members;
 use crate::{Contents, NodeId, Roster, Shard, VALUE_BYTES_MAX};
@@ -84,6 +85,11 @@ impl Held {
         Published { slot, seq, signature, value: self.value.clone() }
     }
 
+    /// [`Roster::allows`].
+    pub fn is_allowed(&self, roster: &Roster) -> bool {
+        roster.allows(self.entry().slot, self.entry().seq, &self.value)
+    }
+
     pub fn is_signed(&self, roster: &Roster) -> bool {
         let check = || self.signed.is_valid(roster).then(|| roster.digest());
         *self.signed_under.get_or_init(check) == Some(roster.digest())
@@ -152,11 +158,12 @@ impl Filled {
         &self.items
     }
 
-    /// Each item after its entry. The batch's copies lie side by side, so they cost no cache miss each.
+    /// Each item that [a view takes in](Batch::joining), after its entry. The batch's copies lie side by side, so they cost no cache miss each.
     pub fn entries(&self) -> impl Iterator<Item = (&Entry, &Arc<Held>)> {
         let listed = if self.is_whole() { self.batch.entries() } else { &[] };
         let items = self.items.iter().enumerate();
-        items.map(|(at, held)| (listed.get(at).unwrap_or(held.entry()), held))
+        let all = items.map(|(at, held)| (listed.get(at).unwrap_or(held.entry()), held));
+        all.take_while(|(entry, _)| !is_take_cell(entry.slot))
     }
 
     pub fn item(&self, slot: NodeId) -> Option<&Arc<Held>> {
@@ -176,7 +183,7 @@ impl Filled {
     }
 
     pub fn raises(&self, view: &View) -> bool {
-        self.batch.entries().iter().any(|entry| view.is_raised_by(entry))
+        self.batch.joining().iter().any(|entry| view.is_raised_by(entry))
     }
 }
 

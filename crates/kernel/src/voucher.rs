@@ -102,7 +102,7 @@ impl Kernel {
                 .iter()
                 .all(|it| is_allowed(it.slot, it.seq) && !it.is_void())
             // G5: no cutter can make a view larger than the roster allows.
-            || !filled.items().iter().all(|it| self.roster.allows(it.entry().slot, it.value()))
+            || !filled.items().iter().all(|it| it.is_allowed(&self.roster))
             || !filled.item(self.me).is_none_or(is_own)
         {
             return Err(NoVouch::Never);

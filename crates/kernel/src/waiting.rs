@@ -35,8 +35,21 @@ impl Waiting {
         self.last
     }
 
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    pub fn contains(&self, request: RequestId) -> bool {
+        self.numbers.contains_key(&request)
+    }
+
+    /// Each request after its number, oldest first.
+    pub fn numbered(&self) -> impl Iterator<Item = (u64, RequestId)> {
+        self.requests.iter().map(|(number, request)| (*number, *request))
     }
 
     pub fn requests(&self) -> impl Iterator<Item = RequestId> {

@@ -65,6 +65,11 @@ impl Witness {
         Self { roster, me, keys, polls, state, answered_polls, first_fresh_round }
     }
 
+    /// R23: what no other process, nor this one under another roster, has drawn.
+    pub(crate) fn life(&self) -> crate::crypto::Digest {
+        hash_of("life", &self.polls.0)
+    }
+
     #[cfg(feature = "lies")]
     pub(crate) fn fork(&self) -> Self {
         let (roster, keys) = (self.roster.clone(), self.keys.clone());

@@ -31,6 +31,7 @@ use crate::driver::{Arrival, Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
 use crate::files::Shares;
 use crate::guests::{GatewayThread, Meddler};
+use crate::holder::HolderNote;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
 use crate::reads::{Reads, Sorter};
@@ -170,6 +171,8 @@ fn serve<P: Machine + Send>(
     );
 
     let arrival = Some(Arrival::after(site.voted_round()));
+    let (holder, mut site) = (HolderNote::open(&config.folder), site);
+    site.set_note(holder.get());
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
     let door = gateway.spawn(
@@ -207,6 +210,7 @@ fn serve<P: Machine + Send>(
         orders: Orders::new(transport.waker()),
         greeter: transport.greeter(),
         arrival,
+        holder,
         is_away: false,
         surveys: Default::default(),
         outcome: None,

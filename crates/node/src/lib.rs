@@ -17,6 +17,7 @@ mod evidence;
 mod files;
 mod guests;
 mod health;
+mod holder;
 mod metrics;
 mod notify;
 mod post;

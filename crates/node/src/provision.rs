@@ -16,6 +16,7 @@ use stillframe_config::{
 use stillframe_core::crypto::{PublicKeys, SecretKeys};
 use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::lattice::Equivocation;
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::roster::labels::{LABELS_MAX, REGION, is_label};
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
@@ -186,10 +187,10 @@ pub fn assemble(members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
     assemble_as(random(), members, Vec::new(), operator)
 }
 
-/// The pools and labels of a new cluster with these sites.
+/// The pools, the labels and the wire version of a new cluster with these sites.
 pub fn founding<'a>(sites: impl IntoIterator<Item = &'a Place>, pools: Vec<Terms>) -> Vec<Edit> {
     let labels = (0..).zip(sites).filter_map(|(slot, site)| site.label(slot));
-    pools.into_iter().map(Edit::from).chain(labels).collect()
+    pools.into_iter().map(Edit::from).chain(labels).chain([Edit::Version(WIRE_VERSION)]).collect()
 }
 
 fn assemble_as(

@@ -20,6 +20,9 @@ pub type Edition = u64;
 /// A desk that has forgotten one of its writes takes it for another process's, which is safe.
 const TRACES_MAX: usize = 1024;
 
+/// Claims that name this in place of a roster are never signed.
+const NO_ROSTER: u32 = u32::MAX;
+
 /// The calls that wait for one claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Case {
@@ -71,6 +74,11 @@ impl Desk {
     pub fn open(me: NodeId, fresh: &Seen) -> Self {
         let mut desk = Self { me, ..Self::default() };
         desk.read_slot(fresh);
+        // R23: another process may add claims until this one holds the slot. So it reads the slot again
+        // once a write has been acknowledged, as under a new roster.
+        if fresh.roster.has_takes() {
+            desk.roster = NO_ROSTER;
+        }
         desk
     }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Signature, Statement, hash_of};
-use stillframe_kernel::lattice::{Body, Certificate, Path, Version, View, ViewTree, slot_of};
+use stillframe_kernel::lattice::{
+    Body, Certificate, Path, Version, View, ViewTree, annex_of, slot_of,
+};
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::Pool;
@@ -69,14 +71,20 @@ impl Opening {
 /// Saved receipts have this encoding, so another takes a new variant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Ground {
-    /// The versions of the pool's sites and of their annexes, and in the sites' order the openings that
-    /// their newest entries need.
-    Sites {
-        versions: Vec<Version>,
-        annexes: Vec<(NodeId, Version)>,
-        openings: Vec<Opening>,
-        path: Path,
-    },
+    /// As wire version 8 has it. A value that points to its annex counts as a garbled list.
+    Sites(Cells),
+    /// The opening of a value that points to its annex is followed by the annex's.
+    WithPointers(Cells),
+}
+
+/// The versions of the pool's sites and of their other cells, and in the sites' order the openings that
+/// their newest entries need.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Cells {
+    versions: Vec<Version>,
+    annexes: Vec<(NodeId, Version)>,
+    openings: Vec<Opening>,
+    path: Path,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -123,15 +131,20 @@ impl Receipt {
             Some(part) => ViewTree::check(view, &part.slots, &part.path, certificate.ballot.view)?,
             None => ViewTree::new(view),
         };
-        let newest = sites.iter().map(|slot| view.newest_cell(slot));
+        let points = |slot: &NodeId| snapshot.claims_cell(*slot) != view.newest_cell(*slot);
+        let newest = sites.iter().flat_map(|slot| {
+            [view.newest_cell(slot)].into_iter().chain(points(&slot).then(|| annex_of(slot)))
+        });
         let marked = newest.filter(|cell| Body::may_have_tail(view.version(*cell).digest));
         let annexes = view.annexes().iter().filter(|(cell, _)| sites.contains(slot_of(*cell)));
-        let ground = Ground::Sites {
+        let cells = Cells {
             versions: sites.iter().map(|slot| view.version(slot)).collect(),
             annexes: annexes.copied().collect(),
             openings: marked.map(|cell| Opening::of(snapshot.body(cell))).collect(),
             path: tree.path(&sites),
         };
+        let has_pointers = sites.iter().any(|slot| points(&slot));
+        let ground = if has_pointers { Ground::WithPointers(cells) } else { Ground::Sites(cells) };
         let certificate = certificate.clone();
         let unsigned =
             Self { ground, certificate, roster: roster.digest(), grant, signature: [0; 64] };
@@ -169,8 +182,9 @@ impl Receipt {
     }
 
     fn certified_claims(&self, roster: &Arc<Roster>, pool: &Pool) -> Option<Seen> {
-        let (Ground::Sites { versions, annexes, openings, path }, ballot) =
-            (&self.ground, self.certificate.ballot);
+        let (Ground::Sites(cells) | Ground::WithPointers(cells)) = &self.ground;
+        let (Cells { versions, annexes, openings, path }, ballot) =
+            (cells, self.certificate.ballot);
         let (sites, mut view) =
             (Members::from_iter(pool.sites(roster.slots())), View::empty(roster.slots()));
         (self.certificate.is_made_under(roster) && versions.len() == sites.len()).then_some(())?;
@@ -179,16 +193,25 @@ impl Receipt {
         let view = view.with_annexes(annexes.clone())?;
         ViewTree::check(&view, &sites, path, ballot.view)?;
         let (mut seen, mut openings) = (Seen::new(roster.clone(), ballot.round)?, openings.iter());
-        for slot in sites.iter() {
-            let Version { seq, digest } = view.version(view.newest_cell(slot));
+        let mut open = |cell| {
+            let Version { seq, digest } = view.version(cell);
             let body = match digest {
                 Digest::VOID => None,
                 _ if Body::may_have_tail(digest) => Some(openings.next()?.open(digest)?),
                 _ => Some(Body::default()),
             };
+            Some((seq, body))
+        };
+        let (follows, mut has_followed) = (matches!(self.ground, Ground::WithPointers(_)), false);
+        for slot in sites.iter() {
+            let (mut seq, mut body) = open(view.newest_cell(slot))?;
+            if follows && body.is_some_and(|it| it.points_to_annex()) {
+                has_followed = true;
+                (seq, body) = open(annex_of(slot))?;
+            }
             seen.read(slot, seq, body, None);
         }
         seen.takes_operators_word = true;
-        openings.next().is_none().then_some(seen)
+        (openings.next().is_none() && follows == has_followed).then_some(seen)
     }
 }

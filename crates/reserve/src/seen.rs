@@ -46,14 +46,15 @@ impl Seen {
     pub fn of(roster: Arc<Roster>, snapshot: &Snapshot, earlier: Option<&Self>) -> Option<Self> {
         let mut seen = Self::new(roster, snapshot.round())?;
         let is_held = |slot| snapshot.part.as_ref().is_none_or(|part| part.slots.contains(slot));
-        for (slot, seq, body) in snapshot.slots().filter(|(slot, ..)| is_held(*slot)) {
-            let unwritten = (seq == 0).then(Body::default);
-            seen.read(slot, seq, body.map(|it| Body::of(it)).or(unwritten), earlier);
+        for slot in (0..snapshot.view.slots() as NodeId).filter(|slot| is_held(*slot)) {
+            let cell = snapshot.claims_cell(slot);
+            let body = (!snapshot.is_void(cell)).then(|| Body::of(snapshot.body(cell)));
+            seen.read(slot, snapshot.view.version(cell).seq, body, earlier);
         }
         Some(seen)
     }
 
-    /// Takes in one slot's newest entry. A void one has no body.
+    /// Takes in the entry that has one slot's claims. A void one has no body.
     pub fn read(&mut self, slot: NodeId, seq: Seq, body: Option<Body>, earlier: Option<&Self>) {
         let is_of_earlier_key = self.roster.pools().is_of_earlier_key(slot, seq)
             || body.is_some_and(|body| body.is_of_earlier_key);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::Note;
-use stillframe_core::roster::{Edit, Member, number_at};
+use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::roster::{Edit, FIRST_WIRE_VERSION, Member, number_at};
 use stillframe_core::{Message, Node, NodeId, Roster};
 
 use crate::chaos::{Ending, Plan, RECOVERY_MAX};
@@ -24,6 +25,8 @@ pub enum Step {
     Rekey(NodeId),
     /// Puts it in a region of its own.
     Move(NodeId),
+    /// Puts this wire version in force.
+    Version(u16),
 }
 
 impl World {
@@ -37,6 +40,7 @@ impl World {
         };
         let edits = steps.iter().map(|step| match *step {
             Step::Add => Edit::Add(member(added.next().unwrap_or_default())),
+            Step::Version(version) => Edit::Version(version),
             Step::Retire(id) => Edit::Retire(id),
             Step::Rekey(id) => Edit::Replace(id, member(id)),
             Step::Move(id) => {
@@ -67,6 +71,7 @@ impl World {
             self.wrappers.remove(&id);
             let process = &mut self.processes[pid];
             process.disk.durable = vec![Node::first_record().into()];
+            (process.note, process.has_lost_note) = (None, true);
             (process.listed, process.proof, process.amnesiac) = (roster.clone(), None, false);
             self.start(pid);
         }
@@ -115,6 +120,16 @@ impl Plan {
             steps.push(change);
         }
         Self::with_steps(seed, founders, steps, rng)
+    }
+
+    /// The same, in which each change also picks one of the wire versions.
+    pub fn with_switches(seed: u64) -> Self {
+        let (mut plan, mut rng) = (Self::with_changes(seed), Rng::with_seed(seed));
+        let mut version = || rng.u16(FIRST_WIRE_VERSION..=WIRE_VERSION);
+        plan.setup.wire_version = version();
+        let steps = plan.changes.iter_mut().flat_map(|it| &mut it.steps);
+        steps.for_each(|steps| steps.push(Step::Version(version())));
+        plan
     }
 
     /// A run in which four sites grow until f of them could be a quorum of the first roster.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Body, Entry, Round, Seq, View};
+use stillframe_core::lattice::{Body, Entry, Round, Seq, View, is_take_cell};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 use stillframe_history as history;
@@ -111,7 +111,9 @@ impl Clients {
         let mut shown = View::empty(self.loads.len());
         let is_stale = |(at, op, answer): &&(usize, &Operation, &Answer)| {
             for (_, view) in ends.extract_if(..op.tick, |_, _| true) {
-                view.entries().for_each(|entry| _ = shown.join(&entry));
+                // R23: takes end with their roster.
+                let lasting = view.entries().filter(|entry| !is_take_cell(entry.slot));
+                lasting.for_each(|entry| _ = shown.join(&entry));
             }
             let lacks_own =
                 answer.saved.zip(op.value).is_some_and(|((seq, superseded), digest)| {

@@ -26,9 +26,8 @@ impl World {
     pub fn crash_keeping(&mut self, pid: Pid, survivors: usize) {
         let unsynced = self.processes[pid].disk.unsynced();
         let process = &mut self.processes[pid];
-        if process.machine.take().is_none() {
-            return;
-        }
+        let Some(machine) = process.machine.take() else { return };
+        process.note = machine.note();
         process.disk.cut_power(survivors);
         process.life += 1;
         process.inbox.clear();
@@ -50,6 +49,7 @@ impl World {
         self.note_fault(pid, format_args!("gets an OLD DISK of {} records", image.len()));
         let process = &mut self.processes[pid];
         (process.disk.durable, process.amnesiac) = (image, true);
+        (process.note, process.has_lost_note) = (None, true);
         self.watch.forget_votes(process.id);
     }
 

@@ -82,6 +82,12 @@ struct Overrides {
     /// With --changes: grow from four members until f old disks are a quorum of the first roster
     #[arg(long, requires = "changes")]
     growth: bool,
+    /// With --changes: switch between the wire versions too
+    #[arg(long, requires = "changes", conflicts_with_all = ["growth", "wire_version"])]
+    switches: bool,
+    /// Begin with this wire version [default: 8]
+    #[arg(long)]
+    wire_version: Option<u16>,
     /// Submit rival changes at once during the run
     #[arg(long, conflicts_with_all = ["n", "changes"])]
     rivals: bool,
@@ -100,6 +106,7 @@ impl Overrides {
     fn plan(&self, seed: u64) -> Plan {
         let mut plan = match self {
             Self { growth: true, .. } => Plan::with_growth(seed),
+            Self { switches: true, .. } => Plan::with_switches(seed),
             Self { changes: true, .. } => Plan::with_changes(seed),
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             Self { mutants: true, .. } => Plan::with_mutants(seed),
@@ -108,6 +115,7 @@ impl Overrides {
             _ => Plan::new(seed, self.n),
         };
         plan.lies = self.lie.clone().or(plan.lies).filter(|_| !self.honest);
+        plan.setup.wire_version = self.wire_version.unwrap_or(plan.setup.wire_version);
         plan.asynchronous |= self.asynchronous;
         plan
     }

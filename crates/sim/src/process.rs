@@ -73,6 +73,9 @@ pub struct Process {
     pub(crate) paused: bool,
     /// It started from an old or empty disk, and counts among the f until it has caught up.
     pub(crate) amnesiac: bool,
+    /// Its folder's note (R24). Once that has been lost, an earlier life's value may pass for a standby's.
+    pub(crate) note: Option<stillframe_core::lattice::Seq>,
+    pub(crate) has_lost_note: bool,
     /// When an amnesiac was first seen to be voting in this life.
     pub(crate) voting_since: Option<Time>,
     /// Loses power as it is about to give out this many more outputs.
@@ -109,6 +112,8 @@ impl Process {
             downlink: Pipe::default(),
             paused: false,
             amnesiac: false,
+            note: None,
+            has_lost_note: false,
             voting_since: None,
             rejoined_in: None,
             shared_in: 0,

@@ -20,6 +20,10 @@ impl Undivided {
 }
 
 impl Machine for Undivided {
+    fn note(&self) -> Option<stillframe_core::lattice::Seq> {
+        self.node.note()
+    }
+
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         match message.lane() {
             Lane::Read => self.reader.handle_message(now, from, message),

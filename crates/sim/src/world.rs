@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::roster::{Edit, FIRST_WIRE_VERSION, GuestEdit};
 use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
 
 use stillframe_liars::Told;
@@ -43,6 +44,8 @@ pub struct Setup {
     /// Skips the checks, keeps no disk contents, runs nodes in parallel and lets them share memory.
     pub measuring: bool,
     pub seed: u64,
+    /// That of the first roster.
+    pub wire_version: u16,
 }
 
 impl Setup {
@@ -56,7 +59,18 @@ impl Setup {
             grain: Duration::from_micros(1),
             measuring: false,
             seed: 0,
+            wire_version: FIRST_WIRE_VERSION,
         }
+    }
+
+    /// The first roster, with those `guests`.
+    pub(crate) fn roster(&self, guests: Vec<GuestEdit>) -> Arc<Roster> {
+        let (voters, regions) = (self.members - self.spare, self.geography.regions);
+        let version = Some(self.wire_version).filter(|it| *it != FIRST_WIRE_VERSION);
+        let (edits, operator) = (version.map(Edit::Version), SecretKeys::from_seed(&[0; 32]));
+        let roster = Roster::stand_in_with(voters, regions, guests).0;
+        let roster = roster.founded(Vec::from_iter(edits), &operator).expect("it is signed");
+        Arc::new(if self.measuring { roster.with_commons() } else { roster })
     }
 }
 
@@ -108,10 +122,9 @@ pub struct World {
 impl World {
     pub fn new(setup: Setup) -> Self {
         let mut rng = Rng::with_seed(setup.seed);
-        let (roster, _) = Roster::stand_in(setup.members - setup.spare, setup.geography.regions);
+        let roster = setup.roster(Vec::new());
         let ids = 0..setup.members as NodeId;
         let keys = ids.clone().map(|id| SecretKeys::stand_in(id, 0)).collect();
-        let roster = Arc::new(if setup.measuring { roster.with_commons() } else { roster });
         let process = |id| {
             let mut disk = Disk::default();
             disk.durable = vec![Node::first_record().into()];
@@ -157,6 +170,7 @@ impl World {
         let (keys, tuning) = (self.keys[usize::from(id)].clone(), self.setup.tuning.clone());
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
         let mut node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
+        node.set_note(process.note);
         process.roster = node.roster().clone();
         if let Some(guests) = &mut self.guests {
             guests.open_gateway(pid, &node, self.wrappers.contains_key(&id));
@@ -385,7 +399,14 @@ impl World {
             Output::Expected(_) | Output::Away { .. } => {}
             Output::Displaced(round) => {
                 self.note(&[id], "fault", format_args!("is DISPLACED in round {round}"));
-                self.watch.report(id, "displaced", "says that another has written its slot".into());
+                let process = &self.processes[pid];
+                if !(process.has_lost_note && process.roster.has_takes()) {
+                    self.watch.report(
+                        id,
+                        "displaced",
+                        "says that another has written its slot".into(),
+                    );
+                }
                 self.end_updates(pid);
             }
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use stillframe_core::Tuning;
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_liars::{Choice, Kind};
 use stillframe_sim::chaos::{Ending, Plan};
 use stillframe_sim::load::{Load, ValueKind};
@@ -34,6 +35,28 @@ fn passes(plan: &Plan) -> Ending {
 #[test]
 fn the_quick_set_passes() {
     run(0..600, |_| {});
+}
+
+/// The other seeds here run wire version 8, since some were picked for their exact courses.
+fn with_takes(mut plan: Plan) -> Plan {
+    plan.setup.wire_version = WIRE_VERSION;
+    plan
+}
+
+#[test]
+fn takes_keep_every_promise_among_faults_and_liars() {
+    run(0..300, |plan| plan.setup.wire_version = WIRE_VERSION);
+}
+
+#[test]
+fn takes_keep_every_promise_with_guests_and_reservations() {
+    (0..40).into_par_iter().for_each(|seed| _ = passes(&with_takes(Plan::with_guests(seed))));
+    (0..100).into_par_iter().for_each(|seed| _ = passes(&with_takes(Plan::with_mutants(seed))));
+}
+
+#[test]
+fn the_wire_version_goes_up_and_down_among_faults_and_liars() {
+    (0..200).into_par_iter().for_each(|seed| _ = passes(&Plan::with_switches(seed)));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use stillframe_kernel::roster::Versions;
 use stillframe_kernel::{Halt, Roster};
 
 /// The newest that this release speaks. Each roster says which one is in force.
-pub const WIRE_VERSION: u16 = 8;
+pub const WIRE_VERSION: u16 = 9;
 
 pub const OWN_VERSIONS: Versions = Versions { oldest: 8, newest: WIRE_VERSION };
 

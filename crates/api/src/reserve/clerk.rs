@@ -44,7 +44,7 @@ impl Sight {
 
     /// C8: whether `later` has the site's claims again, in an entry that it signed after this view.
     fn is_saved_again_in(&self, later: &Snapshot, slot: NodeId) -> bool {
-        let [(_, first), (seq, second)] = [&*self.snapshot, later].map(|it| it.newest(slot));
+        let [(_, first), (seq, second)] = [&*self.snapshot, later].map(|it| it.claims(slot));
         seq > seq_of(self.snapshot.round()) && Body::of(first).claims == Body::of(second).claims
     }
 }
@@ -201,9 +201,11 @@ async fn run(
         desk.advance(&sight.seen);
         while let Some((call, outcome)) = desk.poll_answer() {
             let Some((_, name, ..)) = replies.get(&call) else { continue };
-            // C8: the first entry of a light site's new copy can erase a claim that is saved only once.
+            // C8: with no takes, the first entry of a light site's new copy can erase a claim that is
+            // saved only once.
             let waits = outcome == Outcome::Granted
                 && handle.is_guest()
+                && !sight.seen.roster.has_takes()
                 && !sight.seen.shows_mark(handle.slot(), *name);
             let after = if waits { desk.write_again() } else { 0 };
             answers.insert(call, (after, (outcome, sight.clone())));

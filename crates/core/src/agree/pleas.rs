@@ -66,7 +66,7 @@ impl Pleas {
         let is_news = base.cx.roster.voters().contains(slot)
             && seq > base.kernel.snapshot().view.seq(slot)
             && (may_cut(seq, round) || may_cut(seq, round + 1))
-            && base.cx.roster.allows(slot, &entry.value)
+            && base.cx.roster.allows(slot, seq, &entry.value)
             && base.allows(from, Chore::Plea);
         let Some(held) = is_news.then(|| Held::new(entry)).flatten() else { return false };
         let known =

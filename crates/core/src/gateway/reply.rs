@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stillframe_kernel::{Held, Witness};
 
 use super::desk::{Marks, Work};
-use crate::lattice::{Certificate, Path, ViewTree, annex_of};
+use crate::lattice::{CELLS_A_SLOT, Certificate, Path, ViewTree, cells_of};
 use crate::message::guest::{Ask, Errand, MARKS_MAX, Padded, Shown, ToGuest};
 use crate::{NodeId, Roster, Snapshot};
 
@@ -83,7 +83,7 @@ impl Stock {
             return Some(Work::Round(self.snapshot.round() + 1));
         };
         let held = Held::new(entry).filter(|it| it.entry().slot == slot)?;
-        let is_good = self.roster.allows(slot, held.value()) && held.is_signed(&self.roster);
+        let is_good = held.is_allowed(&self.roster) && held.is_signed(&self.roster);
         is_good.then_some(Work::Entry(held))
     }
 
@@ -121,7 +121,7 @@ impl Stock {
         let certificate = snapshot.certificate.clone().into();
         let mut messages = vec![ToGuest::View { number, certificate, path, marks }];
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        let cells = chosen.iter().chain(chosen.iter().map(annex_of));
+        let cells = (0..CELLS_A_SLOT).flat_map(|at| chosen.iter().map(move |it| cells_of(it)[at]));
         for (slot, seq) in cells.map(|cell| (cell, snapshot.view.version(cell).seq)) {
             if seq == held.binary_search_by_key(&slot, |it| it.0).map_or(0, |at| held[at].1) {
                 continue;

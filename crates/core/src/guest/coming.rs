@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Certified, Chosen, Held};
 
-use crate::lattice::{Body, Entry, Part, Path, Published, View, ViewTree, slot_of};
+use crate::lattice::{Body, Entry, Part, Path, Published, View, ViewTree, is_take_cell, slot_of};
 use crate::message::guest::Shown;
 use crate::roster::LIGHT_VALUE_BYTES_MAX;
 use crate::{NodeId, Roster, VALUE_BYTES_MAX};
@@ -23,6 +23,9 @@ pub(super) const UNPROVEN_BYTES_MAX: usize = 8 << 20;
 fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
     let slot = slot_of(cell);
     let Some(member) = roster.listing().members.get(usize::from(slot)) else { return false };
+    if is_take_cell(cell) {
+        return body.is_empty() || Body::fits_take(body);
+    }
     let has_voted = !member.is_vacant();
     let value_max = if has_voted { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
     Body::fits(body, if cell == slot { value_max } else { 0 })

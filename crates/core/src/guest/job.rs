@@ -9,7 +9,7 @@ use stillframe_kernel::{Certified, Chosen, GuestKernel};
 use super::coming::{Coming, Ended, Items, UNPROVEN_BYTES_MAX};
 use super::links::{HANDSHAKE_MAX, LinkId, Links};
 use super::pace::{Pace, Race, WAIT_MAX, poll_gathering};
-use crate::lattice::{Height, Path, Places, annex_of};
+use crate::lattice::{Height, Path, Places, cells_of};
 use crate::message::guest::{Ask, Errand, Runs, Shown, ToGateway};
 use crate::{NodeId, Roster, Snapshot, Time};
 
@@ -73,7 +73,7 @@ impl Job {
         held: &Items,
     ) -> Self {
         let held: Items = match &chosen {
-            Some(slots) => (slots.iter().flat_map(|slot| [slot, annex_of(slot)]))
+            Some(slots) => (slots.iter().flat_map(cells_of))
                 .flat_map(|cell| Some((cell, held.get(&cell)?.clone())))
                 .collect(),
             None => held.clone(),

@@ -77,6 +77,8 @@ pub enum GuestOutput {
     Advanced(Arc<Snapshot>),
     /// It has a view of this round, which is above all that it showed before it started.
     Rejoined(Round),
+    /// The view of this round has another folder's value, and the values that waited are dropped (R24).
+    Overtaken(Round),
     /// This roster is in force. If it does not list the guest's key, the guest does nothing more.
     Roster(Arc<Roster>, Box<Certificate>),
     /// All the proofs that it now holds. It comes before any view that they mark.
@@ -154,6 +156,16 @@ impl Guest {
     pub fn scanned_seq(&self) -> Option<(Round, Seq)> {
         let view = self.kernel.floor().and(self.kernel.highest())?;
         Some((view.round(), view.view.version(self.me).seq))
+    }
+
+    /// [`GuestKernel::set_note`].
+    pub fn set_note(&mut self, note: Option<Seq>) {
+        self.kernel.set_note(note);
+    }
+
+    /// [`GuestKernel::note`].
+    pub fn note(&self) -> Option<Seq> {
+        self.kernel.note()
     }
 
     /// The `chosen` slots must be the roster's, here and below.
@@ -373,6 +385,7 @@ impl Guest {
                 Effect::Displaced { seq, .. } => {
                     GuestOutput::Halt(Halt::Twin { slot: self.me, seq })
                 }
+                Effect::Overtaken { round } => GuestOutput::Overtaken(round),
                 Effect::Halt(halt) => GuestOutput::Halt(halt),
                 _ => unreachable!("a guest neither votes nor stores"),
             });
@@ -495,7 +508,7 @@ impl Guest {
             self.finish(now, UPDATES, None);
         } else if !(self.has_rejoined && self.kernel.awaits_poll()) && self.is_entry_due(now) {
             let entry = self.kernel.sign_update(now);
-            // The pair that takes the slot over counts as one, or a slow site's call would time out.
+            // The entries that take the slot count as one, or a slow site's call would time out.
             if entry.is_some() && !self.kernel.needs_second_entry() {
                 self.entries.spend(now, gap);
             }

@@ -136,6 +136,11 @@ impl Site {
         crate::Gateway::new(self.node.board.clone(), cx.me, cx.tuning.clone(), waker)
     }
 
+    /// R24: takes the note that the process has found in its folder.
+    pub fn set_note(&mut self, note: Option<crate::lattice::Seq>) {
+        self.node.base.kernel.set_note(note);
+    }
+
     /// The round of its last vote.
     pub fn voted_round(&self) -> crate::lattice::Round {
         self.node.base.kernel.voted().round
@@ -272,6 +277,14 @@ impl Machine for Site {
 
     fn handle_update(&mut self, _now: Time, request: RequestId, value: Bytes) {
         self.node.base.kernel.handle_update(request, value);
+    }
+
+    fn taken_at(&self) -> Option<crate::lattice::Seq> {
+        self.node.base.kernel.taken_at()
+    }
+
+    fn note(&self) -> Option<crate::lattice::Seq> {
+        self.node.base.kernel.note()
     }
 
     fn signed_seq(&self) -> crate::lattice::Seq {

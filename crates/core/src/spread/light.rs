@@ -42,7 +42,7 @@ pub(crate) fn is_light_round_due(base: &mut Base) -> bool {
 /// Whether a cut may yet take the entry, if its signature is good.
 pub(crate) fn can_raise_view(base: &Base, it: &Published) -> bool {
     base.cx.roster.owners().contains(it.slot)
-        && base.cx.roster.allows(it.slot, &it.value)
+        && base.cx.roster.allows(it.slot, it.seq, &it.value)
         && it.seq > base.kernel.snapshot().view.seq(it.slot)
         && may_cut(it.seq, base.round().max(round_of(it.seq)))
 }

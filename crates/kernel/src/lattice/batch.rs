@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Body, Entry, Seq, is_annex, slot_of};
+use super::{Body, CELLS_A_SLOT, Entry, Seq, is_annex, is_take_cell, slot_of};
 use crate::NodeId;
 use crate::crypto::{Digest, hash_of};
 use crate::members::Members;
@@ -53,6 +53,12 @@ impl Batch {
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    /// The entries that a view takes in. R23: a hand-over's takes have ended with their roster. Only a
+    /// hand-over lists an entry under such a cell.
+    pub fn joining(&self) -> &[Entry] {
+        &self.entries[..self.entries.partition_point(|entry| !is_take_cell(entry.slot))]
     }
 
     pub fn entry(&self, slot: NodeId) -> Option<&Entry> {
@@ -123,7 +129,7 @@ impl Places {
         let common = self.common.iter();
         let common = common.flat_map(|(seq, slots)| slots.iter().map(move |slot| (slot, *seq)));
         let mut list: Vec<_> =
-            common.chain(self.rare.iter().copied()).take(2 * slots + 1).collect();
+            common.chain(self.rare.iter().copied()).take(CELLS_A_SLOT * slots + 1).collect();
         list.sort_unstable();
         let fits = list.iter().all(|(cell, _)| usize::from(slot_of(*cell)) < slots);
         (fits && list.is_sorted_by(|a, b| a.0 < b.0)).then_some(list)

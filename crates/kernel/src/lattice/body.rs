@@ -4,9 +4,12 @@
 //! **tail**: the claims, their length, a byte of flags and [`MARK`]. The kernel only carries claims
 //! on (C1). `stillframe-reserve` reads them.
 
+use std::sync::LazyLock;
+
+use blake3::Hasher;
 use bytes::Bytes;
 
-use super::{Seq, VALUE_BYTES_MAX};
+use super::{Seq, VALUE_BYTES_MAX, Version};
 use crate::crypto::Digest;
 use crate::{NodeId, Roster};
 
@@ -24,6 +27,12 @@ pub(super) const MARK: &[u8; 16] =
 const CLAIMS_MARK: &[u8; 6] = b"\xc1\xa1\x5e\x93\x0d\x74";
 /// That of any body with a tail begins with this much of it. So does that of one bare value in 65,536.
 const TAIL_MARK_BYTES: usize = 2;
+
+/// C1: in place of a value's claims, this says that the annex has them. Wire version 8 takes it for a
+/// garbled list, and so counts the site at its full rating.
+const POINTER: &[u8] = b"\xff\xff";
+/// A take has this many random bytes where claims would be.
+const TAKE_BYTES: usize = 16;
 
 const HAS_VALUE: u8 = 1;
 const IS_OF_EARLIER_KEY: u8 = 2;
@@ -70,7 +79,7 @@ impl<'a> Body<'a> {
     pub fn digest(value: Digest, tail: &[u8]) -> Digest {
         let mut digest = match tail {
             [] => value,
-            _ => marked("stillframe value with claims", &[&value.0, tail]),
+            _ => marked(WITH_CLAIMS.clone().update(&value.0).update(tail)),
         };
         if Body::of(tail).value.is_none() && value == Digest::plain(b"") {
             digest.0[..CLAIMS_MARK.len()].copy_from_slice(CLAIMS_MARK);
@@ -81,10 +90,26 @@ impl<'a> Body<'a> {
         digest
     }
 
-    /// What stands for a slot and its annex in a view's hash. It cannot pass for a body's digest,
-    /// nor prove that there are no claims.
-    pub(super) fn digest_of_cells(versions: &[u8]) -> Digest {
-        marked("stillframe slot with annex", &[versions])
+    /// What stands in a view's hash for a slot and its annex, or for those and its take. It cannot
+    /// pass for a body's digest, nor prove that there are no claims.
+    pub(super) fn digest_of_cells(versions: [Version; 2], is_take: bool) -> Digest {
+        let mut hasher = if is_take { WITH_TAKE.clone() } else { WITH_ANNEX.clone() };
+        borsh::to_writer(&mut hasher, &versions).expect("hashing cannot fail");
+        marked(&hasher)
+    }
+
+    pub fn points_to_annex(&self) -> bool {
+        self.value.is_some() && self.claims == POINTER
+    }
+
+    /// R23: the body of the takes of the process that has drawn `life`.
+    pub fn take(life: Digest) -> Bytes {
+        Body { claims: &life.0[..TAKE_BYTES], ..Body::default() }.encode()
+    }
+
+    /// Whether a take can have this body.
+    pub fn fits_take(bytes: &[u8]) -> bool {
+        matches!(Body::of(bytes), Body { value: None, claims, .. } if claims.len() == TAKE_BYTES)
     }
 
     /// Whether the body with this digest has no value.
@@ -126,10 +151,16 @@ impl<'a> Body<'a> {
     }
 }
 
+// A view's hash takes one of these for most slots, so each key is derived only once.
+static WITH_CLAIMS: LazyLock<Hasher> =
+    LazyLock::new(|| Hasher::new_derive_key("stillframe value with claims"));
+static WITH_ANNEX: LazyLock<Hasher> =
+    LazyLock::new(|| Hasher::new_derive_key("stillframe slot with annex"));
+static WITH_TAKE: LazyLock<Hasher> =
+    LazyLock::new(|| Hasher::new_derive_key("stillframe slot with take"));
+
 /// A hash that [may have a tail](Body::may_have_tail).
-fn marked(context: &str, parts: &[&[u8]]) -> Digest {
-    let mut hasher = blake3::Hasher::new_derive_key(context);
-    parts.iter().for_each(|part| _ = hasher.update(part));
+fn marked(hasher: &Hasher) -> Digest {
     let mut digest = Digest(hasher.finalize().into());
     digest.0[..TAIL_MARK_BYTES].copy_from_slice(&CLAIMS_MARK[..TAIL_MARK_BYTES]);
     digest
@@ -175,17 +206,22 @@ impl Draft {
         self.claims = None;
     }
 
-    /// About how long [`Draft::body`] is.
-    pub fn bytes(&self, shown: &[u8]) -> usize {
+    /// The length of its value.
+    pub fn value_bytes(&self) -> usize {
         self.value.as_ref().map_or(0, Bytes::len)
-            + self.claims.as_ref().map_or(Body::split(shown).1, |it| &it.1).len()
     }
 
-    /// C1: what the owner of `slot` signs. It has no value but one that this process was given.
-    /// Claims that it was never given are carried on from `shown`, the slot's newest body, at `seq`, in
-    /// a view that covers all that was ever acknowledged. So are those that it was given under another
-    /// roster, which it may have served past its end (H12).
-    pub fn body(&self, roster: &Roster, slot: NodeId, seq: Seq, shown: &[u8]) -> Bytes {
+    /// C1: the site's newest claims, with no value. Claims that this process was never given are
+    /// carried on from `shown`, the body that has them, at `seq`, in a view that covers all that was
+    /// ever acknowledged. So are those that it was given under another roster, which it may have served
+    /// past its end (H12).
+    pub fn claims<'a>(
+        &'a self,
+        roster: &Roster,
+        slot: NodeId,
+        seq: Seq,
+        shown: &'a [u8],
+    ) -> Body<'a> {
         // A void slot has an odd seq.
         let mut body =
             if seq > 0 && seq.is_multiple_of(2) { Body::of(shown) } else { Body::default() };
@@ -194,11 +230,26 @@ impl Draft {
             None if body.claims.is_empty() => {}
             None => body.is_of_earlier_key |= roster.pools().is_of_earlier_key(slot, seq),
         }
+        Body { value: None, ..body }
+    }
+
+    /// Its value, if it has one, with those `claims`.
+    pub fn with(&self, claims: Body) -> Bytes {
         match &self.value {
-            Some(value) if body.claims.is_empty() => value.clone(),
-            Some(value) => Body { value: Body::of(value).value, ..body }.encode(),
-            None => Body { value: None, ..body }.encode(),
+            Some(value) if claims.claims.is_empty() => value.clone(),
+            Some(value) => Body { value: Body::of(value).value, ..claims }.encode(),
+            None => claims.encode(),
         }
+    }
+
+    /// Its value, which says that the annex has the claims.
+    pub fn with_pointer(&self) -> Bytes {
+        self.with(Body { claims: POINTER, ..Body::default() })
+    }
+
+    /// What the owner of `slot` signs under wire version 8: its value and its claims together.
+    pub fn body(&self, roster: &Roster, slot: NodeId, seq: Seq, shown: &[u8]) -> Bytes {
+        self.with(self.claims(roster, slot, seq, shown))
     }
 }
 

@@ -11,21 +11,40 @@ use crate::{NodeId, Roster};
 /// The largest value that a slot holds.
 pub const VALUE_BYTES_MAX: usize = 65_536;
 
+/// A slot has a cell for its value, one for its claims and one for its take.
+pub const CELLS_A_SLOT: usize = 3;
+
 const FIRST_ANNEX: NodeId = SLOTS_MAX as NodeId;
+const FIRST_TAKE: NodeId = 2 * FIRST_ANNEX;
 
 /// C1: a slot's **annex** is a second cell of the view, for the entries that have claims and no
 /// value. So a claim never takes the place of a value that its process does not know of.
 pub fn annex_of(slot: NodeId) -> NodeId {
-    slot | FIRST_ANNEX
+    slot_of(slot) | FIRST_ANNEX
 }
 
+/// R23: the slot's third cell, which says what process holds the slot.
+pub fn take_of(slot: NodeId) -> NodeId {
+    slot_of(slot) | FIRST_TAKE
+}
+
+/// In rising order.
+pub fn cells_of(slot: NodeId) -> [NodeId; CELLS_A_SLOT] {
+    [slot, annex_of(slot), take_of(slot)]
+}
+
+/// Whether it is either of the cells that go with a slot, and not the slot itself.
 pub fn is_annex(cell: NodeId) -> bool {
     cell >= FIRST_ANNEX
 }
 
-/// The slot that this cell is, or is the annex of.
+pub fn is_take_cell(cell: NodeId) -> bool {
+    cell >= FIRST_TAKE
+}
+
+/// The slot that this cell is, or goes with. A number that is no cell gives no slot.
 pub fn slot_of(cell: NodeId) -> NodeId {
-    cell & !FIRST_ANNEX
+    if cell < FIRST_TAKE + FIRST_ANNEX { cell % FIRST_ANNEX } else { cell }
 }
 
 #[derive(
@@ -41,7 +60,16 @@ pub struct Entry {
 impl Entry {
     /// Where it goes in a view.
     pub fn cell(&self) -> NodeId {
-        if Body::has_only_claims(self.digest) { annex_of(self.slot) } else { self.slot }
+        match Body::has_only_claims(self.digest) {
+            true if self.is_take() => take_of(self.slot),
+            true => annex_of(self.slot),
+            false => self.slot,
+        }
+    }
+
+    /// R23: only a take has an odd seq and a body with no value.
+    pub fn is_take(&self) -> bool {
+        !self.seq.is_multiple_of(2) && Body::has_only_claims(self.digest)
     }
 
     /// As a view lists it.
@@ -103,9 +131,11 @@ pub struct Equivocation(pub SignedEntry, pub SignedEntry);
 
 impl Equivocation {
     /// Whether the two entries give one slot and seq different values, whoever signed them.
-    pub(crate) fn is_conflict(&self) -> bool {
+    /// R23: two correct processes with one key may sign takes at one seq.
+    pub(crate) fn is_conflict(&self, roster: &Roster) -> bool {
         let (a, b) = (self.0.entry, self.1.entry);
-        (a.slot, a.seq) == (b.slot, b.seq) && a.digest != b.digest
+        let are_takes = roster.has_takes() && a.is_take() && b.is_take();
+        (a.slot, a.seq) == (b.slot, b.seq) && a.digest != b.digest && !are_takes
     }
 
     /// Whether it convicts the key that `roster` gives the slot. A proof holds under the roster that it
@@ -120,6 +150,6 @@ impl Equivocation {
         // A liar can sign any roster's seq, so that is only the likeliest.
         let (now, likeliest) = (roster.number(), number_at(self.0.entry.seq).min(roster.number()));
         let others = (0..=now).rev().filter(|number| *number != likeliest);
-        self.is_conflict() && [likeliest].into_iter().chain(others).any(is_signed_under)
+        self.is_conflict(roster) && [likeliest].into_iter().chain(others).any(is_signed_under)
     }
 }

@@ -54,7 +54,7 @@ fn any_value_from_before_there_were_claims_keeps_its_bytes_and_its_digest() {
         assert_eq!(Body::of(&body), Body { value: Some(&value), ..Body::default() });
         assert_eq!(Digest::of(&body), entry.digest);
         assert!(Body::fits(&body, VALUE_BYTES_MAX) && body.len() <= BODY_BYTES_MAX);
-        assert_eq!(roster.allows(0, &body), body == value);
+        assert_eq!(roster.allows(0, 4, &body), body == value);
         assert_eq!(StoredBodies::new([body.clone()]).find(&entry).unwrap(), body);
         let id = Batch::new(vec![entry]).unwrap().id();
         assert_eq!(Batch::decoded(id, &[(0, 4)], vec![value]).unwrap().1, [body]);

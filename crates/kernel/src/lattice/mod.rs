@@ -15,7 +15,8 @@ pub use batch::{Batch, Places};
 pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
 pub use certificate::{Ballot, Certificate, Height};
 pub use entry::{
-    Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX, annex_of, is_annex, slot_of,
+    CELLS_A_SLOT, Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX, annex_of, cells_of,
+    is_annex, is_take_cell, slot_of, take_of,
 };
 pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
@@ -28,7 +29,7 @@ use crate::roster::{first_round_at, number_at};
 pub type Round = u64;
 
 /// Orders one slot's entries. 0 is "never written". Owners use even seqs, and the odd one above each
-/// is kept for its void (R5).
+/// is kept for its void (R5). In the cell for takes it is the other way round (R23).
 pub type Seq = u64;
 
 /// The seq of an entry that is signed in `round` (R1).
@@ -53,9 +54,9 @@ pub fn round_of(seq: Seq) -> Round {
 }
 
 /// R3: whether a batch of `round` may hold this seq. The lower bound lies above all that disk format
-/// 2, whose seqs were rounds, can have sealed.
+/// 2, whose seqs were rounds, can have sealed. [`Roster::allows`](crate::Roster::allows) says whether
+/// it may be odd.
 pub fn may_cut(seq: Seq, round: Round) -> bool {
-    seq.is_multiple_of(2)
-        && (round.saturating_add(4)..=seq_of(round)).contains(&seq)
+    (round.saturating_add(4)..=seq_of(round)).contains(&(seq & !1))
         && number_at(seq) == number_at(round)
 }

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{Body, Certificate, Entry, Path, Round, Seq, annex_of, is_annex, slot_of};
-use crate::crypto::{Digest, encode, hash_of};
+use super::{
+    Body, Certificate, Entry, Path, Round, Seq, annex_of, is_annex, is_take_cell, slot_of, take_of,
+};
+use crate::crypto::{Digest, hash_of};
 use crate::members::Members;
 use crate::{NodeId, Roster};
 
@@ -21,8 +23,9 @@ pub struct Version {
 
 impl Version {
     /// Its join with `entry`, if that is higher.
-    fn raised_by(self, &Entry { seq, digest, .. }: &Entry) -> Option<Self> {
-        if self.seq == seq && self.digest != digest && seq > 0 && seq.is_multiple_of(2) {
+    fn raised_by(self, entry @ &Entry { seq, digest, .. }: &Entry) -> Option<Self> {
+        let is_signed_seq = || seq.is_multiple_of(2) || entry.is_take();
+        if self.seq == seq && self.digest != digest && seq > 0 && is_signed_seq() {
             return Some(Version { seq: seq + 1, digest: Digest::VOID });
         }
         (self.seq < seq).then_some(Version { seq, digest })
@@ -31,8 +34,8 @@ impl Version {
 
 /// Views are joined cell by cell, by seq. Two values at one seq join to void at the next (R5).
 ///
-/// A **cell** is a slot or its [annex](annex_of). The first field has every slot, and the second has
-/// the annexes that have been written, in order.
+/// A **cell** is a slot, its [annex](annex_of) or the cell for its [takes](take_of). The first field
+/// has every slot, and the second has the other cells that have been written, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View(pub Vec<Version>, Vec<(NodeId, Version)>);
 
@@ -95,13 +98,13 @@ impl View {
         hash_of("view", &*self.leaves())
     }
 
-    /// What is hashed of each slot. Its digest takes in its annex, so one path proves both, or that
-    /// there is none.
+    /// What is hashed of each slot. Its digest takes in its other cells, so one path proves them all, or
+    /// that there are none.
     pub(super) fn leaves(&self) -> Cow<'_, [Version]> {
         let mut leaves = Cow::from(&self.0);
         for (cell, annex) in &self.1 {
             let leaf = &mut leaves.to_mut()[usize::from(slot_of(*cell))];
-            leaf.digest = Body::digest_of_cells(&encode(&(*leaf, annex)));
+            leaf.digest = Body::digest_of_cells([*leaf, *annex], is_take_cell(*cell));
         }
         leaves
     }
@@ -136,17 +139,18 @@ impl View {
         }
     }
 
-    /// The cell with the slot's newest entry, and so with its claims (C1).
+    /// The newer of the slot and its annex. It has the site's claims, or points to them (C1).
     pub fn newest_cell(&self, slot: NodeId) -> NodeId {
         let annex = annex_of(slot);
         let is_newer = !self.1.is_empty() && self.version(annex).seq > self.version(slot).seq;
         if is_newer { annex } else { slot }
     }
 
-    /// That of the slot's newest entry. Clients get that of its value, from [`View::version`].
+    /// That of the slot's newest entry in any cell. Clients get that of its value, from [`View::version`].
     pub fn seq(&self, slot: NodeId) -> Seq {
         // An observer has no slot, and its number may be that of an annex.
-        if is_annex(slot) { 0 } else { self.version(self.newest_cell(slot)).seq }
+        let cells = || [self.newest_cell(slot), take_of(slot)].map(|it| self.version(it).seq);
+        if is_annex(slot) { 0 } else { cells().into_iter().fold(0, Seq::max) }
     }
 
     /// The cells that have been written, each under its own number.
@@ -183,6 +187,11 @@ impl View {
     /// Whether it is its own join with `other`.
     pub fn covers(&self, other: &Self) -> bool {
         !other.entries().any(|entry| self.is_raised_by(&entry))
+    }
+
+    /// Whether it covers a view that may be of an earlier roster, whose takes have ended with it (R23).
+    pub fn carries_on(&self, earlier: &Self) -> bool {
+        !earlier.entries().any(|entry| !is_take_cell(entry.slot) && self.is_raised_by(&entry))
     }
 
     pub fn is_raised_by(&self, entry: &Entry) -> bool {
@@ -265,9 +274,16 @@ impl Snapshot {
         self.view.index(cell).map_or(&EMPTY, |at| &self.values[at])
     }
 
-    /// The seq and the body of the slot's newest entry, which has its claims (C1).
-    pub fn newest(&self, slot: NodeId) -> (Seq, &Bytes) {
-        (self.view.seq(slot), self.body(self.view.newest_cell(slot)))
+    /// C1: the cell that has the site's claims.
+    pub fn claims_cell(&self, slot: NodeId) -> NodeId {
+        let newest = self.view.newest_cell(slot);
+        if Body::of(self.body(newest)).points_to_annex() { annex_of(slot) } else { newest }
+    }
+
+    /// The seq and the body of the entry that has the site's claims. A void has an odd seq, and no body.
+    pub fn claims(&self, slot: NodeId) -> (Seq, &Bytes) {
+        let cell = self.claims_cell(slot);
+        (self.view.version(cell).seq, self.body(cell))
     }
 
     /// The slot's value as clients get it, unless it is void or was never given one.
@@ -276,7 +292,7 @@ impl Snapshot {
         Body::of(self.body(slot)).value.filter(|_| is_written && !self.is_void(slot))
     }
 
-    /// Each slot's newest entry in order, with no body for one that is void or was never written.
+    /// Each slot's newest value or claims, in order, with no body for one that is void or was never written.
     pub fn slots(&self) -> impl Iterator<Item = (NodeId, Seq, Option<&Bytes>)> {
         (0..self.view.slots() as NodeId).map(|slot| {
             let cell = self.view.newest_cell(slot);

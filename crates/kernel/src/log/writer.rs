@@ -7,7 +7,8 @@ use bytes::Bytes;
 use super::record::{CodedBatch, Record, State, StoredSeal, Trust};
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Coding, Entry, Height, Round, Seq, is_annex, slot_of};
+use crate::lattice::{CELLS_A_SLOT, Coding, Entry, Height, Round, Seq, slot_of};
+use crate::roster::SLOTS_MAX;
 use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Standing, Subject};
 
 /// With this many writes unsynced, the member signs nothing new until the disk catches up.
@@ -53,8 +54,8 @@ pub(crate) struct Log {
     /// Shares that wait for the write with this number.
     held: VecDeque<(u64, Share)>,
     // Since the last checkpoint:
-    /// Each slot, and then its annex.
-    kept: Vec<[Kept; 2]>,
+    /// Each slot's cells.
+    kept: Vec<[Kept; CELLS_A_SLOT]>,
     values: BTreeSet<Digest>,
     appended_bytes: u64,
     checkpoint_bytes: u64,
@@ -106,7 +107,7 @@ impl Log {
     }
 
     fn kept_in(&mut self, cell: NodeId) -> &mut Kept {
-        &mut self.kept[usize::from(slot_of(cell))][usize::from(is_annex(cell))]
+        &mut self.kept[usize::from(slot_of(cell))][usize::from(cell) / SLOTS_MAX]
     }
 
     /// What the store lacks of `snapshot`: entries to write whole, and batches to name.

@@ -11,7 +11,7 @@ use super::change::Edition;
 use super::pools::Cause;
 use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
 use crate::crypto::PublicKeys;
-use crate::lattice::{Body, CLAIMS_BYTES_MAX};
+use crate::lattice::{Body, CLAIMS_BYTES_MAX, Seq};
 
 /// The first observer's id. A light site's id is its slot, and every slot lies below this.
 pub const FIRST_OBSERVER: NodeId = SLOTS_MAX as NodeId;
@@ -256,9 +256,12 @@ impl Roster {
         self.limits(slot).is_some()
     }
 
-    /// Whether a new entry of the slot may have `body`. It must not be wrapped (C1), and a light
-    /// site's must be within its limits (G5).
-    pub fn allows(&self, slot: NodeId, body: &[u8]) -> bool {
+    /// Whether a new entry of the slot may have `body` at `seq`. Only a take has an odd seq (R23). Any
+    /// other must not be wrapped (C1), and a light site's must be within its limits (G5).
+    pub fn allows(&self, slot: NodeId, seq: Seq, body: &[u8]) -> bool {
+        if !seq.is_multiple_of(2) {
+            return self.has_takes() && Body::fits_take(body);
+        }
         Body::unwrapped(body).is_none()
             && self.limits(slot).is_none_or(|limits| {
                 Body::fits(body, limits.value_bytes.into())

@@ -39,6 +39,12 @@ impl Roster {
         self.edition.wire_version
     }
 
+    /// From wire version 9 on, a process takes its slot before it writes (R23), and claims are signed
+    /// apart from values (C1).
+    pub fn has_takes(&self) -> bool {
+        self.wire_version() > FIRST_WIRE_VERSION
+    }
+
     /// A voter's word that its program speaks `versions`.
     pub fn sign_versions(
         &self,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Coded, Salvage};
 use crate::crypto::Digest;
-use crate::lattice::{View, is_annex, slot_of};
+use crate::lattice::{View, is_annex, is_take_cell, slot_of};
 use crate::log::StoredSeal;
 use crate::members::Members;
 use crate::roster::number_at;
@@ -14,7 +14,7 @@ use crate::{NodeId, Quorate, Roster};
 fn newer(stored: &StoredSeal, view: &View, roster: &Roster) -> Vec<NodeId> {
     let places = stored.places.list_cells(roster.slots()).unwrap_or_default();
     let raised = places.into_iter().filter(|(cell, seq)| *seq > view.version(*cell).seq);
-    raised.map(|(cell, _)| cell).collect()
+    raised.map(|(cell, _)| cell).filter(|cell| !is_take_cell(*cell)).collect()
 }
 
 fn root_of(stored: &StoredSeal) -> Option<Digest> {

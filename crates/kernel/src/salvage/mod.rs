@@ -12,7 +12,9 @@ use bytes::Bytes;
 
 pub(crate) use self::coded::Coded;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{Certificate, Entry, Round, StoredBodies, View, Warrant, slot_of};
+use crate::lattice::{
+    Certificate, Entry, Round, StoredBodies, View, Warrant, is_take_cell, slot_of,
+};
 use crate::log::{Stored, StoredSeal, recover};
 use crate::roster::number_at;
 use crate::{Contents, Held, Kernel, Quorate, Roster, Sealed, Snapshot};
@@ -128,7 +130,7 @@ impl Salvage {
         // One hand-over stays even if it adds nothing, unless a view shows that its roster has ended.
         let mut is_end_shown = number_at(round) == in_force;
         seals.retain(|(_, sealed)| {
-            let raised = sealed.filled().items().iter().filter(|it| joined.join(it.entry()));
+            let raised = sealed.filled().entries().filter(|(it, _)| joined.join(it));
             let is_first =
                 is_whole_hand_over(sealed) && !std::mem::replace(&mut is_end_shown, true);
             raised.count() > 0 || is_first
@@ -146,11 +148,12 @@ impl Salvage {
         rest
     }
 
-    /// The view that a restart of `roster` begins from: the join of all that is needed and whole.
+    /// The view that a restart of `roster` begins from: the join of all that is needed and whole. Like
+    /// any new roster's, it has no takes (R23).
     pub fn contents(&self, roster: &Roster) -> Arc<Contents> {
         let items = BTreeMap::from_iter(self.needed().items().map(|it| (it.entry().in_cell(), it)));
         let mut view = View::empty(roster.slots());
-        items.keys().for_each(|entry| _ = view.join(entry));
+        items.keys().filter(|it| !is_take_cell(it.slot)).for_each(|entry| _ = view.join(entry));
         Contents::gather(view, |entry| items.get(entry).cloned())
             .expect("only items were joined, and a void needs no value")
     }

@@ -28,5 +28,6 @@ mod searches;
 mod steps;
 mod successors;
 mod table;
+mod takes;
 mod twins;
 mod world;

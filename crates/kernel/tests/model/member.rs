@@ -90,7 +90,7 @@ impl Member {
                 }
                 // An update's value, or its claims, are its number.
                 Effect::Updated { request, snapshot, .. } => {
-                    let shown = world::parts(Digest::of(snapshot.newest(self.slot).1));
+                    let shown = world::parts(Digest::of(snapshot.claims(self.slot).1));
                     let is_shown = shown.into_iter().any(|it| u64::from(it) >= request);
                     ensure(is_shown, "P1: an update was acknowledged by a view without it")?;
                 }
@@ -99,7 +99,7 @@ impl Member {
                         && snapshot.values == world::contents(&snapshot.view).values();
                     ensure(is_whole, "P3: a snapshot has values that were not certified")?;
                 }
-                Effect::Halt(_) | Effect::Displaced { .. } => {
+                Effect::Halt(_) | Effect::Displaced { .. } | Effect::Overtaken { .. } => {
                     return Err("P5: a correct member took itself for a twin");
                 }
             }

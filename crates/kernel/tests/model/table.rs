@@ -312,7 +312,7 @@ impl Table {
                     _ => Body::setting_claims(kernel.witness().roster().number(), &[number]),
                 };
                 kernel.handle_update(number.into(), update);
-                let [_, shown] = world::parts(Digest::of(kernel.snapshot().newest(OWNER).1));
+                let [_, shown] = world::parts(Digest::of(kernel.snapshot().claims(OWNER).1));
                 if let Some(held) = kernel.sign_update(world::NOW) {
                     let [_, claims] = world::parts(held.entry().digest);
                     assert!(claims >= shown, "C1: an entry sets the slot's claims back");

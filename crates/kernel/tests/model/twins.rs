@@ -1,5 +1,5 @@
 //! Two processes with one light site's key, which run in turn: in every order of their calls, of
-//! rounds, and of a change of the roster (R2, G7, C1).
+//! rounds, and of a change of the roster (R2, G7, C1). This is wire version 8.
 //!
 //! The voters certify whatever is signed at once, except that the other process may scan while a claim
 //! is on its way. Every value, and every set of claims, is one byte.
@@ -258,9 +258,10 @@ fn claims_that_were_made_before_anothers_late_entry_do_not_replace_it() {
 }
 
 /// No gateway shows either copy a view between two entries, as a correct one does if it has such a view.
+/// `takes` searches these orders, and all others, under version 9.
 #[test]
 #[should_panic(expected = "C8: claims that were saved twice were erased")]
-fn known_issue_two_copies_that_claim_in_step_erase_a_grant() {
+fn under_wire_version_8_two_copies_that_claim_in_step_erase_a_grant() {
     let (mut state, first) = overlapping();
     let hides_first = state.send_claims(1, 8);
     assert!(state.land(0, &first));

@@ -18,7 +18,7 @@ pub(crate) struct Scrawl {
 
 /// Signs `body` once a round until a view shows it. `signed` is the last seq that this has used.
 pub(super) fn insist_on(cx: &mut Context, signed: &mut Seq, body: Bytes) {
-    if *cx.snapshot.newest(cx.me).1 != body && std::mem::replace(signed, cx.seq()) < cx.seq() {
+    if *cx.snapshot.claims(cx.me).1 != body && std::mem::replace(signed, cx.seq()) < cx.seq() {
         let entry = Published::sign(&cx.roster, &cx.keys, cx.me, cx.seq(), body);
         cx.publish(&entry, |_| true);
     }

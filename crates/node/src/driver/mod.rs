@@ -30,6 +30,7 @@ use crate::allowance::Allowances;
 use crate::crossing::{Giver, Taker};
 use crate::disk::Store;
 use crate::evidence::Evidence;
+use crate::holder::HolderNote;
 use crate::metrics::PeerMetrics;
 use crate::post::{Parcel, Post};
 use crate::reads::ForReads;
@@ -46,6 +47,7 @@ pub struct Driver<P> {
     pub orders: Orders,
     pub greeter: Greeter,
     pub arrival: Option<Arrival>,
+    pub holder: HolderNote,
     pub router: Router,
     pub allowances: Allowances,
     pub store: Store,
@@ -106,10 +108,16 @@ impl<P: Machine> Driver<P> {
         }
         self.survey_if_wanted(now);
         self.greeter.check_for_twin()?;
+        // R19 serves only wire version 8.
+        let has_takes = self.config.roster.has_takes();
         let is_unsure = self.arrival.is_some() && self.greeter.has_rival();
-        self.core.hold_updates(is_unsure || self.greeter.is_on_probation());
+        self.core.hold_updates(!has_takes && (is_unsure || self.greeter.is_on_probation()));
         self.core.advance(self.clock.now());
-        self.greeter.note_signed(self.core.signed_seq());
+        match self.core.taken_at() {
+            Some(seq) => self.greeter.note_taken(seq),
+            None => self.greeter.note_signed(self.core.signed_seq()),
+        }
+        self.holder.set(self.core.note());
         self.carry_out()?;
         self.requests.let_updates_wait(self.core.can_updates_wait());
         if self.reporter.deadline() <= now {
@@ -209,7 +217,8 @@ impl<P: Machine> Driver<P> {
     }
 
     fn rejoin(&mut self, now: Time, round: Round) {
-        let arrival = self.arrival.take().filter(|_| self.greeter.has_rival());
+        let is_needed = self.greeter.has_rival() && !self.config.roster.has_takes();
+        let arrival = self.arrival.take().filter(|_| is_needed);
         if let Some(overtaken) = arrival.and_then(|mut it| it.overtaken(now)) {
             self.requests.inbox.displaced(round);
             overtaken.into_iter().for_each(|request| self.core.handle_cancel(request));

@@ -29,6 +29,7 @@ use super::start::Start;
 use crate::daemon::{PARTING, listen};
 use crate::evidence;
 use crate::files::Shares;
+use crate::holder::HolderNote;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
@@ -79,8 +80,12 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
     let (last_seq, noted) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
+    let holder = roster.limits(me).map(|_| HolderNote::open(&config.folder));
+    let mut core = Guest::new(roster, me, keys, random());
+    core.set_note(holder.as_ref().and_then(HolderNote::get));
     let mut driver = Driver {
-        core: Guest::new(roster, me, keys, random()),
+        core,
+        holder,
         clock: Clock::start(),
         dialler: dialler.into(),
         links: HashMap::new(),
@@ -153,6 +158,7 @@ struct Driver {
     unsaved: Option<(Arc<Roster>, Certificate)>,
     last_seq: Option<LastSeq>,
     start: Option<Start>,
+    holder: Option<HolderNote>,
 }
 
 impl Driver {
@@ -163,6 +169,7 @@ impl Driver {
             let status_at = self.report();
             self.arrive();
             self.core.advance(self.clock.now());
+            self.holder.iter_mut().for_each(|it| it.set(self.core.note()));
             self.inbox.set_pause(self.core.pause(self.clock.now()));
             while let Some(output) = self.core.poll_output() {
                 let output = match &mut self.canvass {
@@ -195,7 +202,11 @@ impl Driver {
     }
 
     /// R19: drops the values that wait when a view shows a spare's, and gives the core the rest in time.
+    /// It serves only wire version 8.
     fn arrive(&mut self) {
+        if let Some(mut start) = self.start.take_if(|_| self.core.roster().has_takes()) {
+            start.release(Time::MAX).into_iter().for_each(|update| self.pass_on(update));
+        }
         let (now, Some(start)) = (self.clock.now(), &mut self.start) else { return };
         if let Some((round, seq)) = self.core.scanned_seq()
             && let Some(overtaken) = start.handle_scan(seq, now)
@@ -282,6 +293,7 @@ impl Driver {
             }
             GuestOutput::Send { link, message } => {
                 if let (ToGateway::Ask(ask), Some(note)) = (&message, &self.last_seq)
+                    && !self.core.roster().has_takes()
                     && let Errand::Publish(padded) = &ask.errand
                 {
                     note.set(padded.entry.seq);
@@ -293,6 +305,7 @@ impl Driver {
                     self.core.advance(now);
                 }
             }
+            GuestOutput::Overtaken(round) => self.inbox.displaced(round),
             GuestOutput::Close(link) => _ = self.links.remove(&link),
             GuestOutput::Scanned { request, snapshot } => {
                 took(request).inspect(|seconds| self.requests.scan_seconds.observe(*seconds));

@@ -1,4 +1,5 @@
 //! A light site's note of the last seq that it knows to be in its slot, or on the way there (R19).
+//! It serves only wire version 8.
 //!
 //! It tells the next process whether a spare has written since. Nothing syncs it, since a note that is
 //! old or lost only fails the updates that wait at the start.
@@ -71,7 +72,7 @@ fn a_note_stays_whole_when_its_permissions_are_set() {
 
 #[test]
 #[should_panic = "it passes for whole"]
-fn known_issue_a_note_that_is_restored_in_place_is_taken_for_whole() {
+fn under_wire_version_8_a_note_that_is_restored_in_place_is_taken_for_whole() {
     let dir = tempfile::tempdir().unwrap();
     let folder = Folder(dir.path().into());
     let note = LastSeq::open(&folder).0;

@@ -65,6 +65,10 @@ impl Greeter {
         self.0.lock().twins.note_signed(seq);
     }
 
+    pub fn note_taken(&self, seq: Seq) {
+        self.0.lock().twins.note_taken(seq);
+    }
+
     /// Another process has written the slot, and this one goes on (R2).
     pub fn note_displaced(&self) {
         self.0.lock().twins.note_displaced();

@@ -183,6 +183,14 @@ impl Twins {
         }
     }
 
+    /// R23: of two processes, the one with the higher take goes on. A card that has beaten an earlier
+    /// title says nothing of this one.
+    pub fn note_taken(&mut self, seq: Seq) {
+        if self.signed.replace(Title::signed(seq)) != Some(Title::signed(seq)) {
+            self.must_give_way = false;
+        }
+    }
+
     pub fn note_displaced(&mut self) {
         self.is_displaced = true;
     }

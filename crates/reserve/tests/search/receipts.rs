@@ -1,12 +1,14 @@
 //! Receipts, with real signatures.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
-use stillframe_kernel::lattice::{Ballot, Body, Certificate, Entry, Version, View};
+use stillframe_kernel::lattice::{Ballot, Body, Certificate, Draft, Entry, Version, View};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, Listing, Member};
 use stillframe_kernel::{Roster, Snapshot};
-use stillframe_reserve::{Flaw, Grant, Receipt, Tally};
+use stillframe_reserve::{Desk, Flaw, Grant, Name, Receipt, Request, Seen, Tally};
 
 use crate::waves::Fleet;
 use crate::world::{Change, Step, World};
@@ -108,6 +110,47 @@ fn a_rival_counts_by_its_newest_entry_in_either_cell() {
         view.join(&Entry { slot: 1, seq, digest: Digest::of(&values[3]) });
         let flaw = receipt(&certify(view, values), 6).check(&roster()).err();
         assert_eq!(flaw, (!fits).then_some(Flaw::NoRoom(0)));
+    }
+}
+
+#[test]
+fn a_rival_whose_value_points_to_its_annex_counts_by_that() {
+    let mut draft = Draft::default();
+    draft.take("telemetry".into());
+    for (amount, fits) in [(4, true), (5, false)] {
+        let annex = Body { value: None, ..Body::of(&asking(1, amount)) }.encode();
+        let take = Body::take(Digest::default());
+        let values = vec![asking(0, 6), draft.with_pointer(), "idle".into(), annex, take];
+        let mut view = view_of(&values[..3]);
+        view.join(&Entry { slot: 1, seq: 2, digest: Digest::of(&values[3]) });
+        view.join(&Entry { slot: 1, seq: 1, digest: Digest::of(&values[4]) });
+        let flaw = receipt(&certify(view, values), 6).check(&roster()).err();
+        assert_eq!(flaw, (!fits).then_some(Flaw::NoRoom(0)));
+    }
+}
+
+/// R23: the last holder's grant lands between the desk's scan and its take.
+#[test]
+fn a_desk_builds_on_the_view_that_acknowledges_its_first_write() {
+    let edits = vec![terms().into(), Edit::Version(9)];
+    let roster = Arc::new(Roster::stand_in(3, 1).0.founded(edits, &keys(0)).unwrap());
+    let [before, after] = [Bytes::new(), asking(0, 4)].map(|body| {
+        let snapshot = certified(vec![body, Bytes::new(), Bytes::new()]);
+        (Seen::of(roster.clone(), &snapshot, None).unwrap(), snapshot)
+    });
+    let (mut desk, mut draft) = (Desk::open(0, &before.0), Draft::default());
+    let name = Name::new(0, roster.pools().all()[0].number, 1, "second");
+    desk.handle_call(1, name, Request::Reserve { amount: 1, is_repeatable: true });
+    desk.advance(&before.0);
+    for sum in [4, 5] {
+        let (edition, update) = desk.poll_write().unwrap();
+        draft.take(update);
+        let signed = draft.body(&roster, 0, 4, after.1.body(0));
+        let saved = certified(vec![signed, Bytes::new(), Bytes::new()]);
+        let seen = Seen::of(roster.clone(), &saved, None).unwrap();
+        assert_eq!(Tally::of(&seen, &roster.pools().all()[0], 1).count(0).unwrap().amount(), sum);
+        desk.handle_saved(edition);
+        desk.advance(&seen);
     }
 }
 

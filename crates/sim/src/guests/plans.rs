@@ -1,12 +1,10 @@
 //! What a seed decides about the guests of a run.
 
-use std::sync::Arc;
-
 use fastrand::Rng;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::members::Members;
 use stillframe_core::roster::{FIRST_OBSERVER, GuestEdit, GuestKeys, Limits};
-use stillframe_core::{NodeId, Roster, Time};
+use stillframe_core::{NodeId, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 
 use super::{Guests, Visitor};
@@ -74,7 +72,7 @@ impl Plan {
 impl World {
     /// Lists the crowd in the first roster. Call it before anything has started.
     pub fn admit_guests(&mut self, crowd: Crowd) {
-        let (voters, regions) = (self.roster.slots(), self.setup.geography.regions);
+        let voters = self.roster.slots();
         let light = voters as NodeId..voters as NodeId + crowd.light;
         let observers = FIRST_OBSERVER..FIRST_OBSERVER + crowd.observers;
         let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id, 0).public());
@@ -83,8 +81,7 @@ impl World {
             GuestEdit::Admit(observers.clone().map(keys).collect(), None),
         ];
         edits.extend(crowd.total_bytes_per_second.map(GuestEdit::Cap));
-        let roster = Roster::stand_in_with(voters, regions, edits).0;
-        self.roster = Arc::new(if self.setup.measuring { roster.with_commons() } else { roster });
+        self.roster = self.setup.roster(edits);
         self.watch.roster = self.roster.clone();
         for process in &mut self.processes {
             (process.listed, process.roster) = (self.roster.clone(), self.roster.clone());

@@ -1,7 +1,7 @@
 //! Checks each of a guest's answers against what the voters have really certified.
 
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::annex_of;
+use stillframe_core::lattice::cells_of;
 use stillframe_core::{GuestOutput, RequestId, Snapshot};
 
 use super::visitor::{Request, Visitor, Wish};
@@ -59,6 +59,7 @@ impl Visitor {
                 self.roster = roster.clone();
                 Ok(())
             }
+            GuestOutput::Overtaken(_) => Err("it takes its own value for a spare's"),
             GuestOutput::Halt(_) => Err("it takes itself for a twin"),
             _ => Ok(()),
         }
@@ -90,7 +91,7 @@ impl Visitor {
             let has_value = snapshot.value(slot).is_none()
                 || Digest::of(snapshot.body(slot)) == whole.version(slot).digest;
             ensure(
-                is_true(slot) && is_true(annex_of(slot)) && has_newest && has_value,
+                cells_of(slot).into_iter().all(is_true) && has_newest && has_value,
                 "a slot differs from the certified view's",
             )?;
         }

@@ -214,8 +214,10 @@ impl Guests {
             _ => {
                 world.note(&[visitor.id], "fault", format_args!("STARTS"));
                 let roster = if self.rng.bool() { visitor.machine.roster() } else { &world.roster };
+                let note = visitor.machine.note();
                 visitor.machine =
                     Visitor::new(roster.clone(), visitor.id, None, &mut self.rng).machine;
+                visitor.machine.set_note(note);
                 visitor.roster = visitor.machine.roster().clone();
                 visitor.open.clear();
                 self.disconnect(|wire| wire.visitor == at);

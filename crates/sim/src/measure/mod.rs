@@ -129,6 +129,7 @@ impl Options {
         tuning.poll_block = self.poll_block.unwrap_or(tuning.poll_block);
         tuning.cutter_rounds = self.cutter_rounds.unwrap_or(tuning.cutter_rounds);
         let mut world = World::new(Setup {
+            wire_version: self.wire_version,
             members: self.n,
             spare: 0,
             geography: Geography { regions, round_trip_near, round_trip_far: self.round_trip },

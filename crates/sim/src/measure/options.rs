@@ -263,4 +263,7 @@ pub struct Options {
     pub(super) timeline: Option<Duration>,
     #[arg(long, default_value_t = 0)]
     pub(super) seed: u64,
+    /// The roster's wire version
+    #[arg(long, default_value_t = stillframe_core::roster::FIRST_WIRE_VERSION)]
+    pub wire_version: u16,
 }

@@ -82,7 +82,8 @@ impl Market {
         status.equivocations.iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
         let is_shown = |(_, request): &mut (Edition, RequestId)| {
             let answer = world.clients.answer(*request);
-            answer.is_some_and(|it| it.round <= highest.round() && highest.view.covers(&it.view))
+            answer
+                .is_some_and(|it| it.round <= highest.round() && highest.view.carries_on(&it.view))
         };
         while let Some((edition, _)) = stall.awaited.pop_front_if(is_shown) {
             stall.desk.get_or_insert_with(|| Desk::open(id, &seen)).handle_saved(edition);

@@ -46,7 +46,7 @@ pub(super) fn check(world: &mut World, roster: &Roster, mutator: &mut Mutator) {
             let slot = slot_of(it.slot);
             world.watch.is_honest(slot) && !world.watch.is_owners(&Entry { slot, ..*it })
         };
-        if let Some(held) = correct.certified().filter(|it| !view.covers(&it.view)) {
+        if let Some(held) = correct.certified().filter(|it| !view.carries_on(&it.view)) {
             world.watch.fail("salvage", format!("{view:?} does not cover {:?}", held.view));
         } else if let Some(entry) = view.entries().find(is_forged) {
             world.watch.fail("salvage", format!("{entry:?} is not its owner's"));

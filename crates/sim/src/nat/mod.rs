@@ -153,6 +153,10 @@ impl Routed {
 }
 
 impl Machine for Routed {
+    fn note(&self) -> Option<stillframe_core::lattice::Seq> {
+        self.site.note()
+    }
+
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         let is_open = self.sent_at.get(&from).is_some_and(|at| now < *at + NAT_FORGETS_AFTER);
         let can_dial = self.net.can_dial(from, self.me);

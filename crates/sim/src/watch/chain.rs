@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Ballot, Height, Round};
 use stillframe_core::roster::number_at;
 
 #[derive(Clone, Default)]
-pub(super) struct Chain(BTreeMap<Height, Digest>);
+pub(super) struct Chain(BTreeMap<Height, Link>);
 
-fn rises(low: (&Height, &Digest), high: (&Height, &Digest)) -> bool {
+/// A view's hash, and whether its roster has takes.
+type Link = (Digest, bool);
+
+fn rises(low: (&Height, &Link), high: (&Height, &Link)) -> bool {
     // A later roster may have more slots, and so another hash for the same entries.
     let is_later = number_at(low.0.round) < number_at(high.0.round);
-    low.0.weight < high.0.weight + u64::from(is_later) || low.1 == high.1
+    // R23: and it has none of the takes, so only the views themselves can be compared.
+    low.0.weight < high.0.weight + u64::from(is_later) || low.1.0 == high.1.0 || is_later && low.1.1
 }
 
 impl Chain {
@@ -21,7 +26,7 @@ impl Chain {
     }
 
     pub fn holds(&self, ballot: &Ballot) -> bool {
-        self.0.get(&ballot.height()) == Some(&ballot.view)
+        self.0.get(&ballot.height()).is_some_and(|it| it.0 == ballot.view)
     }
 
     /// The lowest ballot of `round`.
@@ -37,8 +42,8 @@ impl Chain {
     }
 
     /// A higher ballot's view must weigh more, or be the same. The error names both ballots.
-    pub fn add(&mut self, ballot: &Ballot) -> Result<(), String> {
-        let new = (&ballot.height(), &ballot.view);
+    pub fn add(&mut self, roster: &Roster, ballot: &Ballot) -> Result<(), String> {
+        let new = (&ballot.height(), &(ballot.view, roster.has_takes()));
         let below = self.0.range(..=new.0).next_back().filter(|below| !rises(*below, new));
         let above = self.0.range(new.0..).next().filter(|above| !rises(new, *above));
         if let Some(rival) = below.or(above) {

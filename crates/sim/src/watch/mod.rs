@@ -11,9 +11,10 @@ use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
 use stillframe_core::lattice::{
-    Ballot, Body, Certificate, Entry, Height, Published, View, slot_of,
+    Ballot, Body, Certificate, Entry, Height, Published, View, is_take_cell, slot_of,
 };
 use stillframe_core::members::Members;
+use stillframe_core::roster::number_at;
 use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
 
 use self::chain::Chain;
@@ -59,8 +60,8 @@ pub struct Watch {
     entries: Entries,
     /// Entries of honest slots that have been found to be their owners'.
     owned: BTreeSet<Entry>,
-    /// Every certified view that a node has given out, by weight.
-    views: BTreeMap<u64, View>,
+    /// Every certified view that a node has given out, by its roster's number and its weight.
+    views: BTreeMap<(u32, u64), View>,
     /// Values that are known to match their digests.
     values: BTreeMap<Digest, Bytes>,
     /// For each life of each process, the last view that it held.
@@ -129,7 +130,7 @@ impl Watch {
     ) -> Option<&View> {
         self.roster = roster.clone();
         self.certificate(it);
-        self.views.get(&it.ballot.weight)
+        self.views.get(&(number_at(it.ballot.round), it.ballot.weight))
     }
 
     /// Blames node `id`, unless it is dishonest.
@@ -199,7 +200,7 @@ impl Watch {
             && self.forgotten != Some(certificate.ballot)
             && !self.certified.holds(&certificate.ballot)
             && certificate.is_valid(&self.roster)
-            && let Err(both) = self.certified.add(&certificate.ballot)
+            && let Err(both) = self.certified.add(&self.roster, &certificate.ballot)
         {
             self.fail("fork", format!("{both} are certified"));
         }
@@ -249,6 +250,7 @@ impl Watch {
             return self.report(id, "uncertified", format!("gave out {view:?} as {ballot:?}"));
         }
         self.certificate(certificate);
+        let number = number_at(ballot.round);
         for entry in view.entries() {
             let value = snapshot.body(entry.slot);
             // A void has no body, whichever cell it is in.
@@ -256,6 +258,19 @@ impl Watch {
                 && (entry.slot == slot_of(entry.slot)) != Body::of(value).value.is_some()
             {
                 return self.fail("annex", format!("{entry:?} is certified in the wrong cell"));
+            }
+            if is_take_cell(entry.slot) {
+                let is_take = entry.is_void() || entry.is_take() && Body::fits_take(value);
+                if !is_take || !self.roster.has_takes() || number_at(entry.seq) != number {
+                    return self.fail("take", format!("{entry:?} is certified as a take"));
+                }
+                // One process at a time has an honest key, and none ties with an earlier one.
+                let entry = Entry { slot: slot_of(entry.slot), ..entry };
+                let is_signed = self.entries.is_signed(&entry) || self.roster.quorum() == 1;
+                if self.is_honest(entry.slot) && !is_signed {
+                    return self.fail("forgery", format!("{entry:?} is not its owner's take"));
+                }
+                continue;
             }
             let entry = Entry { slot: slot_of(entry.slot), ..entry };
             let is_honest = self.is_honest(entry.slot);
@@ -288,21 +303,29 @@ impl Watch {
                 self.values.insert(entry.digest, value.clone());
             }
         }
-        self.view(view);
+        // A roster begins with an empty view, which no quorum has certified.
+        if !certificate.votes.signers.is_empty()
+            || snapshot.is_confirmed_only()
+            || view.weight() > 0
+        {
+            self.view(number, view);
+        }
     }
 
-    fn view(&mut self, view: &View) {
-        let weight = view.weight();
-        let covers = |high: &View, low: &View| {
-            low.cells()
-                .all(|(cell, low)| high.version(cell).seq > low.seq || high.version(cell) == low)
+    fn view(&mut self, number: u32, view: &View) {
+        let place = (number, view.weight());
+        // R23: takes end with their roster.
+        let covers = |high: &View, low: &View, other: u32| {
+            let mut cells = low.cells().filter(|(cell, _)| other == number || !is_take_cell(*cell));
+            cells.all(|(cell, low)| high.version(cell).seq > low.seq || high.version(cell) == low)
         };
-        let below = self.views.range(..=weight).next_back().filter(|(_, low)| !covers(view, low));
-        let above = self.views.range(weight..).next().filter(|(_, high)| !covers(high, view));
+        let below = self.views.range(..=place).next_back();
+        let below = below.filter(|(at, low)| !covers(view, low, at.0));
+        let above = self.views.range(place..).next().filter(|(at, high)| !covers(high, view, at.0));
         if let Some((_, rival)) = below.or(above) {
             self.fail("fork", format!("{view:?} and {rival:?} are both certified"));
         }
-        self.views.entry(weight).or_insert_with(|| view.clone());
+        self.views.entry(place).or_insert_with(|| view.clone());
     }
 
     pub(crate) fn halted(&mut self, id: NodeId, halt: Halt) {

@@ -110,7 +110,7 @@ impl Watch {
         let last = votes.top();
         let goes_back = ballot.height() < last && !votes.holds(ballot);
         votes.forget_passed_over(&self.certified, ballot.round);
-        if let Err(both) = votes.add(ballot) {
+        if let Err(both) = votes.add(&self.roster, ballot) {
             self.report(voter.id, "votes", format!("voted for {both}"));
         } else if goes_back {
             self.report(voter.id, "votes", format!("voted for {ballot:?} after {last:?}"));
@@ -123,7 +123,7 @@ impl Watch {
         signers.extend(self.dishonest.iter().filter(|id| self.roster.voters().contains(*id)));
         let chain = self.shares.certifiable.entry(self.roster.number()).or_default();
         if signers.len() >= self.roster.quorum()
-            && let Err(both) = chain.add(ballot)
+            && let Err(both) = chain.add(&self.roster, ballot)
         {
             self.fail("fork", format!("{both} have the votes for a certificate"));
         }

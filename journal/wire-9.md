@@ -1,0 +1,69 @@
+# Wire version 9
+
+**Problem.** Claims rode with every value, and two processes with one key could erase each other's grants ([the bug](bugs/second-copy-erases-grant.md)). Bids, followers and 100,000 slots need new messages and records too. Each new version costs a fleet a switch, so all of them share one.
+
+## The layout
+
+| Part | Messages | Records | The view's hash | Its weight | State |
+|---|---|---|---|---|---|
+| Claims in the annex alone | None. A seller's value ends in a pointer of 21 bytes | None | As before | As before | Built |
+| Takes | None. A take is an entry with an odd seq | Views and batches may name a third cell | The take is folded into the slot's leaf, after the annex | Three seqs a slot | Built |
+| Bids | None. They are a new encoding of the bytes in the annex, which the kernel never reads. It must differ from today's in its first bytes, and not begin `ff ff` | None. Receipts get a new variant if they need one | As before | As before | Planned |
+| Followers | Their entries travel in their gateway's bundles, and the feed is a guests' message | A new edit of the guests, refused under version 8 | As before | More slots | Planned |
+| Labels | None. The edits for labels and ratings serve any slot already | None | As before | As before | Nothing needed |
+| Wider ids | Each kind that names a slot gets a successor with 32-bit ids. An entry of a slot below 16,384 is signed as today, so that it has one encoding | New kinds of record, and so disk format 6 | A leaf names no id, so old proofs stay valid | 3 × slots × seq must fit 64 bits, which bounds the changes of a large roster | Planned. Cell numbers become the slot and two high bits of 32 |
+
+Nothing that is built changes the shape of a record, so the disk format is still 5. A release of version 8 does not start under a roster of version 9.
+
+**The switch** converts nothing. A site's claims are those of the newer of its slot and its annex, as before, unless that is a value which points to the annex. So a seller that is off keeps its grants. Before its first value under version 9, a seller writes its claims to the annex, and waits for a view that shows them.
+
+**The way back** needs no takes in the view, and no pointers.
+
+- Takes end with their roster, under any version. So the way back takes the same path as every other change, and a node rewrites its log once the first view is certified.
+- A seller that runs saves its claims again by itself. Until then, 0.4.1 takes the pointer for a garbled list and counts the site at its full rating, which sells nothing twice.
+
+## Options for the claims
+
+| Option | Result |
+|---|---|
+| A bare value under version 9 says nothing of claims, by its seq's roster | No extra byte. But after going back, 0.4.1 reads an absent seller's bare value as "no claims", and oversells |
+| Raise each annex above its slot in the hand-over to version 8 | Two hand-overs can then give one seq two lists, which voids the annex. No free seqs lie between two rosters |
+| One entry that fills both cells | Saves the round below. But an entry's cell follows from its digest everywhere, and the annex would keep a copy of the value |
+| **A pointer in the value** | Chosen. 21 bytes in each value of a site that has claims, in place of up to 8,211 |
+
+**Cost.** A cut has one entry of a slot, so claims and values take turns. A claim goes first, and the value that it held up goes before the next claim. A site that updates all the time and reserves in a row therefore gets one write of claims in two rounds, where it got one in each.
+A guest that reads a slot still fetches its claims, though only when they change.
+
+## Options for takes
+
+| Option | Result |
+|---|---|
+| A take in the slot or in the annex | It must repeat the value or the claims from a view that may be old. [Refuted before](bugs/second-copy-erases-grant.md#two-copies-in-step) |
+| A third cell, told by a mark in the digest | During a roll, a liar could sign a body to which the two releases give different digests |
+| A third cell with its own number in batches | Takes would never meet values. But every table of the core is by slot |
+| **A third cell, told by an odd seq** | Chosen. Version 8 cuts no odd seq, no digest changes, and a take never shares a seq with a value |
+| Takes that last across rosters | Saves two rounds after each change. But the way back would need a rare path of its own through hand-overs, salvages and logs |
+
+**Cost.** A process's first write under each roster waits two more rounds, and its first reservation three. A light site's grant takes one write, where it took two. No process waits 3 s any more.
+A stray copy that writes now stops its original, where it used to be the one that stopped. A liar can sign two takes at one seq with no penalty, which makes some voters fetch that entry.
+
+## The model check
+
+`crates/kernel/tests/model/takes` runs real kernels. Entries land late or never, rounds have several views, and gateways show any of them. No grant was erased, and no seq got two values.
+
+| Search | States |
+|---|---|
+| A holder and a second copy, 6 rounds | 292,924 |
+| Two copies that begin together, 6 rounds | 1,772,531 |
+| A holder and two more copies, 4 rounds | 216,680 |
+| Two copies and a change of the roster, 5 rounds | 3,173,900 |
+
+The tests run the second and the last with smaller bounds, and add seeded walks with three copies, lost disks and both switches.
+
+**What the abstract model had left out.**
+
+- Both copies could stop across a change of the roster. The new holder took the old one's late entry for a standby's (R2). A process that has signed a take now looks only at entries from its own first write on.
+- The desk builds its claims on a scan from before the take. It now reads its slot again from the view that acknowledges its first write. For the same reason, a process that has written stops at a tie, and does not take the slot again.
+- A view can weigh less than one of an earlier roster. Heights compare rounds first, so only the simulator's check had to change.
+
+**Wrong at first.** The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.
