@@ -5,6 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
+use serde_json::Value;
 use stillframe_totals::{Formula, Slot, Tally};
 
 const CALLS: usize = 200;
@@ -18,8 +19,9 @@ fn value(watts: i64, bytes: usize) -> Vec<u8> {
     format!("{text}\"free_kw\":{:.3}}}", watts as f64 / 1000.0).into()
 }
 
-/// Milliseconds of the first call, and the median and the 99th percentile of the later ones.
-fn time(slots: usize, groups: usize, bytes: usize, changed: usize) -> [f64; 3] {
+/// Milliseconds of the first call, and the median and the 99th percentile of the later ones. Last comes
+/// what it takes to parse every value into a tree and add floats, as a client of scans would.
+fn time(slots: usize, groups: usize, bytes: usize, changed: usize) -> [f64; 4] {
     let draw = || fastrand::i64(-5000..12_000);
     let mut watts = Vec::from_iter((0..slots).map(|_| draw()));
     let mut values = Vec::from_iter(watts.iter().map(|it| (0, value(*it, bytes))));
@@ -47,15 +49,19 @@ fn time(slots: usize, groups: usize, bytes: usize, changed: usize) -> [f64; 3] {
     }
     let first = waits.remove(0);
     waits.sort_by(f64::total_cmp);
-    [first, waits[CALLS / 2], waits[CALLS * 99 / 100]]
+    let (start, tree) = (Instant::now(), |json| serde_json::from_slice::<Value>(json).unwrap());
+    black_box(values.iter().flat_map(|it| tree(&it.1)["free_kw"].as_f64()).sum::<f64>());
+    [first, waits[CALLS / 2], waits[CALLS * 99 / 100], start.elapsed().as_secs_f64() * 1e3]
 }
 
 fn main() {
-    println!("  slots groups bytes changed   first  median     p99 (ms)");
+    println!("  slots groups bytes changed   first  median     p99   trees (ms)");
     for (slots, groups, bytes, changed) in
         [(600, 4, 2048, 600), (100_000, 1000, 128, 100_000), (100_000, 1000, 128, 900)]
     {
-        let [first, median, p99] = time(slots, groups, bytes, changed);
-        println!("{slots:7}{groups:7}{bytes:6}{changed:8}{first:8.2}{median:8.2}{p99:8.2}");
+        let [first, median, p99, trees] = time(slots, groups, bytes, changed);
+        println!(
+            "{slots:7}{groups:7}{bytes:6}{changed:8}{first:8.2}{median:8.2}{p99:8.2}{trees:8.2}"
+        );
     }
 }
