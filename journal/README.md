@@ -67,6 +67,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [store](store.md) | How the log reaches the disk | Stands |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits | Stands |
 | [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts | Stands |
+| [totals](totals.md) | Adding up a field exactly, dating values, and labelling light sites | Stands |
 | [mqtt](mqtt.md) | What the MQTT bridge keeps | Stands, but [mqtt-reports](mqtt-reports.md) replaced its ranking |
 | [mqtt-reports](mqtt-reports.md) | The bridge keeps live, retained and earlier messages apart, and never ranks them | Stands |
 | [causes](causes.md) | Telling a slow link from a slow disk or processor | Stands |

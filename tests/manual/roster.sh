@@ -54,6 +54,9 @@ mkdir light-keys
 keygen_at site-39 && on site-39 sudo cat $home/public.key >light-keys/home.key
 keygen_at site-40 && on site-40 sudo cat $home/public.key >control-room.key
 block docs/guests.md 'roster admit'
+printf '%s\n' host,name,feeder 'home,Mill Lane 4,7' >homes.csv
+printf '%s\n' slot,region 37,north >changes.csv
+block docs/roster.md 'roster label'
 start site-39
 give_roster site-40 && on site-40 sudo systemctl start stillframe
 soon at site-40 scan --slot 37 | grep site-39
