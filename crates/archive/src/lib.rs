@@ -29,10 +29,13 @@ use std::time::Duration;
 use anyhow::Result;
 use stillframe_api::service::Routes;
 use stillframe_client::Client;
+use stillframe_core::{Roster, Snapshot};
 
+use crate::cursor::Kept;
 use crate::recorder::Recorder;
 pub use crate::retention::Retention;
 use crate::store::Store;
+use crate::writer::Writer;
 
 /// So many views may wait for the disk. Beyond that, the node skips some.
 const WAITING_MAX: usize = 64;
@@ -57,4 +60,18 @@ pub fn start(
     thread("record").spawn(move || recorder.run(inbox))?;
     thread("scrub").spawn(move || scrub::run(&scrubbed))?;
     Ok(http::routes(store))
+}
+
+/// Makes an archive of views and their times, which are taken on trust. It is for benchmarks.
+#[doc(hidden)]
+pub fn fill(
+    dir: &Path,
+    roster: Arc<Roster>,
+    views: impl Iterator<Item = (u64, Snapshot)>,
+) -> Result<()> {
+    let store = Arc::new(Store::open(dir)?);
+    store.save_roster(roster)?;
+    let mut writer = Writer::open(store, Retention::default())?;
+    let kept = |snapshot| Kept { snapshot: Arc::new(snapshot), evidence: Vec::new() };
+    views.into_iter().try_for_each(|(time, view)| writer.append(time, kept(view), None))
 }

@@ -15,9 +15,13 @@ use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::{Certificate, Equivocation};
 use zstd_safe::{CCtx, DCtx};
 
-/// journal/archive.md has the sizes and times for other choices of these two.
+/// journal/archive.md has the sizes and times for other choices of these.
 const SLOTS_A_PAGE: u32 = 16;
-const ZSTD_LEVEL: i32 = 3;
+/// The thorough level of zstd saves a third on telemetry, and is 25 times slower than the quick one.
+const LEVEL_THOROUGH: i32 = 14;
+const LEVEL_QUICK: i32 = 3;
+/// The thorough one takes about a third of a core for so many bytes a millisecond.
+const THOROUGH_BYTES_A_MS: u64 = 2000;
 
 type Checksum = [u8; 8];
 const FRAME_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
@@ -85,13 +89,16 @@ fn dictionary(numbers: &[u32], before: &Cells) -> Vec<u8> {
 
 /// The record for `cells`, which replace those `before`, and how many bytes they have uncompressed.
 pub fn encode_record(head: &Head, cells: &[Cell], before: &Cells) -> (Vec<u8>, usize) {
+    let bytes: usize = cells.iter().flat_map(|it| &it.body).map(|it| it.len()).sum();
+    let has_time = bytes as u64 / THOROUGH_BYTES_A_MS <= (head.time - head.previous).min(1000);
+    let level = if has_time { LEVEL_THOROUGH } else { LEVEL_QUICK };
     let mut cells = Vec::from_iter(cells);
     cells.sort_by_key(|cell| page_of(cell.slot()));
     let (mut zstd, mut pages, mut stored) = (CCtx::create(), Vec::new(), Vec::new());
     for cells in cells.chunk_by(|a, b| page_of(a.slot()) == page_of(b.slot())) {
         let (numbers, plain) = (Vec::from_iter(cells.iter().map(|it| it.number)), encode(&cells));
         let mut packed = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
-        zstd.compress_using_dict(&mut packed, &plain, &dictionary(&numbers, before), ZSTD_LEVEL)
+        zstd.compress_using_dict(&mut packed, &plain, &dictionary(&numbers, before), level)
             .expect("there is room for any outcome");
         let page = [encode(&numbers), packed].concat();
         pages.push(Page {

@@ -25,6 +25,7 @@ use stillframe_history::{Assumptions, History};
 
 pub use args::{BenchArgs, CheckArgs};
 pub use demo::demo;
+pub use value::telemetry;
 
 use args::ReportArgs;
 use output::Output;

@@ -64,6 +64,12 @@ fn split_text(value: &[u8]) -> Option<(&[u8], u64)> {
     plain.then_some((body, tag))
 }
 
+/// The values of about `size` bytes that the load writes to `slot` as telemetry, in the run with that number.
+pub fn telemetry(run: u64, slot: Node, size: usize) -> impl Iterator<Item = Vec<u8>> + Send {
+    let mut maker = Maker::new(Namer { run }, slot, Values::Telemetry, size);
+    std::iter::repeat_with(move || maker.next().0)
+}
+
 /// Makes one slot's values.
 pub(crate) struct Maker {
     namer: Namer,

@@ -56,6 +56,7 @@ enum Step {
 impl Walk {
     /// Also gives the headings, of which `columns` are those that differ between series.
     fn new(
+        store: &Store,
         query: &SpanQuery,
         cursor: Cursor,
         columns: &[&'static str],
@@ -64,9 +65,10 @@ impl Walk {
         if query.until.is_some_and(|until| until.0 < from) {
             return Err(Failure::bad_request("`until` is before `from`"));
         }
+        let end = Time::now().0.max(store.progress.borrow().known_until);
         let walk = Self {
             from,
-            until: query.until.unwrap_or_else(Time::now).0,
+            until: query.until.map_or(end, |it| it.0),
             step_ms: query.step_ms.max(1),
             cursor,
             last: None,
@@ -135,7 +137,7 @@ pub async fn values(
         Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message)
     })?;
     let columns = ["round", "seq", "value", "encoding", "marks"];
-    let (mut walk, headings) = Walk::new(&query, Cursor::for_slot(slot), &columns)?;
+    let (mut walk, headings) = Walk::new(&app.store, &query, Cursor::for_slot(slot), &columns)?;
     let (mut last, mut unchanged) = (None, 0);
     export(app, query.format, headings, move |store, rows| {
         let (place, Kept { snapshot, evidence }, follows_gap) = match walk.step(store, rows)? {
