@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
@@ -156,6 +157,26 @@ class Cluster(Processes):
             self.start(*self.nodes)
             self.wait_until_ready()
             yield self
+
+
+@contextmanager
+def archive_of(cluster: Cluster, folder: Path, *flags: str) -> Iterator[tuple[str, Processes]]:
+    """The URL of an archive that has begun to record node 0, and its process, which is number 0."""
+    (port,), claim = claim_ports(1)
+    place = [f"--node={cluster.urls[0]}", f"--dir={folder}", f"--listen=127.0.0.1:{port}"]
+    process = Processes(lambda _: subprocess.Popen([cluster.program, "archive", *place, *flags]))
+
+    def is_ready() -> bool:
+        with suppress(OSError), closing(HTTPConnection("127.0.0.1", port)) as connection:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        return False
+
+    with claim:
+        claim.callback(process.kill_all)
+        process.start(0)
+        wait_for("the archive to record", is_ready)
+        yield f"http://127.0.0.1:{port}", process
 
 
 def wait_until_ready(client: stillframe.Client) -> None:

@@ -1,6 +1,7 @@
 """A cluster of real nodes, run by the program that $STILLFRAME names."""
 
 import contextlib
+import shutil
 import subprocess
 import urllib.request
 from collections.abc import Iterator
@@ -8,6 +9,9 @@ from pathlib import Path
 
 import harness
 import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+
+expect.set_options(timeout=30_000)
 
 NODES = 4
 TOKEN = "the-token-of-the-last-node"
@@ -69,3 +73,15 @@ def large(tmp_path: Path) -> Iterator[Cluster]:
         cluster.start(0)
         cluster.wait_for(0, "/healthz")
         yield cluster
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """A page whose browser finds rebound.example on loopback, and no other name."""
+    rules = "MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.*"
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(
+            executable_path=shutil.which("chromium"),
+            args=[f"--host-resolver-rules={rules}"],
+        )
+        yield browser.new_page()

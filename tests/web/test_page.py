@@ -9,15 +9,12 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import harness
 import pytest
 from conftest import Cluster
-from playwright.sync_api import Page, ViewportSize, expect, sync_playwright
-
-expect.set_options(timeout=30_000)
+from playwright.sync_api import Page, ViewportSize, expect
 
 PHONE: ViewportSize = {"width": 360, "height": 640}
 WRITE = """([url, options]) =>
@@ -27,18 +24,6 @@ HIDE = """hidden => {
     Object.defineProperty(document, "hidden", {value: hidden, configurable: true});
     document.dispatchEvent(new Event("visibilitychange"));
 }"""
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    """A page whose browser finds rebound.example on loopback, and no other name."""
-    rules = "MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.*"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=shutil.which("chromium"),
-            args=[f"--host-resolver-rules={rules}"],
-        )
-        yield browser.new_page()
 
 
 def test_it_shows_values_as_text_and_loads_nothing_else(

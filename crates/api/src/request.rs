@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
@@ -32,7 +32,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
-        let query = Query::try_from_uri(&parts.uri).map_err(|fault| {
+        Self::of(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Params<T> {
+    pub fn of(uri: &Uri) -> Result<Self, Failure> {
+        let query = Query::try_from_uri(uri).map_err(|fault| {
             let cause = std::error::Error::source(&fault).unwrap_or(&fault);
             Failure::bad_request(format!("the query string is wrong: {cause}"))
         });

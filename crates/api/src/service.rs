@@ -21,6 +21,7 @@ pub use crate::page::router_of as page_router;
 use crate::prepared::Prepared;
 pub use crate::request::{Millis, Params};
 use crate::stream::Reader;
+pub use crate::totals::PastTotals;
 
 pub struct Routes {
     pub usual: Router,

@@ -3,6 +3,7 @@
 mod adder;
 mod dates;
 mod exports;
+mod past;
 mod question;
 mod upkeep;
 
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::adder::{Adder, Scan};
 pub(crate) use self::exports::Exports;
+pub use self::past::PastTotals;
 use self::question::{Question, TotalQuery};
 use self::upkeep::Upkeep;
 use crate::account::{Account, Charge};

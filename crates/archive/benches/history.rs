@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use stillframe_api::{Capacity, Server, Settings};
 use stillframe_client::history::{Moment, RowFormat, Span, Time};
-use stillframe_client::{Archive, Client, Download, Format};
+use stillframe_client::{Archive, Client, Download, Format, TotalQuery};
 use stillframe_core::crypto::{Digest, SecretKeys, Statement};
 use stillframe_core::lattice::{Ballot, Certificate, Version, View, seq_of};
 use stillframe_core::roster::{GuestEdit, Limits, Listing, Member};
@@ -125,7 +125,14 @@ async fn ask(dir: &Path, roster: &Roster, client: Client) -> Result<()> {
     }
     let hour = Span { until: Some(Time(FIRST_TIME + 3_599_999)), ..Span::default() };
     let values = async { Ok(archive.values(17, hour, RowFormat::Csv).await?) };
-    time_export("an hour of one slot", dir, values).await
+    time_export("an hour of one slot", dir, values).await?;
+    let (field, sparse) =
+        (TotalQuery::new("/cell_012_mv"), Span { step_ms: status.views * 5, ..Span::default() });
+    for (what, span) in [("an hour of totals", hour), ("totals across it all", sparse)] {
+        time_export(what, dir, async { Ok(archive.totals(&field, span, RowFormat::Csv).await?) })
+            .await?;
+    }
+    Ok(())
 }
 
 fn main() -> Result<()> {

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use stillframe_client::history::{
@@ -15,10 +15,13 @@ use stillframe_client::wire::{Answer, TIMEOUT_MS_MAX};
 use stillframe_client::{Archive, Choice, Client, Download, Error, View};
 
 use crate::display::escape;
+use crate::total::Formula;
 use crate::{connect, json, note, output, print, print_json, print_table, receipt};
 
 /// So many proofs are fetched at once.
 const FETCHES_MAX: usize = 4;
+/// How often a ledger that keeps changing is read.
+const TRIES_MAX: usize = 5;
 
 #[derive(Debug, clap::Args)]
 pub struct History {
@@ -72,6 +75,13 @@ enum Command {
     /// Export one slot's values, as CSV unless --json is given
     Values {
         slot: u16,
+        #[command(flatten)]
+        span: SpanArgs,
+    },
+    /// Export the totals of a field of the slots' JSON values, as CSV unless --json is given
+    Totals {
+        #[command(flatten)]
+        formula: Formula,
         #[command(flatten)]
         span: SpanArgs,
     },
@@ -143,15 +153,21 @@ impl History {
                 let rows = archive.values(slot, span.span(), format).await?;
                 relay(rows, span_bar(&archive, span.span()).await?).await
             }
+            Command::Totals { formula, span } => {
+                let chosen = formula.slots.clone().into_iter().fold(client, Client::with_slots);
+                let rows =
+                    Archive::new(chosen).totals(&formula.query(), span.span(), format).await?;
+                relay(rows, span_bar(&archive, span.span()).await?).await
+            }
             Command::Ledger { periods: Periods { pool, from, count }, rows: true, .. } => {
                 let rows = archive.ledger_rows(&pool, from, count, format).await?;
                 relay(rows, (bar(0, "{spinner} {msg}"), None)).await
             }
             Command::Ledger { periods, proofs, .. } => {
-                let ledger = archive.ledger(&periods.pool, periods.from, periods.count).await?;
-                if let Some(folder) = proofs {
-                    save_ledger(client, &ledger, &folder).await?;
-                }
+                let ledger = match proofs {
+                    Some(folder) => save_ledger(client, &periods, &folder).await?,
+                    None => archive.ledger(&periods.pool, periods.from, periods.count).await?,
+                };
                 if json { print_json(&ledger) } else { print(describe_ledger(&ledger)) }
             }
             Command::Status => status(&archive, json).await,
@@ -238,20 +254,29 @@ fn last_time_in(part: &[u8]) -> Option<Time> {
     time.split([',', '"']).next()?.parse().ok()
 }
 
-async fn save_ledger(client: Client, ledger: &Ledger, folder: &Path) -> Result<()> {
-    let Ledger { pool, from, count, .. } = ledger;
-    let archive = Archive::new(client.clone());
-    let mut rows = archive.ledger_rows(pool, *from, *count, RowFormat::Jsonl).await?;
-    let (mut text, mut views) = (Vec::new(), BTreeMap::<Time, BTreeSet<u16>>::new());
-    while let Some(part) = rows.next().await? {
-        text.extend(part);
+/// The ledger, and its rows as JSON Lines, from a time in which it did not change.
+async fn steady_ledger(archive: &Archive, periods: &Periods) -> Result<(Ledger, Vec<u8>)> {
+    let Periods { pool, from, count } = periods;
+    for _ in 0..TRIES_MAX {
+        let (ledger, mut text) = (archive.ledger(pool, *from, *count).await?, Vec::new());
+        let mut rows = archive.ledger_rows(pool, *from, *count, RowFormat::Jsonl).await?;
+        while let Some(part) = rows.next().await? {
+            text.extend(part);
+        }
+        if archive.ledger(pool, *from, *count).await?.sites == ledger.sites {
+            return Ok((ledger, text));
+        }
     }
+    bail!("those periods are still being traded: ask for their proofs once they are over")
+}
+
+async fn save_ledger(client: Client, periods: &Periods, folder: &Path) -> Result<Ledger> {
+    let (ledger, text) = steady_ledger(&Archive::new(client.clone()), periods).await?;
+    let mut views = BTreeMap::<Time, BTreeSet<u16>>::new();
     for row in serde_json::Deserializer::from_slice(&text).into_iter() {
         let LedgerRow { site, proofs, .. } = row?;
         proofs.into_iter().for_each(|time| _ = views.entry(time).or_default().insert(site.slot));
     }
-    let now = archive.ledger(pool, *from, *count).await?;
-    ensure!(now.sites == ledger.sites, "those periods are still being traded: try again");
     let bar = &bar(views.len() as u64, "{bar:30} {pos}/{len} proofs  {eta} left");
     let fetch = async |(time, slots): (Time, BTreeSet<u16>)| {
         let saved = save_view(client.clone().with_slots(slots.into_iter().collect()), time, folder);
@@ -261,7 +286,7 @@ async fn save_ledger(client: Client, ledger: &Ledger, folder: &Path) -> Result<(
         })
     };
     stream::iter(views).map(fetch).buffer_unordered(FETCHES_MAX).try_collect::<()>().await?;
-    save(&folder.join("ledger.json"), &serde_json::to_vec(ledger)?)
+    save(&folder.join("ledger.json"), &serde_json::to_vec(&ledger)?).map(|()| ledger)
 }
 
 fn describe_ledger(ledger: &Ledger) -> String {

@@ -11,8 +11,9 @@ use crate::connection::Connection;
 use crate::read::CLEAR;
 use crate::{display, note, print, print_json};
 
+// What to add up. Clap would show a doc comment as the help of each command that has this.
 #[derive(Debug, clap::Args)]
-pub struct Total {
+pub struct Formula {
     /// A JSON pointer to the number in each value, such as /free_kw
     field: String,
     /// Also give a total for each value of this label of the roster, such as region
@@ -20,7 +21,7 @@ pub struct Total {
     by: Option<String>,
     /// Only these slots, such as 0-19,40
     #[arg(long, value_name = "LIST")]
-    slots: Option<Choice>,
+    pub slots: Option<Choice>,
     /// Leave out a lower number
     #[arg(long, value_name = "NUMBER", allow_negative_numbers = true)]
     min: Option<Decimal>,
@@ -30,6 +31,22 @@ pub struct Total {
     /// Leave out a number that is farther from zero than its site's label says
     #[arg(long, value_name = "LABEL")]
     bound_by: Option<String>,
+}
+
+impl Formula {
+    pub fn query(&self) -> TotalQuery {
+        let mut query = TotalQuery::new(&self.field);
+        query = self.by.as_deref().into_iter().fold(query, TotalQuery::by);
+        query = self.min.into_iter().fold(query, TotalQuery::min);
+        query = self.max.into_iter().fold(query, TotalQuery::max);
+        self.bound_by.as_deref().into_iter().fold(query, TotalQuery::bound_by)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Total {
+    #[command(flatten)]
+    formula: Formula,
     /// Leave out a value unless the node knows that it is no older than this
     #[arg(long, value_name = "MS")]
     max_age_ms: Option<u64>,
@@ -49,14 +66,10 @@ pub struct Total {
 
 impl Total {
     pub async fn run(self) -> Result<()> {
-        let mut query = TotalQuery::new(&self.field);
-        query = self.by.as_deref().into_iter().fold(query, TotalQuery::by);
-        query = self.min.into_iter().fold(query, TotalQuery::min);
-        query = self.max.into_iter().fold(query, TotalQuery::max);
-        query = self.bound_by.as_deref().into_iter().fold(query, TotalQuery::bound_by);
-        query =
+        let query = self.formula.query();
+        let query =
             self.max_age_ms.map(Duration::from_millis).into_iter().fold(query, TotalQuery::max_age);
-        let client = self.connection.reader(self.slots.clone())?;
+        let client = self.connection.reader(self.formula.slots.clone())?;
         if !self.watch {
             return self.show(&client.total(&query).await?, "", "");
         }

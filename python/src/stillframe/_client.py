@@ -7,7 +7,7 @@ import asyncio
 import os
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from functools import partial
 from typing import Self, TypeVar
 
@@ -20,6 +20,7 @@ from ._types import Ack, Status, View
 from ._watch import AsyncWatch, Watch
 
 T = TypeVar("T")
+Close = Callable[[], Coroutine[None, None, None]]
 
 
 class Client:
@@ -45,7 +46,7 @@ class Client:
             save_floors=save_floors,
             values_ahead=values_ahead,
         )
-        self._worker = _Worker(self._client)
+        self._worker = Worker(self._client.close)
         weakref.finalize(self, self._worker.stop)
 
     def __enter__(self) -> Self:
@@ -190,24 +191,24 @@ class Client:
         return self._worker.run(lambda: self._client.status(timeout=timeout))
 
 
-class _Worker:
-    """A thread that runs an event loop, and closes `client` when it stops."""
+class Worker:
+    """A thread that runs an event loop, and calls `close` when it stops."""
 
-    def __init__(self, client: AsyncClient) -> None:
+    def __init__(self, close: Close) -> None:
         self._pid = os.getpid()
         self._loop = asyncio.new_event_loop()
         self._stopped = False
         # Keeps a call from being handed to a loop that will never run it.
         self._lock = threading.RLock()
-        self._thread = threading.Thread(target=self._serve, args=[client], daemon=True)
+        self._thread = threading.Thread(target=self._serve, args=[close], daemon=True)
         self._thread.start()
 
-    def _serve(self, client: AsyncClient) -> None:
+    def _serve(self, close: Close) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.get_loop().run_forever()
             for call in asyncio.all_tasks(self._loop):
                 call.cancel()
-            runner.run(client.close())
+            runner.run(close())
 
     def run(self, start: Callable[[], Awaitable[T]]) -> T:
         async def call() -> T:

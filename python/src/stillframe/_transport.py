@@ -106,7 +106,7 @@ class Transport:
         floors = self.floors.known
         response = await self._session.request(
             method,
-            self._url / path,
+            self._url.joinpath(path, encoded=True),
             params=query,
             headers={**self.floors.headers(), **headers},
             data=value,

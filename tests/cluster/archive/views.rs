@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use stillframe_client::history::{Moment, Time};
-use stillframe_client::{Archive, Format};
+use stillframe_client::{Archive, Format, TotalQuery};
 
 use super::{Fleet, OBSERVER, refusal};
 use crate::rosters::assert_says;
@@ -52,6 +52,40 @@ async fn a_view_is_found_by_its_round_or_time_with_a_proof_also_after_a_kill() {
     assert_eq!(refusal(stray.scan(Moment::Round(0)).await), (422, "no_such_slot".into()));
     // A program that is pointed at the archive by mistake must not sell on an old view.
     assert_eq!(refusal(fleet.client().scan().await), (400, "bad_request".into()));
+}
+
+#[tokio::test]
+async fn totals_over_a_span_are_those_that_a_node_gave() {
+    let fleet = Fleet::recording().await;
+    let (node, mut given) = (fleet.cluster.client(1), Vec::new());
+    fleet.cluster.update(2, r#"{"kw": 0.2}"#).await;
+    fleet.cluster.update(3, r#"{"kw": 9000}"#).await;
+    let query = TotalQuery::new("/kw").by("region").max(100);
+    for value in [r#"{"kw": 0.1}"#, "garbled", r#"{"kw": -7}"#] {
+        let seen_at = fleet.keep(value).await.seen_at;
+        given.push((seen_at, serde_json::to_value(node.total(&query).await.unwrap()).unwrap()));
+    }
+    let rows = fleet.rows(&format!("totals /kw --by=region --max=100 --from={}", given[0].0));
+    for (seen_at, mut totals) in given.clone() {
+        let row = rows.iter().find(|row| row["seen_at"] == seen_at.to_string()).unwrap();
+        (totals["seen_at"], totals["round"]) = (row["seen_at"].clone(), row["round"].clone());
+        assert_eq!(row, &totals);
+    }
+    let at = given[0].0;
+    let csv = fleet.history(&format!("totals /kw --slots=0-2 --from={at} --until={at}")).unwrap();
+    let round = &rows[0]["round"];
+    let headings = "seen_at,round,group,total,counted,left_out,least,greatest,gap_until,gap_cause";
+    assert_eq!(csv, format!("{headings}\n{at},{round},,0.3,2,1,0.1,0.2,,\n"));
+    assert_says(fleet.history("totals /kw --by=feeder").unwrap_err(), "no site has the label");
+    assert_says(fleet.history("totals /kw --slots=4").unwrap_err(), "there is no slot 4");
+
+    // Views from before a label was given cannot be grouped by it.
+    fleet.cluster.operate("roster label 0 feeder==A1").unwrap();
+    fleet.cluster.submit_once_all_are_heard(0).await;
+    fleet.keep(r#"{"kw": 5}"#).await;
+    let csv = fleet.history("totals /kw --by=feeder").unwrap();
+    assert_says(csv.clone(), ",no_such_label\n");
+    assert_says(csv, ",'=A1,5,1,0,5,5,,\n");
 }
 
 #[tokio::test]

@@ -63,7 +63,7 @@ impl Exports {
     }
 }
 
-fn question_in(query: &str) -> Result<Question, String> {
+pub(super) fn question_in(query: &str) -> Result<Question, String> {
     let query = query.trim().trim_start_matches("/v1/total").trim_start_matches('?');
     let uri = format!("/?{}", query.replace(' ', "%20")).parse().map_err(|why| format!("{why}"))?;
     let Query(query) = Query::<TotalQuery>::try_from_uri(&uri)

@@ -3,15 +3,17 @@
 mod export;
 mod ledger;
 mod monitor;
-mod spans;
+mod totals;
+mod values;
 mod views;
+mod walk;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
-use stillframe_api::service::{Failure, Routes, wrong_method};
+use stillframe_api::service::{Failure, Routes, page_router, wrong_method};
 use tokio::sync::Semaphore;
 
 use crate::store::{Damage, Store};
@@ -19,6 +21,17 @@ use crate::store::{Damage, Store};
 /// So many threads read the disk for clients, and so many exports may be under way.
 const READERS_MAX: usize = 8;
 const EXPORTS_MAX: usize = 32;
+
+/// Each file's path, type and text. The style builds on that of a node's page.
+const PAGE: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../page/index.html")),
+    (
+        "/page.css",
+        "text/css; charset=utf-8",
+        concat!(include_str!("../../../api/page/page.css"), include_str!("../../page/page.css")),
+    ),
+    ("/page.js", "text/javascript; charset=utf-8", include_str!("../../page/page.js")),
+];
 
 #[derive(Clone)]
 struct App {
@@ -57,12 +70,14 @@ pub fn routes(store: Arc<Store>) -> Routes {
     let usual = Router::new()
         .route("/v1/scan", get(views::scan))
         .route("/v1/sale", get(views::sale))
-        .route("/v1/slots/{slot}/values", get(spans::values))
+        .route("/v1/slots/{slot}/values", get(values::values))
+        .route("/v1/totals", get(totals::totals))
         .route("/v1/pools/{pool}/ledger", get(ledger::ledger))
         .route("/v1/status", get(monitor::status))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(monitor::readyz))
         .route("/metrics", get(monitor::metrics))
+        .merge(page_router(PAGE))
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)
         .with_state(app.clone());

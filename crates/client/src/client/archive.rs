@@ -12,7 +12,7 @@ use crate::history::{
 };
 use crate::transport::Payload;
 use crate::wire::Answer;
-use crate::{Client, Error, FloorKeeping};
+use crate::{Client, Error, FloorKeeping, TotalQuery};
 
 /// A connection to an archive.
 ///
@@ -108,6 +108,17 @@ impl Archive {
         format: RowFormat,
     ) -> Result<Download, Error> {
         self.export(format!("/v1/slots/{slot}/values?{}", span_query(span)), format).await
+    }
+
+    /// A row with the totals of each kept view, and one for each gap.
+    pub async fn totals(
+        &self,
+        query: &TotalQuery,
+        span: Span,
+        format: RowFormat,
+    ) -> Result<Download, Error> {
+        let (query, span) = (query.encode(), span_query(span));
+        self.export(format!("/v1/totals?{query}&{span}{}", self.0.slots), format).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

@@ -1,0 +1,130 @@
+//! Goes through the kept views of a span for a series, and adds a row for each gap.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::json;
+use stillframe_api::service::Failure;
+use stillframe_client::history::{Gap, RowFormat, Time};
+
+use super::export::Rows;
+use crate::cursor::{Cursor, Kept};
+use crate::segment::Cause;
+use crate::store::{Damage, Store};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SpanQuery {
+    from: Option<Time>,
+    until: Option<Time>,
+    #[serde(default)]
+    step_ms: u64,
+    #[serde(default)]
+    pub format: RowFormat,
+}
+
+impl SpanQuery {
+    pub const KEYS: [&str; 4] = ["from", "until", "step_ms", "format"];
+}
+
+pub struct Walk {
+    from: u64,
+    until: u64,
+    step_ms: u64,
+    cursor: Cursor,
+    /// The time of the last view that it came to.
+    last: Option<u64>,
+    /// A gap that is open, because the last views were of no use.
+    unusable: Option<Gap>,
+    /// How many columns a row has between `seen_at` and those for gaps.
+    columns: usize,
+}
+
+pub enum Step<T> {
+    View { seen_at: Time, made: T, follows_gap: bool },
+    Unusable,
+    End,
+}
+
+impl Walk {
+    /// Also gives the headings, of which `columns` are those that differ between series.
+    pub fn new(
+        store: &Store,
+        query: &SpanQuery,
+        cursor: Cursor,
+        columns: &[&'static str],
+    ) -> Result<(Self, Vec<&'static str>), Failure> {
+        let from = query.from.map_or(0, |it| it.0);
+        if query.until.is_some_and(|until| until.0 < from) {
+            return Err(Failure::bad_request("`until` is before `from`"));
+        }
+        let end = Time::now().0.max(store.progress.borrow().known_until);
+        let walk = Self {
+            from,
+            until: query.until.map_or(end, |it| it.0.min(end)),
+            step_ms: query.step_ms.max(1),
+            cursor,
+            last: None,
+            unusable: None,
+            columns: columns.len(),
+        };
+        Ok((walk, [&["seen_at"], columns, &["gap_until", "gap_cause"]].concat()))
+    }
+
+    /// Gives the next view to `make`. If that has no use for it, its inner error is the cause of a gap.
+    pub fn step<T>(
+        &mut self,
+        store: &Store,
+        rows: &mut Rows,
+        make: impl FnOnce(Kept) -> Result<Result<T, String>>,
+    ) -> Result<Step<T>> {
+        let open_gap = store.progress.borrow().open_gap();
+        let (place, mut gaps) = store.index.read(|index| {
+            let place = match self.last {
+                Some(last) => index.first_in(last.saturating_add(self.step_ms)..)?,
+                None => index.last_in(..=self.from)?.or(index.first_in(..)?),
+            };
+            let place = place.filter(|it| it.time <= self.until);
+            let end = Time(place.map_or(self.until, |it| it.time));
+            let later = index.gaps_after(self.last.unwrap_or(0).max(self.from))?;
+            let gaps = later.take_while(|it| !it.as_ref().is_ok_and(|it| it.from >= end));
+            let mut gaps = gaps.collect::<Result<Vec<_>>>()?;
+            // It may have ended since it was read.
+            let is_new = |open: &Gap| open.from < end && gaps.iter().all(|it| it.from < open.from);
+            gaps.extend(open_gap.filter(|open| place.is_none() && is_new(open)));
+            Ok((place, gaps))
+        })?;
+        self.last = place.map(|it| it.time);
+        let seen_at = Time(self.last.unwrap_or(self.until));
+        let made = place.map(|place| match self.cursor.read(store, place) {
+            Err(error) if error.is::<Damage>() => Ok(Err(Cause::Damaged.code().into())),
+            kept => make(kept?),
+        });
+        let made = made.transpose()?;
+        let has_ended = |_: &mut Gap| !gaps.is_empty() || !matches!(made, Some(Err(_)));
+        if let Some(gap) = self.unusable.take_if(has_ended) {
+            gaps.insert(0, Gap { until: Some(gaps.first().map_or(seen_at, |it| it.from)), ..gap });
+        }
+        gaps.iter().try_for_each(|gap| self.add_gap(gap, rows))?;
+        Ok(match made {
+            Some(Ok(made)) => Step::View { seen_at, made, follows_gap: !gaps.is_empty() },
+            Some(Err(cause)) => {
+                self.unusable.get_or_insert(Gap { from: seen_at, until: None, cause });
+                Step::Unusable
+            }
+            None => Step::End,
+        })
+    }
+
+    fn add_gap(&self, gap: &Gap, rows: &mut Rows) -> Result<()> {
+        if rows.format == RowFormat::Jsonl {
+            return rows.json(&json!({"gap": gap}));
+        }
+        let end = [gap.until.map(String::from).unwrap_or_default(), gap.cause.clone()];
+        rows.csv([gap.from.into()].into_iter().chain(vec![String::new(); self.columns]).chain(end))
+    }
+}
+
+/// Adds a row that is no gap.
+pub fn add_csv(rows: &mut Rows, time: Time, cells: impl IntoIterator<Item = String>) -> Result<()> {
+    rows.csv([time.into()].into_iter().chain(cells).chain([String::new(), String::new()]))
+}
