@@ -44,12 +44,17 @@ def test_it_reads_views_series_and_the_ledger(
             unseen = datetime.now(UTC)
         wait_for("the archive", lambda: is_recording(archive))
         gap = archive.scan(at=unseen).gap
-        assert gap and gap.until and gap.start < unseen < gap.until and gap in archive.status().gaps
+        assert gap
+        assert gap.until
+        assert gap.start < unseen < gap.until
+        assert gap in archive.status().gaps
 
         values = list(archive.values(0, start=past.seen_at))
-        assert isinstance(values[0], stillframe.PastValue) and values[0].value == b'{"kw": 1.5}'
+        assert isinstance(values[0], stillframe.PastValue)
+        assert values[0].value == b'{"kw": 1.5}'
         after = values[values.index(gap) + 1]
-        assert isinstance(after, stillframe.PastValue) and after.value == b'{"kw": 4}'
+        assert isinstance(after, stillframe.PastValue)
+        assert after.value == b'{"kw": 4}'
         totals = archive.totals("/kw", start=past.seen_at, by="region")
         assert {it.total for it in totals if not isinstance(it, stillframe.Gap)} == {1.5, 4}
         [row] = archive.ledger_rows("line", 2**60 - 1, 3)
