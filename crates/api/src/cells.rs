@@ -19,6 +19,7 @@ use stillframe_core::{NodeId, Roster, Snapshot};
 use crate::Handle;
 use crate::account::Account;
 use crate::body::endless;
+use crate::clock::since_boot;
 use crate::follower::{Follower, Item};
 
 /// Archives store this encoding.
@@ -131,6 +132,8 @@ pub enum Piece {
         certificate: Certificate,
         slots: u32,
         evidence: Vec<Equivocation>,
+        /// By a clock of the node's that begins anywhere. It shows how long the view was under way.
+        sent_ms: u64,
     },
 }
 
@@ -155,6 +158,7 @@ pub(crate) fn stream(follower: Follower, handle: Handle, account: Account) -> Re
                     certificate: snapshot.certificate.clone(),
                     slots: snapshot.view.slots() as u32,
                     evidence: handle.evidence_for(snapshot),
+                    sent_ms: since_boot().as_millis() as u64,
                 });
                 charge = Some(account.charge_view(snapshot));
             }

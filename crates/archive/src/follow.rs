@@ -17,6 +17,8 @@ use stillframe_core::roster::number_at;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cursor::Kept;
+use crate::dater::{Dater, Lag};
+use crate::segment::Cause;
 
 /// Three of the node's heartbeats.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -37,7 +39,7 @@ pub enum Event {
     /// A scan that began at that time has returned the last view.
     Unchanged(u64),
     /// The connection has ended, for this reason.
-    Lost(String),
+    Lost(Cause, String),
 }
 
 /// The last view's hash, and when it came or was confirmed.
@@ -46,7 +48,8 @@ type Last = RefCell<Option<(Digest, Instant)>>;
 pub async fn run(connect: impl Fn() -> Result<Client>, events: SyncSender<Event>) {
     loop {
         let Err(error) = converse(&connect, &events).await;
-        if events.send(Event::Lost(format!("{error:#}"))).is_err() {
+        let cause = if error.is::<Lag>() { Cause::Slow } else { Cause::Node };
+        if events.send(Event::Lost(cause, format!("{error:#}"))).is_err() {
             return;
         }
         sleep(RETRY_GAP).await;
@@ -72,14 +75,16 @@ async fn read_views(
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let mut stream = client.watch_cells().await?;
-    let (mut unread, mut cells) = (BytesMut::new(), Cells::default());
+    let (mut unread, mut cells, mut dater) = (BytesMut::new(), Cells::default(), Dater::default());
     // The node's newest roster, and that of its last view.
     let (mut newest, mut current) = (None, None::<Arc<Roster>>);
     while let Some(bytes) = stream.next().await? {
         unread.extend_from_slice(&bytes);
         while let Some(piece) = take_piece(&mut unread)? {
-            let (certificate, slots, evidence) = match piece {
-                Piece::View { certificate, slots, evidence } => (certificate, slots, evidence),
+            let (certificate, slots, evidence, sent_ms) = match piece {
+                Piece::View { certificate, slots, evidence, sent_ms } => {
+                    (certificate, slots, evidence, sent_ms)
+                }
                 Piece::Heartbeat => continue,
                 Piece::Cell(cell) => {
                     cells.set(cell);
@@ -90,7 +95,8 @@ async fn read_views(
                     continue;
                 }
             };
-            let (time, number) = (Time::now().0, number_at(certificate.ballot.round));
+            let time = dater.date(sent_ms, Time::now().0)?;
+            let number = number_at(certificate.ballot.round);
             let roster = current.take().filter(|it| it.number() == number);
             let roster = roster.or_else(|| newest.as_ref()?.earlier(number).map(Arc::new));
             let roster = current.insert(roster.context("the node sent a view with no roster")?);

@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `follow` | Reads views from the node |
+//! | `follow`, `dater` | Reads views from the node, and gives them their times |
 //! | `recorder` | Chooses which to keep, and notices gaps |
 //! | `writer`, `retention` | Appends them to segments, indexes them, and deletes old segments |
 //! | `segment`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
@@ -10,6 +10,7 @@
 //! | `http` | The routes and the page |
 
 mod cursor;
+mod dater;
 mod follow;
 mod http;
 mod index;

@@ -70,7 +70,9 @@ impl Recorder {
         let handled = match event {
             Some(Event::View(sighting)) => self.handle_view(sighting),
             Some(Event::Unchanged(time)) => self.handle_unchanged(time),
-            Some(Event::Lost(why)) => self.interrupt(Cause::Node, why).map(|()| self.newest = None),
+            Some(Event::Lost(cause, why)) => {
+                self.interrupt(cause, why).map(|()| self.newest = None)
+            }
             None => self.pass_time(now),
         };
         let expired = self.writer.as_mut().map_or(Ok(()), Writer::expire);
@@ -115,7 +117,10 @@ impl Recorder {
 
     fn pass_time(&mut self, now: u64) -> Result<()> {
         if self.outage.is_none() && now > self.heard + SILENCE_MS_MAX {
-            return self.interrupt(Cause::Node, "the node has no quorum, or is too slow".into());
+            return self.interrupt(
+                Cause::Node,
+                "the node has no quorum, or it or the archive is too slow".into(),
+            );
         }
         let is_over = |it: &Sighting| it.time / self.interval_ms != now / self.interval_ms;
         if self.newest.as_ref().is_some_and(is_over) { self.keep_waiting() } else { Ok(()) }
@@ -202,3 +207,6 @@ impl Recorder {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;

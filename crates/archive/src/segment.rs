@@ -43,6 +43,7 @@ pub enum Cause {
     Damaged,
     Disaster,
     SetBack,
+    Slow,
 }
 
 impl Cause {
@@ -54,6 +55,7 @@ impl Cause {
             Self::Damaged => "damaged",
             Self::Disaster => "disaster",
             Self::SetBack => "set_back",
+            Self::Slow => "slow",
         }
     }
 }

@@ -203,3 +203,6 @@ impl Account {
         lines.chain(self.merged).map(|(_, view)| view).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

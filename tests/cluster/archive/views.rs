@@ -102,6 +102,26 @@ async fn a_round_that_is_not_on_disk_yet_is_waited_for() {
 }
 
 #[tokio::test]
+async fn views_that_waited_for_a_paused_archive_do_not_pass_for_later_ones() {
+    let fleet = Fleet::recording().await;
+    fleet.keep("before").await;
+    fleet.process.as_ref().unwrap().signal(Signal::STOP);
+    for _ in 0..20 {
+        fleet.cluster.update(0, "stale").await;
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let paused = Time::now();
+    fleet.cluster.update(0, "fresh").await;
+    // The observer has it by now.
+    fleet.cluster.scan(OBSERVER).await;
+    fleet.process.as_ref().unwrap().signal(Signal::CONT);
+    fleet.catch_up().await;
+    let until = fleet.archive().scan(Moment::At(paused)).await.unwrap().gap.unwrap().until.unwrap();
+    let first = fleet.archive().scan(Moment::At(until)).await.unwrap();
+    assert_eq!(first.view.slots[0].value.as_deref(), Some(&b"fresh"[..]));
+}
+
+#[tokio::test]
 async fn a_paused_node_and_a_fleet_with_no_quorum_leave_gaps_that_series_show() {
     let mut fleet = Fleet::recording().await;
     let first = fleet.keep("=1+1").await;

@@ -1,0 +1,133 @@
+use std::sync::Arc;
+
+use stillframe_kernel::Roster;
+use stillframe_kernel::crypto::SecretKeys;
+use stillframe_kernel::lattice::Body;
+use stillframe_kernel::roster::Edit;
+use stillframe_kernel::roster::pools::{PoolEdit, Terms};
+
+use super::*;
+use crate::claims::Stage::{Asked, GivenBack, Granted, Unsure, Waiting};
+use crate::claims::{Book, Claims, Page};
+
+const KEY: Key = Key { pool: 0, period: 7, slot: 1 };
+const RATING: Amount = 1_000_000;
+
+/// The account of [`KEY`], which is shown one view after another, as an archive would.
+struct Books {
+    roster: Arc<Roster>,
+    last: Option<Seen>,
+    account: Account,
+    follows: bool,
+}
+
+impl Books {
+    fn new() -> Self {
+        let pool = Edit::Pool(PoolEdit::Set(Terms::new("line", RATING, RATING)));
+        let operator = SecretKeys::from_seed(&[0; 32]);
+        let roster = Roster::stand_in(4, 1).0.founded(vec![pool], &operator).unwrap().into();
+        Self { roster, last: None, account: Account::default(), follows: true }
+    }
+
+    /// Returns what was given back, is kept and is undecided.
+    fn show_book(&mut self, book: Book) -> [Amount; 3] {
+        let mut seen = Seen::new(self.roster.clone(), 1).unwrap();
+        let claims = &Claims([(KEY.pool, book)].into()).encode();
+        seen.read(KEY.slot, 4, Some(Body { claims, ..Body::default() }), self.last.as_ref());
+        if changed(self.last.as_ref(), &seen).contains(&KEY) {
+            self.account.observe(KEY, &seen, 0, std::mem::replace(&mut self.follows, true));
+        }
+        self.last = Some(seen);
+        let Balance { given_back, kept, undecided, .. } = self.account.balance();
+        [given_back, kept, undecided]
+    }
+
+    fn show(&mut self, summed: Amount, claims: &[(u64, Amount, Stage)]) -> [Amount; 3] {
+        let claim = |&(id, amount, stage): &(u64, _, _)| Claim {
+            tag: id.to_le_bytes(),
+            amount,
+            stage,
+            is_repeatable: false,
+        };
+        let page = Page { period: KEY.period, summed, claims: claims.iter().map(claim).collect() };
+        self.show_book(Book { pages: vec![page], ..Book::default() })
+    }
+
+    fn drop_period(&mut self) -> [Amount; 3] {
+        let mut book = Book::default();
+        book.drop_period(KEY.period);
+        self.show_book(book)
+    }
+}
+
+#[test]
+fn a_refused_claim_leaves_nothing_and_may_be_tried_with_another_amount() {
+    let mut books = Books::new();
+    assert_eq!(books.show(0, &[(1, 400, Waiting(1))]), [0, 0, 400]);
+    assert_eq!(books.show_book(Book::default()), [0, 0, 0]);
+    assert!(books.account.is_empty());
+    books.show(0, &[(1, 400, Asked(1))]);
+    assert_eq!(books.show(0, &[(1, 300, Granted)]), [0, 300, 0]);
+}
+
+#[test]
+fn a_grant_stays_one_when_its_node_restarts_but_an_unmarked_claim_stays_undecided() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 400, Granted), (2, 30, Asked(1))]);
+    assert_eq!(books.show(0, &[(1, 400, Unsure), (2, 30, Unsure)]), [0, 400, 30]);
+    assert_eq!(books.drop_period(), [0, 400, 30]);
+    // The period had only been set aside.
+    assert_eq!(books.show(0, &[(1, 100, GivenBack), (2, 30, Granted)]), [300, 130, 0]);
+    assert!(!books.account.balance().is_partial);
+}
+
+#[test]
+fn merged_claims_count_once_whether_or_not_their_marks_were_seen() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 400, Granted), (2, 30, Unsure), (3, 5, Asked(1))]);
+    assert_eq!(books.show(430, &[(3, 5, Asked(1))]), [0, 400, 35]);
+    assert!(!books.account.balance().is_partial);
+    assert_eq!(books.show(435, &[]), [0, 405, 30]);
+    assert!(books.account.balance().is_partial);
+}
+
+#[test]
+fn endless_claims_keep_their_totals_in_a_bounded_account() {
+    let mut books = Books::new();
+    for id in 0..3 * LINES_MAX as u64 {
+        books.show(2 * id, &[(id, 3, Granted)]);
+        assert_eq!(books.show(2 * id, &[(id, 2, GivenBack)]), [id + 1, 2 * id + 2, 0]);
+        assert!(books.account.lines.len() <= LINES_MAX);
+    }
+}
+
+#[test]
+fn a_disaster_undoes_no_grant_or_give_back_and_refuses_nothing() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 400, Granted)]);
+    books.show(0, &[(1, 0, GivenBack), (2, 30, Granted), (3, 5, Asked(1))]);
+    books.follows = false;
+    assert_eq!(books.show(0, &[(1, 400, Granted)]), [400, 30, 5]);
+    assert_eq!(books.show(0, &[(1, 400, Unsure), (2, 30, Granted)]), [400, 30, 5]);
+}
+
+#[test]
+fn an_id_that_its_site_has_forgotten_makes_a_new_claim() {
+    for sees_it_go in [true, false] {
+        let mut books = Books::new();
+        books.show(0, &[(1, 400, Granted)]);
+        books.show(0, &[(1, 0, GivenBack)]);
+        sees_it_go.then(|| books.show_book(Book::default()));
+        assert_eq!(books.show(0, &[(1, 70, Granted)]), [400, 70, 0]);
+    }
+}
+
+#[test]
+fn a_liars_amounts_overflow_nothing_and_are_called_doubtful() {
+    let mut books = Books::new();
+    books.show(0, &[(1, RATING, Granted)]);
+    assert!(!books.account.balance().is_doubtful);
+    let shown = books.show(0, &[(2, Amount::MAX, Granted), (2, 9, Waiting(0))]);
+    assert_eq!(shown, [0, Amount::MAX, 0]);
+    assert!(books.account.balance().is_doubtful);
+}
