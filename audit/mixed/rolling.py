@@ -1,8 +1,10 @@
-"""A rolling upgrade from `--program` to `--next`, the way back, and the upgrade again, with no other fault.
+"""A rolling upgrade from `--program` to `--next`, a switch to its wire version, and the whole way back.
 
-The clients stay those of `--program`, and so does one light site. Only calls at a restarting node may fail.
+There is no other fault, and only calls at a restarting node may fail. The clients stay those of `--program`.
+So does one light site, until it is switched off: it misses both switches, with the power that it has sold.
 """
 
+import re
 from functools import partial
 
 from .changes import Changes
@@ -18,19 +20,39 @@ class Rolling(Changes):
         for site in self.live():
             self.await_ready(site)
         self.wait(SETTLE_SECONDS)
-        ready_since = dict.fromkeys(self.live(), now())
+        self.ready_since = dict.fromkeys(self.live(), now())
         self.wait(JUDGED_SECONDS)
         kept = self.one("light")
-        for is_next in True, False, True:
-            # The order stays the same, so that each site serves for a while between its restarts.
-            for site in (it for it in self.live() if it is not kept):
-                self.record.add("calm", start=ready_since[site], sites=[site.name])
-                self.install([site], is_next)
-                self.await_ready(site)
-                ready_since[site] = now()
-            self.wait(JUDGED_SECONDS)
-        for site, start in ready_since.items():
-            self.record.add("calm", start=start, sites=[site.name])
+        others = [site for site in self.live() if site is not kept]
+        old = int(re.findall(r"Wire version: (\d+)", self.roster("show").stdout)[0])
+        self.roll(others, is_next=True)
+        self.switch_without(kept, old + 1)
+        self.switch_without(kept, old)
+        self.roll([*others, kept], is_next=False)
+        for site in list(self.ready_since):
+            self.end_calm(site)
+
+    def roll(self, sites: list[Site], is_next: bool) -> None:
+        for site in sites:
+            self.end_calm(site)
+            self.restart_on(site, is_next)
+        self.wait(JUDGED_SECONDS)
+
+    def switch_without(self, site: Site, version: int) -> None:
+        self.end_calm(site)
+        site.kill()
+        self.sign("version", version)
+        self.wait(JUDGED_SECONDS)
+        self.restart_on(site, is_next=True)
+        self.wait(JUDGED_SECONDS)
+
+    def end_calm(self, site: Site) -> None:
+        self.record.add("calm", start=self.ready_since.pop(site), sites=[site.name])
+
+    def restart_on(self, site: Site, is_next: bool) -> None:
+        self.install([site], is_next)
+        self.await_ready(site)
+        self.ready_since[site] = now()
 
     def await_ready(self, site: Site) -> None:
         if not self.until(partial(site.answers, "/readyz"), READY_SECONDS):

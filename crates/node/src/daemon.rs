@@ -150,6 +150,12 @@ fn serve<P: Machine + Send>(
     let mut transport =
         Transport::new(&config, peer_listener, files.strangers, silence, peers.clone())?;
     transport.greeter().set_place(&config);
+    let (holder, mut site) = (HolderNote::open(&config.folder), site);
+    site.set_note(holder.get());
+    holder
+        .rank()
+        .filter(|_| site.roster().has_takes())
+        .inspect(|it| transport.greeter().note_taken(*it));
     if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
         listen_after_move(&mut transport, later.address)?;
     }
@@ -171,8 +177,6 @@ fn serve<P: Machine + Send>(
     );
 
     let arrival = Some(Arrival::after(site.voted_round()));
-    let (holder, mut site) = (HolderNote::open(&config.folder), site);
-    site.set_note(holder.get());
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
     let door = gateway.spawn(

@@ -37,6 +37,12 @@ impl HolderNote {
         self.last
     }
 
+    /// R23: the folder's last take stops any process with a lower one, so this process must outrank those.
+    /// It ranks just below a process that has signed that take itself.
+    pub fn rank(&self) -> Option<Seq> {
+        self.last.filter(|seq| !seq.is_multiple_of(2)).map(|take| take - 1)
+    }
+
     pub fn set(&mut self, note: Option<Seq>) {
         if let Some(seq) = note.filter(|seq| self.last.replace(*seq) != Some(*seq)) {
             self.to_writer.send(seq).ok();

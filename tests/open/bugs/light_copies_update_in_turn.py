@@ -23,14 +23,20 @@ def case() -> Verdict:
         for _ in range(rounds):
             reach(lambda: voter.update(os.urandom(8)), "a round ends")
         reach(copy.view, "the copy scans")
+
+    def has_one_stopped() -> bool:
+        return not all(it.runs() for it in copies)
+
+    failed: list[Site] = []
     for copy in copies * 10:
         if CONTROL:
             copy.view()
         if not copy.ask("PUT", "/v1/slot?timeout_ms=30000", os.urandom(8)):
-            need(
-                within(30, lambda: not all(it.runs() for it in copies)),
-                "a stop explains it",
-            )
+            # An update that finds the other copy's value gives way to that, but only once.
+            if copy not in failed and not within(3, has_one_stopped):
+                failed.append(copy)
+                continue
+            need(within(30, has_one_stopped), "a stop explains it")
             break
     statuses = [it.process.poll() for it in copies]
     return set(statuses) != {4, None}, f"the copies' exit statuses: {statuses}"

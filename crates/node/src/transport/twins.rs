@@ -81,7 +81,9 @@ impl Face {
     /// Each names the other.
     fn prevails_over(&self, twin: &Self) -> bool {
         let by_clocks = i128::from(twin.born) - i128::from(self.born);
-        (self.title.lead_over(twin.title, by_clocks), self.life) > (0, twin.life)
+        // Copies of one folder have its take for a title.
+        let by_start = if self.title == twin.title { by_clocks } else { 0 };
+        (self.title.lead_over(twin.title, by_clocks), by_start, self.life) > (0, 0, twin.life)
     }
 }
 
@@ -355,6 +357,18 @@ mod tests {
             twins[1].note_signed(20);
             (0..4).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
             assert_eq!(twins.map(|twin| twin.check().is_err()), [true, false]);
+        }
+    }
+
+    #[test]
+    fn the_higher_take_goes_on_and_of_equal_ones_the_older_process() {
+        for (takes, stops) in
+            [([11, 20], [true, false]), ([11, 10], [false, true]), ([10, 10], [false, true])]
+        {
+            let (mut peer, mut twins) = (process(0, 60), [process(1, 60), process(1, 0)]);
+            twins.iter_mut().zip(takes).for_each(|(twin, seq)| twin.note_taken(seq));
+            (0..6).for_each(|turn| meet(&mut peer, &mut twins[turn % 2]));
+            assert_eq!(twins.map(|twin| twin.check().is_err()), stops);
         }
     }
 
