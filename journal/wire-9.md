@@ -66,4 +66,9 @@ The tests run the second and the last with smaller bounds, and add seeded walks 
 - The desk builds its claims on a scan from before the take. It now reads its slot again from the view that acknowledges its first write. For the same reason, a process that has written stops at a tie, and does not take the slot again.
 - A view can weigh less than one of an earlier roster. Heights compare rounds first, so only the simulator's check had to change.
 
+**What real processes showed.**
+
+- A light copy that signed its take on an old view lost to the other copy's value each time, failed each update, and never stopped. It now finishes its take. To stop it there was not safe, since its take may still land and stop the other too.
+- A restarted standby had no take, so it gave way to its original, which the standby's earlier take then stopped. A voter now ranks by its folder's last take.
+
 **Wrong at first.** The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.

@@ -119,6 +119,8 @@ PLANS = {
         gap=0.4,
         storms=1,
     ),
-    "rolling": Plan("", upgrades=True, from_release=True, gap=0.3, needs="granted, verified, roster version, downgrade"),
+    "rolling": Plan(
+        "", upgrades=True, from_release=True, gap=0.3, needs="granted, verified, roster version, downgrade"
+    ),
 }
 HOUR = Plan("", light=4, observers=2)

@@ -100,6 +100,7 @@ def test_a_saved_view_verifies(cluster: Cluster, node: stillframe.Client, tmp_pa
 
 
 def test_without_a_quorum_an_update_is_unknown(cluster: Cluster, node: stillframe.Client) -> None:
+    node.update("A node signs no value until it has taken its slot.")
     with cluster.paused(2, 3):
         with pytest.raises(Unavailable):
             node.scan(timeout=0.5)

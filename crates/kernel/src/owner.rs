@@ -305,6 +305,10 @@ impl Owner {
         }
         if effect.is_some() {
             self.drop_values();
+            // R24: it goes on to take the slot, or each of its takes could come as late, and neither stop.
+            if is_taking && self.waiting.is_empty() {
+                self.take(REPEAT, Body::barrier());
+            }
         }
         tenure.effects.extend(effect);
         None

@@ -1,7 +1,7 @@
 """Of two copies of a light site one stops, and the other keeps the key.
 
 Steps: both run, and have written nothing. Each gets an update at the same moment.
-Got: they sign one seq, and the slot is marked `equivocated`.
+They must not sign one seq, which would mark the slot `equivocated`.
 Control: only one gets an update.
 """
 

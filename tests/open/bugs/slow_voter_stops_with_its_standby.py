@@ -1,7 +1,7 @@
 """Of two processes with one key, one goes on.
 
 Steps: a voter is cut off. Its standby saves a large value, and is restarted. The voter returns on a thin line.
-Got: the standby gives way before the voter has seen that value, at which the voter stops too. See journal/bugs/wrong-twin-stops.md.
+The standby must not give way before the voter has seen that value, at which the voter stops too. See journal/bugs/wrong-twin-stops.md.
 Control: the line is not thin.
 """
 
