@@ -149,7 +149,7 @@ class Checker:
     def ids(self) -> Iterator[Violation]:
         """An id names one view, and a view has one id.
 
-        A claim by a process that has had no update changes a view and none of its slots. Only then may equal
+        A claim, or a process's take of its slot, changes a view and none of its slots. Only then may equal
         slots have several ids, one after another: an id never comes back in a later round than the next's.
         """
         by_id: dict[str, list[View]] = defaultdict(list)
@@ -160,17 +160,36 @@ class Checker:
         latest: dict[tuple[int, ...], View] = {}  # For each number of slots.
         for views in sorted(by_id.values(), key=lambda views: (views[0].round, views[-1].round)):
             view, seqs = views[0], views[0].seqs[: views[0].slots]
-            if (other := latest.get(seqs)) and (view.round < other.round or not self.may_be_claims(view)):
+            other = latest.get(seqs)
+            if other and (
+                view.round < other.round or not (self.may_be_claims(view) or self.may_be_take(view, other))
+            ):
                 yield "id", f"{show(view)} and {show(other)} have equal slots and different ids"
             latest[seqs] = views[-1]
 
     def may_be_claims(self, view: View) -> bool:
-        """Whether such a claim had begun, and the view is not past the first update after it."""
-        return any(
-            start <= view.end + self.skew
-            and not any(u.node == node and u.start > start and u.seq < view.seqs[node] for u in self.acks)
-            for node, start in self.history.bare_claims
-        )
+        """Whether a reservation had begun, and the view is not past the two updates after it.
+
+        Its last write may follow its answer, and then takes turns with values."""
+        claims = (it for it in self.history.claims if it[1] <= view.end + self.skew)
+        return any(self.values_since(node, at, view) < 2 for node, at in claims)
+
+    def may_be_take(self, view: View, earlier: View) -> bool:
+        """Whether the roster has changed, or a process had yet to write under it, and may have had a call."""
+        roster, end = view.round // ROSTER_SPAN, view.end + self.skew
+        if earlier.round // ROSTER_SPAN != roster or self.liars:
+            return True
+        for node in {u.node for u in self.updates if u.start <= end and not 0 < u.seq <= view.seqs[u.node]}:
+            starts = [at for slot, at in self.history.starts if slot == node]
+            # Only a run that starts the nodes itself knows when they start.
+            is_new = not starts or any(at <= end and not self.values_since(node, at, view) for at in starts)
+            if is_new or view.seqs[node] <= roster * ROSTER_SPAN:
+                return True
+        return False
+
+    def values_since(self, node: int, at: int, view: View) -> int:
+        """How many of the node's values the view is past, of those whose updates began after `at`."""
+        return len({u.seq for u in self.acks if u.node == node and u.start > at and u.seq < view.seqs[node]})
 
     def real_time(self) -> Iterator[Violation]:
         """Whatever began after an answer was received must come after it in the chain.

@@ -13,7 +13,7 @@ import socket
 import struct
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -156,6 +156,7 @@ class Fleet:
         self.network = network(size + SPARE_HOSTS) if network else None
         self.settings: list[str] = []
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.on_start: Callable[[int], None] = lambda node: None
         self.roster = folder / "roster.toml"
         port = 0
         if not self.network:
@@ -240,6 +241,7 @@ class Fleet:
         for node in nodes:
             if node not in self.processes:
                 command = [*self.sites[node].command, *self.settings, "--dir", str(self.site(node))]
+                self.on_start(node)
                 self.processes[node] = self.spawn(node, command, self.log(node))
 
     def set_aside(self, node: int, name: int) -> None:

@@ -177,7 +177,7 @@ def two_ids_for_one_view(c: Checker) -> None:
 @plant("id")
 def two_ids_long_after_a_claim(c: Checker) -> None:
     first = min(c.acks, key=lambda u: u.start)
-    c.history.grants, c.history.bare_claims = [Grant(first.node, 0, 1)], [(first.node, first.start - 1)]
+    c.history.grants, c.history.claims = [Grant(first.node, 0, 1)], [(first.node, first.start - 1)]
     c.history.views.append(replace(last := c.chain[-1], id="another", round=last.round + 1))
 
 
@@ -189,7 +189,7 @@ def writer_forgotten_for_no_reason(c: Checker) -> None:
 @plant("id")
 def id_comes_back_among_claims(c: Checker) -> None:
     last = c.chain[-1]
-    c.history.bare_claims = [(0, last.end)]
+    c.history.claims = [(0, last.end)]
     for later, name in enumerate(["another", last.id], 1):
         c.history.views.append(replace(last, id=name, round=last.round + later))
 

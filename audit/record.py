@@ -147,8 +147,9 @@ class History:
     views: list[View] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)
     grants: list[Grant] = field(default_factory=list)
-    # The node and start of each reservation at a process that may have had no update.
-    bare_claims: list[tuple[int, int]] = field(default_factory=list)
+    # The node and the time of each reservation's start and end, and of each start of a process.
+    claims: list[tuple[int, int]] = field(default_factory=list)
+    starts: list[tuple[int, int]] = field(default_factory=list)
     # Openings that got `writer_forgotten` with no start since their scan: node, the scan's roster, when.
     forgotten: list[tuple[int, int, int]] = field(default_factory=list)
     windows: list[Window] = field(default_factory=list)
@@ -195,8 +196,10 @@ def read(paths: Sequence[Path]) -> History:
                     history.rosters[number].in_force = at
                 case ["grant", *fields]:
                     history.grants.append(Grant(*fields))
-                case ["bare-claim", node, start]:
-                    history.bare_claims.append((node, start))
+                case ["claim", node, at]:
+                    history.claims.append((node, at))
+                case ["start", node, at]:
+                    history.starts.append((node, at))
                 case ["forgotten", node, roster, at]:
                     history.forgotten.append((node, roster, at))
                 case ["window", *fields]:

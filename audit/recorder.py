@@ -216,11 +216,11 @@ class Client:
             return
         with contextlib.suppress(*LOST):
             async with self.pool.connection(10) as connection:
-                # A process has a value if an update that began after its first ticket was acknowledged.
-                issued = await self.ticket(connection)
-                if not issued or self.updated < self.runs[issued[0]][1]:
-                    self.out.event("bare-claim", self.slot, now())
-                await reserve(self.slot, connection, self.out, self.rng)
+                self.out.event("claim", self.slot, now())
+                try:
+                    await reserve(self.slot, connection, self.out, self.rng)
+                finally:
+                    self.out.event("claim", self.slot, now())
 
     async def write(self, kind: str) -> None:
         try:

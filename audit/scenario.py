@@ -173,6 +173,7 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     liars = cast_liars(scenario, fleet)
     (proofs := folder / "proofs").mkdir()
     out = record.Writer(folder / "record")
+    fleet.on_start = lambda node: out.event("start", node, record.now())
     share = min(1, 16 / scenario.nodes)  # One Python process must keep up with all the answers.
     padding = LARGE_VIEW_BYTES // scenario.nodes * scenario.large
     load = Load(
