@@ -28,6 +28,9 @@ These are seeds 0 and 1 of `stillframe-sim measure -n 64 --light 2000 --work 1 -
 | Light sites' acknowledgment p99 | 484, 506 | 524, 520 | 488, 502 |
 | Probes that a voter answers a second | 0, 0 | 2.2, 2.4 | 0.4, 0.4 |
 
+With `-n 31 --light 9400 --settle 7s --drain 5s`, in one run each, a voter went from 113 to 132 ms a second. Voters' p99s were 32.5 / 143 ms with tags and 32 / 143.5 without.
+In both, 31 gateways were too few, and light sites waited up to 20 s. At 25 µs each, all 1,880 entries a second of 9,400 sites would take 0.047 of a core. No run had 600 voters.
+
 The simulator charges 25 µs for each signature. That fits: the library took 39 µs for one alone, and 20 to 26 µs each in batches of 8 to 256, as the best of 200 tries on a busy machine. Both include the key's decompression.
 
 ## Batches and single checks must agree

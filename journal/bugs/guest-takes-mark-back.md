@@ -24,6 +24,5 @@ It starts as a new one after a boot, and no certificate covers marks, so its gat
 
 **Cost.** Among 600 voters such a guest makes 400 connections at each start, and would wait three minutes if nearly all voters dropped its packets. That is by arithmetic: only four were run. It is too much for every guest, so one with a writable folder does not ask.
 
-**Left.** If only a liar had shown the proof, no correct process or disk has it after the boot (`known_issue_a_guest_that_can_write_nowhere_loses_a_mark`). A lying gateway can also still withhold it from a guest whose disk the boot has mended.
-
-A model tester then showed that a guest which reaches only a liar for 10 s gives the other voters up, and shows no mark (`guest_reaches_only_a_liar`). It cannot tell them from voters behind NAT. No fix has been tried.
+**What was left.** If only a liar had shown the proof, no correct process or disk had it after the boot. A model tester also showed that a guest which reached only a liar for 10 s gave the other voters up, and showed no mark.
+Both are [now fixed](../failing-closed.md#a-guest-that-can-save-no-mark): `guest_shows_a_mark_of_one_voter`, `guest_reaches_only_a_liar`.

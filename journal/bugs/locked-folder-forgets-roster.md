@@ -14,8 +14,8 @@ A key that is read-only or another user's takes no date. An empty file in a priv
 That note was lost in three ways. The systemd unit's `PrivateTmp=yes` erased it at each stop, so the unit now shares `/var/tmp`. A new container lost it, so a folder in `/dev/shm` gets it too (`nor_does_a_new_container_that_shares_only_memory_with_the_last`).
 And `trust-copy` as root passed over the service's folder, so one that belongs to the owner of `data/` now counts. The unit was checked with `systemd-analyze`, and was not run.
 
-**What is left.** A node with nothing but `data/` that outlasts a boot. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
-Only refusing every change at such a node would help, and the manual promises that it follows them. `read_only_folder_serves_earlier_roster` shows this, and is expected to fail.
+**What was left.** A node with nothing but `data/` that outlasts a boot. The `data/` beneath is then all that it has, and is the same as after a blackout with no change, where it must serve.
+Such a node [now waits for the roster's file](../failing-closed.md#a-voter-with-nowhere-lasting-to-write), and `read_only_folder_serves_earlier_roster` holds.
 
 **A failed attempt.** Such a node counted its log as a copy at every start. An intact one with only `data/` writable then answered no scan in the 20 s after a blackout, where it had served before. That is any container with a read-only root, so it was reverted.
 

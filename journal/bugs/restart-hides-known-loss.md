@@ -37,7 +37,7 @@ So one liar's salvage could erase every slot. A void would also erase an acknowl
 
 **Cost.** A liar's salvage, or an update that was never acknowledged, can have a slot marked until its next value. A proof with marks needs this release's `verify`.
 
-**Left.** The earlier value is still shown, so a program that ignores `lost` sees the mix, as `restart_keeps_effect_without_cause` does. An update of which no salvage has a seal gets no mark.
+**Left.** The earlier value was still shown, so a program that ignored `lost` saw the mix. It is [now hidden](../failing-closed.md#a-lost-slot). An update of which no salvage has a seal gets no mark.
 
 ## What a model tester found in the marks
 

@@ -2,8 +2,9 @@
 
 use std::process::Command;
 
-use crate::common::{Cluster, side_by_side, succeed};
+use crate::common::{Cluster, side_by_side, succeed, until};
 use crate::formats::restore;
+use crate::old_rosters::REVIVAL;
 use crate::rosters::assert_says;
 
 impl Cluster {
@@ -22,11 +23,21 @@ impl Cluster {
     }
 
     async fn grow_to_a_pair(&mut self) {
+        self.grow_to_a_pair_if(false).await;
+    }
+
+    /// If the founder `is_confined` to `data/`, the change is refused until it has been given the file.
+    async fn grow_to_a_pair_if(&mut self, is_confined: bool) {
         let (second, site) = self.new_site();
         self.operate(&format!("roster add {site}")).unwrap();
         self.copy("roster.toml", "node-1/roster.toml");
         self.start(second);
         self.ready_to_listen(second).await;
+        if is_confined {
+            assert_says(self.submit(0, "roster.toml").unwrap_err(), "node 0, which cannot save it");
+            self.update(0, "still served").await;
+            self.copy("roster.toml", "node-0/roster.toml");
+        }
         self.submit(0, "roster.toml").unwrap();
         self.ready(second).await;
     }
@@ -154,7 +165,7 @@ async fn an_idle_node_stops_when_its_log_is_replaced_and_then_catches_up() {
 #[tokio::test]
 async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
     let key = "mount --bind node-0/secret.key node-0/secret.key";
-    locked_folder_serves_no_earlier_roster(key, |cluster| {
+    locked_folder_serves_no_earlier_roster(key, false, |cluster| {
         assert_says(cluster.operate("trust-copy --dir=node-0").unwrap_err(), "has run since");
     })
     .await;
@@ -162,18 +173,64 @@ async fn a_locked_folder_serves_no_earlier_roster_from_beneath_its_volume() {
 
 #[tokio::test]
 async fn a_locked_folder_serves_no_earlier_roster_although_its_key_is_read_only() {
-    let mounts = "mkdir -p var && mount --bind var /var/tmp && mount -t tmpfs none /dev/shm";
-    locked_folder_serves_no_earlier_roster(mounts, |_| {}).await;
+    let mounts = format!("{KEPT_VAR_TMP} && mount -t tmpfs none /dev/shm");
+    locked_folder_serves_no_earlier_roster(&mounts, false, |_| {}).await;
 }
+
+/// As `deploy/tmpfiles.conf` leaves it.
+pub const KEPT_VAR_TMP: &str =
+    "mkdir -p var && touch var/stillframe-notes-last && mount --bind var /var/tmp";
 
 #[tokio::test]
 async fn nor_does_a_new_container_that_shares_only_memory_with_the_last() {
     let mounts = "mkdir -p shm && mount --bind shm /dev/shm && mount -t tmpfs none /var/tmp";
-    locked_folder_serves_no_earlier_roster(mounts, |_| {}).await;
+    locked_folder_serves_no_earlier_roster(mounts, true, |_| {}).await;
+}
+
+/// Neither a `/var/tmp` that may be cleaned nor one in memory counts as lasting.
+#[test]
+fn a_voter_with_nowhere_lasting_to_write_votes_only_once_it_has_the_rosters_file() {
+    let with_var_tmp = async |mount: &str| {
+        let mut cluster = Cluster::running(4).await;
+        cluster.kill(0);
+        let locked = format!(
+            "{mount} && mount --bind node-0 node-0 && mount --bind node-0/data node-0/data && \
+             mount -o remount,bind,ro node-0"
+        );
+        cluster.start_after(&locked);
+        cluster.start_all().await;
+        cluster.operate("roster move 1 --region=north").unwrap();
+        cluster.copy("roster.toml", "unsubmitted.toml");
+        cluster.submit_once_all_are_heard(1).await;
+        cluster.process(0).logs("cannot save roster 1").await;
+        cluster.copy("unsubmitted.toml", "node-0/roster.toml");
+
+        // The rest need its vote, which a restart does not free either.
+        cluster.kill(0);
+        cluster.start_after(&locked);
+        cluster.process(0).logs("cannot save roster 1").await;
+        cluster.kill(3);
+        assert!(cluster.client(1).with_timeout(REVIVAL).update("unsaved").await.is_err());
+        let is_named = async || {
+            let status = cluster.client(0).status().await.unwrap();
+            !status.ready && status.summary.contains("cannot save roster 1")
+        };
+        until("its status names the cause", is_named).await;
+
+        cluster.copy("roster.toml", "node-0/roster.toml");
+        cluster.ready(0).await;
+        cluster.update(1, "saved").await;
+    };
+    let in_memory = "mount -t tmpfs none /var/tmp && touch /var/tmp/stillframe-notes-last";
+    side_by_side(["mkdir -p var && mount --bind var /var/tmp", in_memory], with_var_tmp);
 }
 
 /// `mount` makes one more place writable. `check` runs once the old data has been refused.
-async fn locked_folder_serves_no_earlier_roster(mount: &str, check: impl FnOnce(&Cluster)) {
+async fn locked_folder_serves_no_earlier_roster(
+    mount: &str,
+    is_confined: bool,
+    check: impl FnOnce(&Cluster),
+) {
     let locked_with = |data: &str| {
         format!(
             "mount --bind node-0 node-0 && {mount} && \
@@ -182,19 +239,25 @@ async fn locked_folder_serves_no_earlier_roster(mount: &str, check: impl FnOnce(
     };
     let mut cluster = Cluster::running(1).await;
     cluster.kill(0);
+    cluster.copy("roster.toml", "first.toml");
     cluster.shell("mv node-0/data beneath; cp -a beneath node-0/data");
     cluster.trust_copy(0);
     cluster.shell("mv node-0/data volume; mv beneath node-0/data");
     cluster.start_after(&locked_with("volume"));
     cluster.ready(0).await;
-    cluster.grow_to_a_pair().await;
+    cluster.grow_to_a_pair_if(is_confined).await;
     cluster.update(0, "saved").await;
 
     cluster.blackout();
+    // Only the note is to protect it.
+    cluster.copy("first.toml", "node-0/roster.toml");
     cluster.start_after(&locked_with("node-0/data"));
     cluster.assert_waits_as_a_copy(0).await;
     cluster.kill(0);
     check(&cluster);
+    if is_confined {
+        cluster.copy("roster.toml", "node-0/roster.toml");
+    }
     cluster.start_after(&locked_with("volume"));
     cluster.start_all().await;
     assert_eq!(cluster.scan(0).await[0], "saved");

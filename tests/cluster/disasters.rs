@@ -445,22 +445,36 @@ async fn scans_mark_a_value_that_a_restart_lost_until_its_slot_is_written() {
     cluster.salvage_disk(0).await;
     cluster.begin_from_first_two();
     cluster.start_all().await;
-    assert_eq!(cluster.scan(3).await, [&before, &before, &before, ""]);
-    assert_eq!(cluster.client(3).scan().await.unwrap().lost, [2]);
+    assert_eq!(cluster.scan(3).await, [&before, &before, "", ""]);
+    let view = cluster.client(3).scan().await.unwrap();
+    assert_eq!((&view.lost[..], &view.slots[2].value), (&[2][..], &None));
 
-    // The salvages of a second disaster have no fragment of it.
-    (0..2).for_each(|node| cluster.salvage(node, &format!("{node}.json")).unwrap());
+    // The salvages of a second disaster have no fragment of it. One is a scan that hides the value.
+    cluster.salvage(0, "0.json").unwrap();
+    let hidden = cluster.operate(&format!("scan --proof --node={}", cluster.url(1))).unwrap();
+    fs::write(cluster.dir.path().join("1.json"), hidden).unwrap();
     (0..4).for_each(|node| cluster.kill(node));
     cluster.begin_from_first_two();
     cluster.start_all().await;
     let scan = |words| cluster.operate(&format!("scan {words} --node={}", cluster.url(3)));
     assert_says(scan("--slot=2").unwrap_err(), "lost its newest value");
+    assert_eq!(scan("--slot=2 --earlier-values").unwrap(), before);
+    assert_says(scan("--slots=2").unwrap(), "(lost)");
     assert!(!scan("--slots=0-1 --json").unwrap().contains(r#""lost""#));
     let verify = |saved: &str| {
         fs::write(cluster.dir.path().join("saved.json"), saved).unwrap();
         cluster.operate("verify saved.json --roster=roster.toml")
     };
-    let saved = scan("--proof").unwrap();
+    for words in ["--proof", "--proof --slots=1-2"] {
+        let hidden = scan(words).unwrap();
+        let view: stillframe_client::View = serde_json::from_str(&hidden).unwrap();
+        assert_eq!(view.slot(2).unwrap().value, None);
+        assert_says(verify(&hidden).unwrap(), "Disregard slot 2");
+        // Only a slot that the restart has marked may hide its value.
+        assert_says(verify(&hidden.replace(r#""lost":[2],"#, "")).unwrap_err(), "NOT verified");
+        assert_says(verify(&hidden.replace("[2],", "[1,2],")).unwrap_err(), "which is [2]");
+    }
+    let saved = scan("--proof --earlier-values").unwrap();
     verify(&saved).unwrap();
     let with = |lost| verify(&saved.replace(r#""lost":[2],"#, lost));
     assert_says(with(r#""lost":[1],"#).unwrap_err(), "which is [2]");

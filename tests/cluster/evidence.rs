@@ -225,8 +225,8 @@ async fn a_guest_keeps_a_mark_that_no_gateway_shows_it_again() {
 
 #[tokio::test]
 async fn a_guest_keeps_a_mark_although_its_folder_is_read_only() {
-    let mounts = "mkdir -p var && mount --bind var /var/tmp && mount -o bind,ro node-4 node-4";
-    guest_keeps_a_mark(mounts, "true").await;
+    let mounts = format!("{} && mount -o bind,ro node-4 node-4", crate::copies::KEPT_VAR_TMP);
+    guest_keeps_a_mark(&mounts, "true").await;
 }
 
 #[tokio::test]
@@ -241,14 +241,6 @@ const NO_WRITABLE_DISK: &str =
 async fn a_guest_keeps_a_mark_until_the_next_boot_although_it_can_write_to_no_disk() {
     let memory = "mkdir -p shm && mount --bind shm /dev/shm";
     guest_keeps_a_mark(&format!("{memory} && {NO_WRITABLE_DISK}"), "true").await;
-}
-
-/// No voter has the proof at its second start, as if only a liar had shown it.
-#[tokio::test]
-#[should_panic(expected = "the guest has lost the mark")]
-async fn known_issue_a_guest_that_can_write_nowhere_loses_a_mark() {
-    let boot = "mount -t tmpfs none /dev/shm";
-    guest_keeps_a_mark(&format!("{boot} && {NO_WRITABLE_DISK}"), "true").await;
 }
 
 /// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.

@@ -204,6 +204,7 @@ async fn a_container_that_has_lost_its_memory_with_its_folder_does_not_start_afr
     let permit = "\"$0\" first-start --dir node-0";
     cluster.use_key_after(&format!("{container} && {VOLUME} && {permit}")).await;
     cluster.start_after(container);
+    cluster.process(0).logs("logind's RemoveIPC").await;
     cluster.assert_it_counts_as_empty("with another /dev/shm").await;
 }
 

@@ -11,7 +11,7 @@ use crate::common::{Cluster, Process, until};
 use crate::rosters::assert_says;
 
 /// Long enough for a quorum of old disks to muster and serve, if they would.
-const REVIVAL: Duration = Duration::from_secs(4);
+pub const REVIVAL: Duration = Duration::from_secs(4);
 
 impl Cluster {
     /// Four founders that have grown to ten. The first three have kept their old log and roster.

@@ -16,6 +16,7 @@ const STATES = {
   unsure: "Age unknown",
   empty: "Never written",
   unknown: "Not known here",
+  gone: "Value lost",
   slow: "Slow",
   unheard: "Unheard",
   unable: "Cannot vote",
@@ -124,7 +125,7 @@ function drawTiles({ status, state, round_in_roster: round }) {
 
 function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
-  const states = slots.map((slot) => (slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
+  const states = slots.map((slot) => (slot.lost && slot.seq !== null ? "gone" : slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
   const voided = [...slots.keys()].filter((id) => slots[id].void);
   const { slow, unheard, not_voting: unable, shunned, equivocators, retired } = status;
   const lying = [...equivocators, ...status.light_equivocators, ...voided];
@@ -209,7 +210,7 @@ function drawMap(slots, states) {
     const { age_min_ms: least, age_ms: most } = slots[id];
     const bound = () => (most === null || least >= 10_000 ? `≥ ${span(least ?? 0)}` : `≤ ${span(most)}`);
     // Among thousands of cells, only those that change may be touched.
-    if (hasNotes) cell.dataset.note = ["empty", "unsure"].includes(states[id]) || least === null ? STATES[states[id]] : bound();
+    if (hasNotes) cell.dataset.note = ["empty", "unsure", "gone"].includes(states[id]) || least === null ? STATES[states[id]] : bound();
     if (cell.ariaPressed !== String(id === chosen)) cell.ariaPressed = id === chosen;
     if (cell.dataset.state === states[id]) return;
     cell.dataset.state = states[id];
@@ -221,7 +222,8 @@ function drawMap(slots, states) {
     const count = states.filter((other) => other === state).length;
     return element("li", {}, swatch, name, element("b", {}, count));
   };
-  $("legend").replaceChildren(...Object.entries(STATES).map(key));
+  const listed = Object.entries(STATES).filter(([state]) => state !== "gone" || states.includes(state));
+  $("legend").replaceChildren(...listed.map(key));
 }
 
 /** Changes only the space between tokens, since parsing would round numbers and drop repeated keys. */
@@ -267,7 +269,7 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   write("slot-why", isKnown ? "" : state === "serving" ? "This node could not fetch it in time." : "This node has no view of it yet.");
   write("slot-seq", slot.seq?.toLocaleString("en") ?? "–");
   const size = isKnown ? `${number(slot.bytes)} ${slot.bytes === 1 ? "byte" : "bytes"}` : "–";
-  write("slot-size", slot.void ? "Void: its key signed two values for one seq" : size);
+  write("slot-size", slot.void ? "Void: its key signed two values for one seq" : slot.lost && isKnown ? "None: a restart lost its newest value" : size);
   write("slot-address", slot.address || "Only dials out");
   write("slot-region", slot.region);
   write("slot-labels", tagsOf(slot.labels).join(" · ") || "–");

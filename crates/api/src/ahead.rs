@@ -28,7 +28,7 @@ use crate::body::Part;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Newest;
-use crate::operations::describe;
+use crate::operations::{Detail, describe};
 use crate::request::ViewId;
 use crate::sent::Held;
 use crate::shown::{Row, Shown, value_in};
@@ -171,8 +171,8 @@ impl Taker {
         let (mut preamble, shown, base) = loop {
             // Only a search of all the slots can end the scan.
             let (first, size) = (self.next_slot, self.account.slice_bytes());
-            let has_proof = self.has_proof && first == 0;
-            let (preamble, shown) = describe(&self.app, &view.0, &self.chosen, has_proof);
+            let detail = Detail { has_proof: self.has_proof && first == 0, ..Detail::default() };
+            let (preamble, shown) = describe(&self.app, &view.0, &self.chosen, detail);
             let base = self.base_for(&shown);
             let rows = Held::changes_from(first, base.as_ref().map(|base| &base.held), &shown);
             let lacking = self.holding().take(values_of(rows), size);

@@ -44,7 +44,6 @@ impl Preamble {
         let snapshot = &shown.snapshot;
         let id = hex::encode(snapshot.certificate.ballot.view.0);
         let number = number_at(snapshot.round());
-        let is_listed = |slot| shown.chosen.as_ref().is_none_or(|it| it.contains(slot));
         Self {
             round: snapshot.round(),
             id,
@@ -55,8 +54,7 @@ impl Preamble {
             proof: None,
             retired: roster.retired_by(number),
             restarted: roster.restarted_by(number),
-            lost: roster
-                .lost_by(number, |slot| is_listed(slot).then(|| snapshot.view.version(slot).seq)),
+            lost: shown.lost(),
             slots: [],
         }
     }
@@ -195,7 +193,7 @@ mod tests {
     #[test]
     fn a_long_preamble_goes_out_in_chunks() {
         let roster = Roster::stand_in(4, 1).0;
-        let shown = Shown::new(stillframe_core::Snapshot::genesis(&roster).into(), &[]);
+        let shown = Shown::new(stillframe_core::Snapshot::genesis(&roster).into(), &[], &roster);
         let preamble = Preamble { id: "x".repeat(10_000), ..Preamble::of(&shown, &roster) };
         let all = |size| {
             let mut chunks = Chunks::new(Format::Json, Some(&preamble), shown.clone(), None);

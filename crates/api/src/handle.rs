@@ -73,6 +73,7 @@ pub(crate) struct Newest {
     pub ages: Ages,
     /// One proof for each slot whose present key has signed two values for one seq.
     pub evidence: Vec<Equivocation>,
+    roster: Arc<Roster>,
     /// A round that the node has reached, and that no earlier process has shown.
     pub own_round: Option<Round>,
     /// A light site signs no entry before this, on the clock of [`since_boot`].
@@ -81,7 +82,7 @@ pub(crate) struct Newest {
 
 impl Newest {
     pub fn shown(&self) -> Shown {
-        Shown::new(self.snapshot.clone(), &self.evidence)
+        Shown::new(self.snapshot.clone(), &self.evidence, &self.roster)
     }
 
     /// Until the node has caught up an empty view stands in, which would undo what a client saw before a restart.
@@ -105,6 +106,8 @@ pub(crate) struct Condition {
 pub(crate) struct Findings {
     /// A warning that the node's storage would not outlast a blackout.
     pub volatile: Option<String>,
+    /// What keeps the node from serving, if the core cannot know that.
+    pub hindrance: Option<String>,
     pub other_versions: Vec<(NodeId, u16)>,
     pub hidden: Members,
     pub unlisted_in: Option<u32>,
@@ -138,6 +141,7 @@ pub fn channel(
         snapshot: Arc::new(Snapshot::genesis(&roster)),
         ages: Ages::default(),
         evidence: Vec::new(),
+        roster: roster.clone(),
         own_round: None,
         paused_until: Time::ZERO,
     });
@@ -293,6 +297,11 @@ impl Inbox {
         self.findings.volatile = warning;
     }
 
+    /// While there is one, the node is not ready, and this is the summary of its status.
+    pub fn set_hindrance(&mut self, hindrance: Option<String>) {
+        self.findings.hindrance = hindrance;
+    }
+
     /// Names the members that speak another wire version, each with that version.
     pub fn set_other_versions(&mut self, members: Vec<(NodeId, u16)>) {
         self.findings.other_versions = members;
@@ -356,6 +365,7 @@ impl Inbox {
     /// Names the roster under which later snapshots are certified.
     pub fn set_roster(&self, roster: Arc<Roster>) {
         self.invitation.end();
+        self.newest.send_modify(|newest| newest.roster = roster.clone());
         self.roster.send_replace(roster);
     }
 

@@ -76,6 +76,10 @@ struct Outline {
     bytes: usize,
     /// The slot was written, but has no value.
     void: bool,
+    /// A restart has lost its newest value, so it shows none.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    lost: bool,
     /// The value took effect at most this long ago, if this node can tell.
     age_ms: Option<u64>,
     /// It took effect at least this long ago.
@@ -131,10 +135,11 @@ pub(crate) async fn overview(
     };
     let (roster, newest) = (app.handle.roster(), app.handle.newest());
     let newest = newest.borrow();
-    let shown = whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence));
+    let shown =
+        whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence, &roster));
     let rows = (0..shown.snapshot.view.slots() as u16).map(|slot| shown.slot(slot));
     let members = rows.zip(&roster.listing().members);
-    let outlines = members.map(|(Row { slot, seq, value, void, .. }, member)| {
+    let outlines = members.map(|(Row { slot, seq, value, void, lost, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot, seq);
         let mut labels = roster.labels(slot).clone();
         labels.remove(REGION);
@@ -142,6 +147,7 @@ pub(crate) async fn overview(
             seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),
             bytes: value.map_or(0, |value| value.len()),
             void,
+            lost,
             age_ms: most.map(|age| age.as_micros().div_ceil(1000) as u64),
             age_min_ms: least.map(|age| age.as_millis() as u64),
             light: roster.guest(slot).is_some(),

@@ -81,6 +81,9 @@ pub(crate) struct ScanQuery {
     /// Adds the view's certificate, and the evidence against each slot that is marked `equivocated`.
     #[serde(default)]
     proof: bool,
+    /// Shows the earlier value of each slot under `lost`, which is otherwise null.
+    #[serde(default)]
+    earlier_values: bool,
 }
 
 /// The keys of both an update and a scan. Serde cannot flatten them and still refuse unknown keys.
@@ -96,6 +99,8 @@ pub(crate) struct UpdateThenScanQuery {
     since: Option<ViewId>,
     #[serde(default)]
     proof: bool,
+    #[serde(default)]
+    earlier_values: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -198,6 +203,7 @@ pub(crate) async fn scan(
     };
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
+        && !query.earlier_values
         && is_large()
     {
         let (naming, node, slots) = (demand.naming_so_far(&app), app.clone(), chosen.clone());
@@ -266,11 +272,20 @@ pub(crate) async fn update_then_scan(
 ) -> Result<(Naming, Response), Failure> {
     let (chosen, limit) =
         chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
-    let UpdateThenScanQuery { timeout_ms, ticket, fence, stamp, slots, since, proof } = query;
+    let UpdateThenScanQuery {
+        timeout_ms,
+        ticket,
+        fence,
+        stamp,
+        slots,
+        since,
+        proof,
+        earlier_values,
+    } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: false };
     let _interest = app.handle.choose(Purpose::Updates, &chosen).await?;
     let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;
-    let query = ScanQuery { timeout_ms, since, slots, proof };
+    let query = ScanQuery { timeout_ms, since, slots, proof, earlier_values };
     Ok((
         demand.naming(snapshot.round()),
         answer(&app, reader, &query, &chosen, snapshot, Some(ack)),
@@ -395,9 +410,12 @@ pub(crate) async fn late(app: &App, what: String) -> Failure {
 
 pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
     let snapshot = &shown.snapshot;
-    let tail = |cell| (cell, Body::split(snapshot.body(cell)).1);
-    let tails =
-        shown.numbers().map(tail).filter(|(_, tail)| !tail.is_empty()).map(|it| encode(&it));
+    // What was signed for a slot, and is not shown as its value.
+    let tails = shown.numbers().flat_map(|slot| {
+        let (body, is_hidden) = (snapshot.body(slot), shown.hides(slot));
+        let tail = if is_hidden { &body[..] } else { Body::split(body).1 };
+        (is_hidden || !tail.is_empty()).then(|| encode(&(slot, tail)))
+    });
     let cells = shown.numbers().map(annex_of).chain(shown.numbers().map(take_of));
     let annexes = cells.flat_map(|cell| {
         let seq = Some(snapshot.view.version(cell).seq).filter(|seq| *seq > 0)?;
@@ -413,15 +431,22 @@ pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
     }
 }
 
+/// What a request has asked to see besides the values.
+#[derive(Clone, Copy, Default)]
+pub struct Detail {
+    pub has_proof: bool,
+    pub earlier_values: bool,
+}
+
 /// What a scan that returns `snapshot` says of it, with the marks that hold now.
 pub(crate) fn describe(
     app: &App,
     snapshot: &Arc<Snapshot>,
     chosen: &Chosen,
-    has_proof: bool,
+    detail: Detail,
 ) -> (Preamble, Shown) {
     let evidence = app.handle.evidence_for(snapshot);
-    describe_under(&app.handle.roster(), evidence, &app.paths, snapshot, chosen, has_proof)
+    describe_under(&app.handle.roster(), evidence, &app.paths, snapshot, chosen, detail)
 }
 
 pub(crate) fn describe_under(
@@ -430,10 +455,11 @@ pub(crate) fn describe_under(
     paths: &chosen::Paths,
     snapshot: &Arc<Snapshot>,
     chosen: &Chosen,
-    has_proof: bool,
+    Detail { has_proof, earlier_values }: Detail,
 ) -> (Preamble, Shown) {
     evidence.retain(|proof| chosen::has(chosen, proof.0.entry.slot));
-    let shown = Shown::new(snapshot.clone(), &evidence).only(chosen);
+    let shown = Shown::new(snapshot.clone(), &evidence, roster);
+    let shown = shown.only(chosen).with_earlier_values(earlier_values);
     let mut preamble = Preamble::of(&shown, roster);
     preamble.proof = has_proof.then(|| {
         let path = chosen.as_ref().and_then(|chosen| paths.to(snapshot, chosen));
@@ -452,7 +478,8 @@ fn answer(
     update: Option<Ack>,
 ) -> Response {
     let since = query.since.map(|id| id.0);
-    let (mut preamble, shown) = describe(app, &snapshot, chosen, query.proof);
+    let detail = Detail { has_proof: query.proof, earlier_values: query.earlier_values };
+    let (mut preamble, shown) = describe(app, &snapshot, chosen, detail);
     let held = app.sent.exchange(&shown, since);
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;

@@ -130,8 +130,9 @@ pub(crate) async fn salvage(
         Failure::new(StatusCode::NOT_FOUND, "not_found", message)
     })?;
     let evidence = app.handle.evidence_for(&snapshot);
-    let shown = Shown::new(snapshot, &evidence);
-    let mut preamble = Preamble::of(&shown, &app.handle.roster());
+    let roster = app.handle.roster();
+    let shown = Shown::new(snapshot, &evidence, &roster).with_earlier_values(true);
+    let mut preamble = Preamble::of(&shown, &roster);
     preamble.proof = Some(Proof { beyond, ..proof_of(&shown, &evidence) });
     Ok(reader.answer(&preamble, shown, None, &app.prepared))
 }

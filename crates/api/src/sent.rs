@@ -29,7 +29,7 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn of(shown: &Shown) -> Self {
-        Self { versions: shown.slots().map(|row| version(&row)).collect(), marked: shown.name().2 }
+        Self { versions: shown.slots().map(|row| version(&row)).collect(), marked: shown.marked() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -61,7 +61,8 @@ impl Held {
     /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
     /// `place` is the row's among those that are shown.
     fn has(&self, place: usize, row: &Row) -> bool {
-        self.versions[place] == version(row) && !row.equivocated && !self.marked.contains(row.slot)
+        let is_marked = row.equivocated || row.lost || self.marked.contains(row.slot);
+        self.versions[place] == version(row) && !is_marked
     }
 }
 
@@ -75,14 +76,14 @@ impl SentViews {
     /// Remembers `shown`, and returns the view `held`, if it is known.
     pub fn exchange(&self, shown: &Shown, held: Option<Digest>) -> Option<Held> {
         let mut views = self.0.lock().expect("nothing panics under this lock");
-        let (id, _, marked, chosen) = shown.name();
+        let (id, .., chosen) = shown.name();
         let (id, held) = ((id, chosen.clone()), held.map(|held| (held, chosen)));
         let held = views.iter().find(|(known, _)| Some(known) == held.as_ref());
         let held = held.map(|(_, held)| held.clone()).filter(|held| held.fits(shown));
         let known =
             views.iter().position(|(known, _)| *known == id).and_then(|at| views.remove(at));
         let mut sent = known.map_or_else(|| Held::of(shown), |(_, sent)| sent);
-        sent.marked.extend(marked.iter());
+        sent.marked.extend(shown.marked().iter());
         views.push_front((id, sent));
         views.truncate(VIEWS_MAX);
         held

@@ -16,6 +16,7 @@ pub use crate::app::wrong_method;
 use crate::chosen::{self, Paths};
 pub use crate::failure::Failure;
 pub use crate::monitor::PROMETHEUS_TEXT;
+pub use crate::operations::Detail;
 use crate::operations::describe_under;
 pub use crate::page::router_of as page_router;
 use crate::prepared::Prepared;
@@ -48,12 +49,12 @@ impl Viewer {
         roster: &Roster,
         evidence: Vec<Equivocation>,
         slots: Option<&Choice>,
-        has_proof: bool,
+        detail: Detail,
     ) -> Result<Response, Failure> {
         let chosen = slots.map(|choice| Arc::new(choice.iter().collect()));
         chosen::check_in(snapshot, &chosen)?;
         let (preamble, shown) =
-            describe_under(roster, evidence, &Paths::default(), snapshot, &chosen, has_proof);
+            describe_under(roster, evidence, &Paths::default(), snapshot, &chosen, detail);
         Ok(self.0.answer(&preamble, shown, None, &Prepared::default()))
     }
 }

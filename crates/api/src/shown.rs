@@ -5,9 +5,10 @@ use std::sync::Arc;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Body, CLAIMS_BYTES_MAX, Equivocation, Seq};
 use stillframe_core::members::Members;
-use stillframe_core::{NodeId, Snapshot};
+use stillframe_core::roster::number_at;
+use stillframe_core::{NodeId, Roster, Snapshot};
 
-use crate::chosen::Chosen;
+use crate::chosen::{self, Chosen};
 
 /// A snapshot as clients get it.
 #[derive(Clone)]
@@ -15,17 +16,27 @@ pub(crate) struct Shown {
     pub snapshot: Arc<Snapshot>,
     /// The slots to mark `equivocated`. That is this node's own knowledge, and no part of the view.
     equivocators: Members,
+    /// The slots whose newest value a restart has lost (H8), and whether their earlier values show.
+    lost: Members,
+    shows_earlier: bool,
     pub chosen: Chosen,
 }
 
-pub(crate) type Name = (Digest, usize, Members, Chosen);
+pub(crate) type Name = (Digest, usize, [Members; 2], Chosen);
 
 impl Shown {
-    pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation]) -> Self {
+    /// `roster` is the snapshot's, or a later one.
+    pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation], roster: &Roster) -> Self {
+        let seq_of = |slot| Some(snapshot.view.version(slot).seq);
+        let lost = roster.lost_by(number_at(snapshot.round()), seq_of).into_iter().collect();
         let equivocators = evidence.iter().map(|proof| proof.0.entry.slot).collect();
         // So a part of a view can never pass for the whole.
         let chosen = snapshot.part.as_ref().map(|part| part.slots.clone().into());
-        Self { snapshot, equivocators, chosen }
+        Self { snapshot, equivocators, lost, shows_earlier: false, chosen }
+    }
+
+    pub fn with_earlier_values(self, shows_earlier: bool) -> Self {
+        Self { shows_earlier, ..self }
     }
 
     pub fn only(self, chosen: &Chosen) -> Self {
@@ -34,21 +45,38 @@ impl Shown {
 
     /// Equal names mean equal slots.
     pub fn name(&self) -> Name {
-        let Self { snapshot, equivocators, chosen } = self;
-        (
-            snapshot.certificate.ballot.view,
-            snapshot.view.slots(),
-            equivocators.clone(),
-            chosen.clone(),
-        )
+        let Self { snapshot, equivocators, chosen, .. } = self;
+        let hidden = self.lost.iter().filter(|slot| self.hides(*slot)).collect();
+        let marks = [equivocators.clone(), hidden];
+        (snapshot.certificate.ballot.view, snapshot.view.slots(), marks, chosen.clone())
+    }
+
+    /// The slots that another answer with the same view may show otherwise.
+    pub fn marked(&self) -> Members {
+        self.equivocators.iter().chain(self.lost.iter()).collect()
+    }
+
+    /// Those of the listed slots that are lost.
+    pub fn lost(&self) -> Vec<NodeId> {
+        self.lost.iter().filter(|slot| chosen::has(&self.chosen, *slot)).collect()
+    }
+
+    /// Whether the slot has a value that is not shown, since a later one has been lost.
+    pub fn hides(&self, slot: NodeId) -> bool {
+        !self.shows_earlier
+            && self.lost.contains(slot)
+            && self.snapshot.view.version(slot).seq > 0
+            && !self.snapshot.is_void(slot)
     }
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
         let (seq, void) =
             (self.snapshot.view.0[usize::from(slot)].seq, self.snapshot.is_void(slot));
         let digest = &self.snapshot.view.0[usize::from(slot)].digest;
-        let value = value_in(self.snapshot.body(slot), *digest).filter(|_| seq > 0 && !void);
-        Row { slot, seq, digest, value, equivocated: self.equivocators.contains(slot), void }
+        let has_value = seq > 0 && !void && !self.hides(slot);
+        let value = value_in(self.snapshot.body(slot), *digest).filter(|_| has_value);
+        let (equivocated, lost) = (self.equivocators.contains(slot), self.lost.contains(slot));
+        Row { slot, seq, digest, value, equivocated, void, lost }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Row<'_>> {
@@ -78,6 +106,8 @@ pub(crate) struct Row<'a> {
     pub value: Option<&'a [u8]>,
     pub equivocated: bool,
     pub void: bool,
+    /// An answer says that in a list of its own.
+    pub lost: bool,
 }
 
 impl Row<'_> {

@@ -78,6 +78,10 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
     if kind != Kind::Voter {
         report.summary = crate::guest_status::summary(&report, roster, findings.unlisted_in);
     }
+    if let Some(hindrance) = findings.hindrance.clone() {
+        (report.ready, report.disk_hangs, report.stalled) = (false, false, false);
+        (report.standing, report.summary) = (Stage::CatchingUp, hindrance);
+    }
     report.warnings.extend(findings.volatile.clone());
     report
 }
@@ -212,7 +216,7 @@ fn sorted(ids: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
 }
 
 /// Such as "node 3" or "5 nodes (1, 4-7)". A few are named too: "2 nodes (1 Quay, 4 Mill)".
-fn nodes(roster: &Roster, ids: &[NodeId]) -> Option<String> {
+pub(crate) fn nodes(roster: &Roster, ids: &[NodeId]) -> Option<String> {
     let named = |id: &NodeId| roster.name(*id).map_or(id.to_string(), |it| format!("{id} {it}"));
     match ids.len() {
         0 => None,

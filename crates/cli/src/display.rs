@@ -62,7 +62,11 @@ fn table(
     writeln!(out, " SLOT  {heading}{:>width$}  VALUE", "SEQ")?;
     let mut line = String::new();
     for slot in slots {
-        let lacking = if slot.void { "(void)" } else { "(never written)" };
+        let lacking = match slot {
+            Slot { void: true, .. } => "(void)",
+            _ if view.lost.contains(&slot.slot) => "(lost)",
+            _ => "(never written)",
+        };
         let shown = slot.value.as_deref().map_or(lacking.into(), value);
         let site = column(site(view, slot));
         line.clear();

@@ -24,6 +24,9 @@ pub struct Scan {
     /// Only these slots, such as 0-19,40
     #[arg(long, value_name = "LIST", conflicts_with = "slot")]
     slots: Option<Choice>,
+    /// Show the earlier value of each slot whose newest one a restart has lost
+    #[arg(long)]
+    earlier_values: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -32,6 +35,7 @@ impl Scan {
     pub async fn run(self) -> Result<()> {
         let slots = self.slots.or(self.slot.map(|slot| Choice::from_iter([slot])));
         let client = self.connection.reader(slots)?.with_proofs(self.proof);
+        let client = client.with_earlier_values(self.earlier_values);
         if self.proof || self.connection.json {
             let client = client.with_format(Format::Json);
             let timeout = self.connection.timeout();
@@ -42,8 +46,8 @@ impl Scan {
         let slot = view.slot(number).context("the node's answer lacks that slot")?;
         ensure!(!slot.void, "slot {number} is void: its key signed two values for one seq");
         ensure!(
-            !view.lost.contains(&number),
-            "slot {number} lost its newest value in a restart: `scan --slots {number}` shows what is left"
+            self.earlier_values || !view.lost.contains(&number),
+            "slot {number} lost its newest value in a restart: `--earlier-values` shows the one before"
         );
         let value =
             slot.value.as_ref().with_context(|| format!("slot {number} was never written"))?;

@@ -285,7 +285,11 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
             "slot {number} must have a value if, and only if, its seq is above 0 and it is not void"
         );
         let value = body.as_deref().and_then(|body| Body::of(body).value);
-        ensure!(value == slot.value.as_deref(), "slot {number} mixes its value and claims");
+        let is_hidden = slot.value.is_none() && view.lost.contains(&slot.slot);
+        ensure!(
+            is_hidden || value == slot.value.as_deref(),
+            "slot {number} mixes its value and claims"
+        );
         let lacking = if slot.void { Digest::VOID } else { Digest::default() };
         let digest = body.as_deref().map_or(lacking, Digest::of);
         versions.0[number] = Version { seq: slot.seq, digest };

@@ -48,6 +48,7 @@ pub struct Client {
     authorization: Option<Arc<Authorize>>,
     timeout: Duration,
     proofs: bool,
+    earlier_values: bool,
     /// The query's key for the chosen slots, or nothing.
     slots: Arc<str>,
     format: Format,
@@ -90,6 +91,7 @@ impl Client {
             authorization: None,
             timeout,
             proofs: false,
+            earlier_values: false,
             slots: Arc::default(),
             format: Format::Cbor,
             fence: None,
@@ -128,6 +130,11 @@ impl Client {
     /// Whether scans carry their [`Proof`](crate::Proof).
     pub fn with_proofs(self, proofs: bool) -> Self {
         Self { proofs, ..self }
+    }
+
+    /// Whether scans show the earlier value of each slot that is [lost](View::lost). Watches never do.
+    pub fn with_earlier_values(self, earlier_values: bool) -> Self {
+        Self { earlier_values, ..self }
     }
 
     /// Scans, watches and totals then have only these slots. Find one in a view with [`View::slot`].
@@ -334,7 +341,8 @@ impl Client {
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {
         let proof = if self.proofs { "&proof=true" } else { "" };
         let since = since.map(|id| format!("&since={id}")).unwrap_or_default();
-        format!("{path}?timeout_ms={}{proof}{since}{}", self.node_timeout_ms(), self.slots)
+        let earlier = if self.earlier_values { "&earlier_values=true" } else { "" };
+        format!("{path}?timeout_ms={}{proof}{earlier}{since}{}", self.node_timeout_ms(), self.slots)
     }
 
     fn node_timeout_ms(&self) -> u128 {

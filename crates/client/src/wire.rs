@@ -153,6 +153,9 @@ pub fn pem_in(file: &[u8]) -> Vec<u8> {
     file.iter().copied().filter(|byte| (1..0x80).contains(byte)).collect()
 }
 
+/// The code of the refusal of a roster that too many voters could not save.
+pub const NEEDS_ROSTER_FILE: &str = "needs_roster_file";
+
 /// An update is saved: every later scan shows `slot` at `seq` or above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
@@ -209,8 +212,8 @@ pub struct View {
     /// it may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restarted: Option<u32>,
-    /// Slots whose newest value that restart lost. Each shows an earlier one until it is written, so
-    /// disregard it.
+    /// Slots whose newest value that restart lost. Each has no value until it is written, unless
+    /// the scan has asked for earlier values.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<u16>,
     pub slots: Vec<Slot>,
@@ -237,6 +240,7 @@ pub struct Proof {
     pub equivocations: Vec<String>,
     /// For each slot that has claims on pools, its number and those claims, encoded like the
     /// certificate. They are signed together with its value, or under a seq of their own.
+    /// A slot under `lost` has here all that was signed for it and is not shown.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub claims: Vec<String>,
     /// Only with chosen slots: the hashes that tie them to the certificate, encoded like it.

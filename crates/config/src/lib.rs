@@ -21,7 +21,7 @@ pub use listening::LaterListen;
 pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, lists_roster, note_refused, note_submitted,
     parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,
-    replace_roster, write_roster,
+    replace_roster, submitted_in, write_roster,
 };
 pub use settings::{ApiSettings, Settings};
 pub use text::{create_folder, replace as replace_text};

@@ -334,6 +334,14 @@ pub fn lists_roster(path: &Path, roster: &Roster) -> bool {
     read_unproven(path).is_ok_and(|(listed, _)| listed.descends_from(roster))
 }
 
+/// The digests of the file's rosters that may be in force, from the first on. None if it cannot be read.
+pub fn submitted_in(path: &Path) -> Vec<Digest> {
+    let Ok((listed, fate)) = read_unproven(path) else { return Vec::new() };
+    // Whoever has copied it there may not have synced it.
+    std::fs::File::open(path).and_then(|file| file.sync_all()).ok();
+    listed.digests().take((listed.number() - fate.unsubmitted) as usize + 1).collect()
+}
+
 /// If the file lists `roster`, it comes to say that this may be in force, or by `certificate` that it is.
 /// Returns whether it had said that it was unsubmitted.
 pub fn note_submitted(

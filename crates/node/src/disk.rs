@@ -45,10 +45,10 @@ pub(crate) struct Store(Arc<Shared>);
 
 impl Store {
     /// `waker` is woken whenever [`Store::poll_synced`] has news. It tells of no write until
-    /// it is durable, and `after_commit` has seen its group.
+    /// it is durable, and `after_commit` has run.
     pub fn spawn(
         mut log: Log,
-        after_commit: impl FnMut(&[Write]) -> Result<()> + Send + 'static,
+        after_commit: impl FnMut() -> Result<()> + Send + 'static,
         metrics: DiskMetrics,
         waker: Waker,
         nice: u8,
@@ -116,7 +116,7 @@ impl Drop for Store {
 /// Commits all that is waiting as one group, over and over, until the first failure.
 fn commit_all(
     log: &mut Log,
-    mut after_commit: impl FnMut(&[Write]) -> Result<()>,
+    mut after_commit: impl FnMut() -> Result<()>,
     shared: &Shared,
     metrics: &DiskMetrics,
     waker: &Waker,
@@ -140,7 +140,7 @@ fn commit_all(
         let kept = if is_restarted { log.keep_before_restart() } else { Ok(()) };
         let outcome =
             kept.and_then(|()| log.commit(first.checkpoint, &records)).and_then(|bytes| {
-                after_commit(&group)?;
+                after_commit()?;
                 if log.is_outdated() && records.iter().any(|it| Kernel::is_sound_in(it)) {
                     log.note_caught_up()?;
                 }

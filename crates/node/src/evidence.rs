@@ -49,25 +49,32 @@ pub fn recall(folder: &Folder, keys: &SecretKeys) -> Vec<Equivocation> {
     all
 }
 
-/// Saves a guest's proofs in its folder, or else in `data/`, or else in its refuges.
-pub fn add_anywhere(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation]) -> Result<()> {
+/// Saves a guest's proofs in its folder, or else in `data/`, or else in a refuge that lasts.
+pub fn add_lastingly(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation]) -> Result<()> {
     add(&folder.0, proofs).or_else(|error| {
-        add(&folder.data(), proofs).or_else(|_| {
-            let Refuges { lasting, in_memory } = Refuges::of(keys);
-            in_memory.make().map(|it| add(it, proofs));
-            add(lasting.make().ok_or(error)?, proofs)
-        })
+        add(&folder.data(), proofs)
+            .or_else(|_| add(Refuges::of(keys).lasting.make_lasting().ok_or(error)?, proofs))
     })
 }
 
-/// Whether a guest's own folders would take a proof. Its refuges do not count, since a container's `/var/tmp` may not last.
-pub fn can_save(folder: &Folder) -> bool {
+/// Leaves them in whichever refuges take them, for as long as those last.
+pub fn add_for_now(keys: &SecretKeys, proofs: &[Equivocation]) {
+    let Refuges { lasting, in_memory } = Refuges::of(keys);
+    for refuge in [lasting, in_memory].iter().filter(|_| !proofs.is_empty()) {
+        refuge.make().map(|it| add(it, proofs));
+    }
+}
+
+/// Whether [`add_lastingly`] would work now.
+pub fn can_save(folder: &Folder, keys: &SecretKeys) -> bool {
     let takes_bytes = |place: &Path| {
         let probe = place.join(".probe");
         let is_written = std::fs::write(&probe, "\n").is_ok();
         std::fs::remove_file(probe).is_ok() && is_written
     };
-    takes_bytes(&folder.0) || takes_bytes(&folder.data())
+    takes_bytes(&folder.0)
+        || takes_bytes(&folder.data())
+        || Refuges::of(keys).lasting.make_lasting().is_some_and(takes_bytes)
 }
 
 /// One proof for each slot whose present key has signed two values for one seq.

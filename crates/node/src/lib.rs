@@ -27,6 +27,7 @@ mod refuge;
 mod report;
 mod requests;
 mod roster_file;
+mod roster_note;
 mod staging;
 #[cfg(test)]
 mod testing;

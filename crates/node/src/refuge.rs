@@ -1,6 +1,6 @@
 //! A **refuge** is a private folder, for what a node must remember and its own folder does not take.
 //!
-//! A key has two. The one in `/var/tmp` outlasts a boot. The one in `/dev/shm` outlasts a container,
+//! A key has two. The one in `/var/tmp` may outlast a boot. The one in `/dev/shm` outlasts a container,
 //! which shares that with its host, and is there even if all disks but that of `data/` are read-only.
 
 use std::fs::DirBuilder;
@@ -9,6 +9,10 @@ use std::path::{Path, PathBuf};
 
 use stillframe_config::Folder;
 use stillframe_core::crypto::{SecretKeys, hash_of};
+
+/// `deploy/tmpfiles.conf` makes this file, and keeps the cleaner from the refuges. So a `/var/tmp` that is
+/// cleaned, or is private to a service or a container, lacks it.
+const KEPT_SIGN: &str = "stillframe-notes-last";
 
 /// No other user can guess its name before it exists.
 pub struct Refuge(PathBuf);
@@ -43,6 +47,12 @@ fn this_user() -> u32 {
 impl Refuge {
     fn owner(&self) -> Option<u32> {
         self.0.symlink_metadata().ok().filter(|it| it.is_dir()).map(|it| it.uid())
+    }
+
+    /// [`Refuge::make`], if what is written there is sure to outlast a boot.
+    pub fn make_lasting(&self) -> Option<&Path> {
+        let sign = self.0.with_file_name(KEPT_SIGN).symlink_metadata().ok()?;
+        (sign.uid() == 0).then(|| self.make())?.filter(|it| crate::volatile::lasts(it))
     }
 
     /// Makes the folder durably, unless this user has done so.

@@ -12,6 +12,8 @@ use stillframe_core::Roster;
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
 
+use crate::roster_note::{self, NoteGate};
+
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Makes the folder's file list `roster` as submitted, or by `certificate` as in force. Later changes stay in it,
@@ -40,6 +42,7 @@ pub fn warn_unsaved(error: anyhow::Error) {
 enum Chore {
     Roster(Arc<Roster>),
     Proof(Arc<Roster>, Box<Certificate>),
+    Note(Arc<Roster>),
 }
 
 /// The store holds all this too, so these copies matter only if `data/` is lost or old. They change
@@ -47,6 +50,7 @@ enum Chore {
 pub struct RosterFile {
     chores: mpsc::Sender<Chore>,
     tried: mpsc::Receiver<Certificate>,
+    pub gate: NoteGate,
 }
 
 struct Writer {
@@ -59,10 +63,12 @@ struct Writer {
     /// So are `listed`, and the note in the file that a roster is in force.
     is_listed_unsaved: bool,
     unnoted: Option<(Arc<Roster>, Certificate)>,
+    /// The last roster that it has written to a file, until the [`roster_note::NoteTaker`] has been told.
+    written: Option<Arc<Roster>>,
 }
 
 impl RosterFile {
-    /// `waker` is woken whenever [`RosterFile::poll_proof`] has news.
+    /// `waker` is woken whenever [`RosterFile::poll_proof`] or [`RosterFile::pass_synced`] has news.
     pub fn spawn(config: &Config, waker: Waker) -> Result<Self> {
         let (sender, chores) = mpsc::channel();
         let Config { folder, last_signed: listed, fate: Fate { certificate, .. }, .. } =
@@ -74,11 +80,13 @@ impl RosterFile {
             unsaved: None,
             is_listed_unsaved: false,
             unnoted: None,
+            written: None,
         };
-        let (tell, tried) = mpsc::channel();
+        let ((tell, tried), (gate, mut taker)) = (mpsc::channel(), roster_note::ends(config));
         let write_all = move || {
             loop {
-                let pause = if writer.is_behind() { RETRY_AFTER } else { Duration::MAX };
+                let is_restless = writer.is_behind() || taker.is_watching();
+                let pause = if is_restless { RETRY_AFTER } else { Duration::MAX };
                 match chores.recv_timeout(pause) {
                     Ok(Chore::Roster(roster)) => writer.list(roster),
                     Ok(Chore::Proof(roster, certificate)) => {
@@ -86,17 +94,26 @@ impl RosterFile {
                         tell.send(*certificate).ok();
                         waker.wake_by_ref();
                     }
+                    Ok(Chore::Note(roster)) => taker.want(roster),
                     Err(RecvTimeoutError::Timeout) => _ = (writer.save_proof(), writer.save_file()),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
+                writer.written.take().inspect(|roster| taker.handle_written(roster));
+                taker.look().then(|| waker.wake_by_ref());
             }
         };
         std::thread::Builder::new().name("roster".into()).spawn(write_all)?;
-        Ok(Self { chores: sender, tried })
+        Ok(Self { chores: sender, tried, gate })
     }
 
-    pub fn save(&self, roster: Arc<Roster>) {
+    pub fn save(&mut self, roster: Arc<Roster>) {
+        self.gate.set_roster(&roster);
         self.chores.send(Chore::Roster(roster)).ok();
+    }
+
+    /// [`NoteGate::pass`].
+    pub fn pass_synced(&mut self, durable: Option<u64>) -> Option<u64> {
+        self.gate.pass(durable, |roster| _ = self.chores.send(Chore::Note(roster)))
     }
 
     pub fn save_proof(&self, roster: Arc<Roster>, certificate: Certificate) {
@@ -129,6 +146,7 @@ impl Writer {
             let is_own =
                 |it: &&Certificate| self.listed.digests().any(|own| own == it.ballot.challenge);
             save(&self.folder, &self.listed, self.certificate.as_ref().filter(is_own))?;
+            self.written = Some(self.listed.clone());
         }
         self.is_listed_unsaved = false;
         if let Some((roster, proof)) = &self.unnoted {
@@ -148,6 +166,9 @@ impl Writer {
             let note = Note::InForce { changes: roster.changes().to_vec(), proof: proof.clone() };
             self.unsaved = Some(note);
             self.save_proof().unwrap_or_else(warn);
+        }
+        if self.unsaved.is_none() {
+            self.written = Some(roster.clone());
         }
         if self.listed.descends_from(roster) && !self.certificate.iter().any(names) {
             self.unnoted = Some((roster.clone(), proof.clone()));
@@ -190,6 +211,7 @@ mod tests {
             unsaved: Some(old.0),
             is_listed_unsaved: false,
             unnoted: None,
+            written: None,
         };
         writer.prove(&next.into(), new.1);
         writer.save_proof().unwrap();

@@ -20,7 +20,6 @@ use rustix::fs::{Access, access};
 use stillframe_config::{Folder, replace_text};
 use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
 use stillframe_core::handover::unused_restart;
-use stillframe_core::io::Write;
 use stillframe_core::{Node, Roster};
 use stillframe_kernel::Kernel;
 use stillframe_store::format::{ANCHORLESS_VERSION, GAPLESS_VERSION, Identity, Recovered};
@@ -171,9 +170,10 @@ impl Usage {
             Some(permit) if *permit != permit_of_this_boot() => {
                 Some("on another machine or before this one's boot")
             }
-            Some(_) if !self.in_memory(WITNESS).exists() => {
-                Some("with another /dev/shm (a container needs the host's)")
-            }
+            Some(_) if !self.in_memory(WITNESS).exists() => Some(
+                "with another /dev/shm (a container needs the host's) or by a user who has since \
+                     logged out (logind's RemoveIPC then deletes that user's files there)",
+            ),
             Some(_) => None,
         }
     }
@@ -233,29 +233,29 @@ impl Usage {
         let text = format!("{noted}{line}\n");
         let Err(error) = replace_text(&self.folder.0.join(FILE), &text) else { return Ok(()) };
         key_date::write(&self.folder, &self.refuges, self.dated_roster()?.unwrap_or(0))
+            .map(drop)
             .map_err(|_| error)
     }
 
-    /// What to call with each group of writes once it is durable, at a node that starts under `roster`.
-    pub fn into_notes(self, roster: Arc<Roster>) -> impl FnMut(&[Write]) -> Result<()> {
-        let (mut first, mut undated) = (Some(roster), None);
-        move |group| {
-            first.take().map_or(Ok(()), |roster| self.note_with(&roster, ANCHORED))?;
-            for write in group {
-                if write.checkpoint {
-                    let dated = self.dated_roster().unwrap_or(None);
-                    let is_needed = dated.is_some() || !is_writable(&self.folder.0);
-                    let number = is_needed.then(|| Kernel::roster_number_in(&write.record));
-                    undated = number.filter(|it| Some(*it) != dated);
-                }
-                // Any other store may be under a roster that never comes into force.
-                if let Some(number) = undated.take_if(|_| Kernel::is_sound_in(&write.record)) {
-                    key_date::write(&self.folder, &self.refuges, number)
-                        .context("cannot note the roster in the date of secret.key")?;
-                }
-            }
-            Ok(())
-        }
+    /// What to call once each group of writes is durable, at a node that starts under `roster`.
+    pub fn into_notes(self, roster: Arc<Roster>) -> impl FnMut() -> Result<()> {
+        let mut first = Some(roster);
+        move || first.take().map_or(Ok(()), |roster| self.note_with(&roster, ANCHORED))
+    }
+
+    /// Whether the key's date is to follow the roster, even if the folder's file lists that.
+    pub fn needs_date(&self) -> bool {
+        !is_writable(&self.folder.0) || self.dated_roster().is_ok_and(|it| it.is_some())
+    }
+
+    /// Whether the node can expect to note a later roster where that outlasts `data/` and a boot.
+    pub fn can_note_roster(&self) -> bool {
+        is_writable(&self.folder.0) || key_date::would_last(&self.folder, &self.refuges)
+    }
+
+    /// Notes in the key's date that it is in use under that roster, and says whether the note will last.
+    pub fn date(&self, roster: u32) -> bool {
+        key_date::write(&self.folder, &self.refuges, roster).unwrap_or(false)
     }
 
     /// Says whether that worked.

@@ -33,6 +33,10 @@ pub fn check(data: &Path, roster: &Roster) -> Result<Option<String>> {
     Ok(Some(warning))
 }
 
+pub fn lasts(path: &Path) -> bool {
+    cause(path).is_none()
+}
+
 fn cause(path: &Path) -> Option<&'static str> {
     let system = statfs(path).ok()?;
     match system.f_type as u32 {

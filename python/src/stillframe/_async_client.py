@@ -122,17 +122,20 @@ class AsyncClient:
         proof: bool = False,
         since: View | None = None,
         slots: Slots | None = None,
+        earlier_values: bool = False,
     ) -> View:
         """Reads every slot at one instant, which is after every update acknowledged so far.
 
         With an earlier view as `since`, only the slots that differ travel. The result is whole.
 
         With `slots`, such as `range(20)` or `"0-19,40"`, the view lists only those.
+
+        A slot in the view's `lost` has no value. With `earlier_values`, it has the one before.
         """
         deadline, chosen = self._deadline(timeout), spell(slots)
-        query = _query(proof=proof, chosen=chosen)
+        query = _query(proof=proof, chosen=chosen, earlier_values=earlier_values)
         call = partial(self._fetch, deadline, query, _if_of(chosen, since))
-        return await self._scans.run((proof, chosen), deadline.seconds, call)
+        return await self._scans.run((proof, chosen, earlier_values), deadline.seconds, call)
 
     async def update_then_scan(
         self,
@@ -369,6 +372,7 @@ def _query(
     proof: bool = False,
     since: View | None = None,
     chosen: str | None = None,
+    earlier_values: bool = False,
 ) -> Query:
     query = {
         "ticket": ticket,
@@ -378,6 +382,7 @@ def _query(
         "proof": "true" if proof else None,
         "since": None if since is None else since.id,
         "slots": chosen,
+        "earlier_values": "true" if earlier_values else None,
     }
     return {key: value for key, value in query.items() if value is not None}
 

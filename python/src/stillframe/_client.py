@@ -80,10 +80,17 @@ class Client:
         proof: bool = False,
         since: View | None = None,
         slots: Slots | None = None,
+        earlier_values: bool = False,
     ) -> View:
         """Reads every slot at one instant. See `AsyncClient.scan`."""
         return self._worker.run(
-            lambda: self._client.scan(timeout=timeout, proof=proof, since=since, slots=slots)
+            lambda: self._client.scan(
+                timeout=timeout,
+                proof=proof,
+                since=since,
+                slots=slots,
+                earlier_values=earlier_values,
+            )
         )
 
     def update_then_scan(

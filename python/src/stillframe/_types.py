@@ -54,7 +54,7 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
     chosen: str | None = None
     """If present, `slots` lists only these. The round and the id are the whole view's."""
     lost: tuple[int, ...] = ()
-    """Slots whose newest value that restart lost. Disregard the earlier values that they show."""
+    """Slots whose newest value that restart lost. They have none until they are written."""
 
     def slot(self, number: int) -> Slot:
         """The slot with that number. Raises `KeyError` if it is not listed."""

@@ -111,8 +111,8 @@ impl Views {
         if !lost.is_empty() {
             remarks += &format!(
                 "  LOST: the newest update of slot(s) {}, of which those files hold too few \
-                 fragments. They go back to earlier values, which scans mark as `lost`, while later \
-                 updates of other slots stay. Salvage more sites if any have data.\n",
+                 fragments. Scans list them under `lost`, with no value, while later updates of \
+                 other slots stay. Salvage more sites if any have data.\n",
                 lost.join(", ")
             );
         }

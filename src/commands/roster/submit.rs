@@ -88,7 +88,12 @@ pub async fn one(
     let is_restart = matches!(signed.change.edits[..], [Edit::Restart { .. }, ..]);
     let is_refusal =
         |status| matches!(status, 400..=499 | 503) && (status != 409 || is_behind && !is_restart);
-    if is_first_try && matches!(outcome, Err(Error::Refused { status, .. }) if is_refusal(status)) {
+    // Sites that need the file take only one that says that the change may be in force.
+    if let Err(Error::Refused { status, code, .. }) = &outcome
+        && is_first_try
+        && is_refusal(*status)
+        && code != stillframe_client::wire::NEEDS_ROSTER_FILE
+    {
         noted(note_refused(path, next));
     }
     let status = outcome?;

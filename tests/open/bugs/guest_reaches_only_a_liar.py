@@ -8,7 +8,7 @@ Control: it reaches the correct voters too.
 from harness.fleet import API_PORT, on_lines, start
 from harness.marks import boot_with_no_disk, convict, shows_mark, turn_forgetful
 from harness.network import Line
-from harness.steps import CONTROL, Verdict, reach
+from harness.steps import CONTROL, Verdict, reach, within
 
 
 def case() -> Verdict:
@@ -28,5 +28,11 @@ def case() -> Verdict:
     if not CONTROL:
         guest.host.drop(*(f"ip daddr {lines[it.number].address}" for it in voters))
     boot_with_no_disk(guest)
+    if within(30, guest.scan):
+        is_marked = shows_mark(guest)
+        return not is_marked, f"its first scan shows the mark: {is_marked}"
+    summary = guest.status()["summary"]
+    assert "a quorum of the voters" in summary, summary
+    guest.host.drop()
     is_marked = shows_mark(guest)
-    return not is_marked, f"its first scan shows the mark: {is_marked}"
+    return not is_marked, f"it waited, and then showed the mark: {is_marked}"

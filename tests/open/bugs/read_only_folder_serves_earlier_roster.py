@@ -1,14 +1,27 @@
 """One old disk among four gives no stale scan, also where only `data/` is writable.
 
 Steps: a fleet of one moves its `data/` to a volume, and the rest of its folder and `/var/tmp` are read-only.
-The fleet grows to four. After a blackout the volume is not mounted, and the founder starts first.
+The fleet grows to four. The operator copies the roster to the founder only if `submit` asks for that.
+After a blackout the volume is not mounted, and the founder starts first.
 Got: it serves its first roster from the `data/` beneath. See journal/bugs/locked-folder-forgets-roster.md.
 Control: the folder is writable.
 """
 
 import shutil
+from pathlib import Path
 
-from harness.fleet import PROGRAM, add_voters, kill, on_loopback, start, value
+from harness.fleet import (
+    FOLDER,
+    PROGRAM,
+    Site,
+    add_voters,
+    kill,
+    on_loopback,
+    roster,
+    start,
+    submit,
+    value,
+)
 from harness.steps import CONTROL, SET_UP_SECONDS, Verdict, must, within
 
 
@@ -17,6 +30,9 @@ def case() -> Verdict:
     data = founder.dir / "data"
     founder.save(b"old")
     founder.kill()
+    writable = Path("writable")
+    writable.mkdir()
+    must("mount", "--bind", founder.dir, writable)
     if not CONTROL:
         must("mount", "--bind", founder.dir, founder.dir)
         must("mount", "--bind", data, data)
@@ -26,7 +42,15 @@ def case() -> Verdict:
     must("mount", "--bind", "volume", data)
     must(PROGRAM, "trust-copy", "--dir", founder.dir)
     start([founder])
-    added = [add_voters(it, at=founder)[0] for it in (1, 2, 3)]
+
+    def give_roster_if_asked(at: Site) -> None:
+        if "cannot save it" in roster("submit", at=at).stderr:
+            shutil.copy(FOLDER / "roster.toml", writable)
+        submit(at)
+
+    added = [
+        add_voters(it, at=founder, submit=give_roster_if_asked)[0] for it in (1, 2, 3)
+    ]
     founder.save(b"new")
     kill([founder, *added])
     must("umount", data)

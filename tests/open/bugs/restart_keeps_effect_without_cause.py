@@ -1,8 +1,9 @@
-"""No scan shows an update without one that was acknowledged before it began.
+"""No scan shows an update beside a value that had been replaced before that update began.
 
-Steps: one of four sites saves 10,000 bytes, and then another a short value. Three lose their disks, which is beyond f.
+Steps: one of four sites replaces its value with 10,000 bytes, and then another saves a short one.
+Three lose their disks, which is beyond f.
 The fleet is restarted from the fourth, which has only one shard of the long value.
-Got: the view has only the later update. See journal/bugs/restart-hides-known-loss.md.
+Got: the view has the later update and the replaced value. See journal/bugs/restart-hides-known-loss.md.
 Control: both values are short.
 """
 
@@ -21,6 +22,7 @@ from harness.steps import (
 def case() -> Verdict:
     survivor, *lost = sites = start(on_loopback(4))
     cause = os.urandom(10 if CONTROL else 10_000)
+    sites[1].save(b"replaced")
     sites[1].save(cause)
     sites[2].save(b"effect")
     survivor.view()
@@ -39,5 +41,7 @@ def case() -> Verdict:
         site.give_roster()
         sign("begin", "--dir", site.dir, "salvage.json")
     view = start(sites)[0].view()
-    kept = value(view, 1) == cause, value(view, 2) == b"effect"
-    return kept == (False, True), f"the earlier and the later update were kept: {kept}"
+    if value(view, 1) == cause or value(view, 2) != b"effect":
+        return False, "the later update was not kept without the earlier"
+    shown = value(view, 1), view.get("lost")
+    return shown != (None, [1]), f"the slot's value and the list of lost slots: {shown}"

@@ -6,7 +6,7 @@ import json
 import os
 import shutil
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -166,7 +166,9 @@ def join(number: int, host: Space = MIDDLE) -> Site:
     return site
 
 
-def add_voters(*numbers: int, at: Site) -> list[Site]:
+def add_voters(
+    *numbers: int, at: Site, submit: Callable[[Site], object] = submit
+) -> list[Site]:
     """Adds voters on loopback in one change, and waits until they are ready."""
     sites, keys = [Site(it) for it in numbers], FOLDER / f"keys-{numbers[0]}"
     keys.mkdir()

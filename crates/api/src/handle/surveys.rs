@@ -33,6 +33,8 @@ struct State {
     words: BTreeMap<NodeId, Word>,
     /// Each member's last signature on its wire versions. Answers that have none leave it.
     signatures: BTreeMap<NodeId, (Challenge, Signature)>,
+    /// The last roster that each of these can vote under, and when it said so.
+    confined: BTreeMap<NodeId, (u32, Time)>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
     /// The members that are to be asked to dial this node, and when one last did.
@@ -85,6 +87,11 @@ impl Inbox {
         self.surveys.state().words.insert(from, word);
     }
 
+    /// That member, or this node, will vote under no roster after this one until it is given the file.
+    pub fn note_confined(&self, from: NodeId, roster: u32) {
+        self.surveys.state().confined.insert(from, (roster, since_boot()));
+    }
+
     pub fn note_signature(&self, from: NodeId, challenge: Challenge, signature: Signature) {
         self.surveys.state().signatures.insert(from, (challenge, signature));
     }
@@ -111,6 +118,16 @@ impl Handle {
     pub(crate) fn word_of(&self, member: NodeId, age: Duration) -> Option<Word> {
         let word = self.0.surveys.state().words.get(&member).copied();
         word.filter(|word| since_boot() < word.came_at + age)
+    }
+
+    /// Whether the member said, within `age` of its last answer, that it would not vote under that `roster` (H15).
+    pub(crate) fn lacks_file(&self, member: NodeId, roster: u32, age: Duration) -> bool {
+        let state = self.0.surveys.state();
+        let answered_at = state.words.get(&member).map_or(Time::ZERO, |it| it.came_at);
+        state
+            .confined
+            .get(&member)
+            .is_some_and(|(last, at)| *last < roster && answered_at < *at + age)
     }
 
     /// The member's answer to `challenge`. Only the operator checks it.

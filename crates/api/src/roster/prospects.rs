@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use stillframe_client::Standing;
+use stillframe_client::wire::NEEDS_ROSTER_FILE;
 use stillframe_core::lattice::View;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Roster};
@@ -16,7 +17,7 @@ use super::presence::end_of_calls;
 use crate::app::App;
 use crate::clock::since_boot;
 use crate::failure::Failure;
-use crate::status::diagnosis;
+use crate::status::{diagnosis, nodes};
 
 /// A node's status learns within this time that a member can vote again.
 pub(super) const STATUS_LAG: Duration = Duration::from_millis(1500);
@@ -48,11 +49,21 @@ pub(super) async fn await_quorum(
                     let word = app.handle.word_of(*id, began.elapsed());
                     *id == status.slot || word.is_some_and(|it| it.came_at >= asked_at + it.trip)
                 };
-                let heard = live.iter().filter(has_answered).collect();
+                let (unfiled, able): (Vec<_>, Vec<_>) = live
+                    .iter()
+                    .partition(|id| app.handle.lacks_file(*id, next.number(), STATUS_LAG));
+                let heard = able.iter().copied().filter(has_answered).collect();
                 let Some(why) = lack(&heard, &status.hidden, &snapshot.view, next, has_partner)
                 else {
                     return Ok(());
                 };
+                let able = able.into_iter().collect();
+                // A file that has just been copied takes as long to be noticed.
+                if Instant::now() + LOOK_EVERY >= last_look_at
+                    && lack(&able, &status.hidden, &snapshot.view, next, has_partner).is_some()
+                {
+                    return Err(refuse(NEEDS_ROSTER_FILE, advice_on_files(next, &unfiled)));
+                }
                 if Instant::now() + LOOK_EVERY >= deadline {
                     let number = next.number();
                     let message = format!(
@@ -84,6 +95,15 @@ pub(super) async fn await_quorum(
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+fn advice_on_files(next: &Roster, unfiled: &[NodeId]) -> String {
+    format!(
+        "Roster {} was not taken: it needs the votes of {}, which cannot save it. Copy roster.toml, as it \
+         is now, to each such folder, and submit again. The nodes need no restart.",
+        next.number(),
+        nodes(next, unfiled).unwrap_or_default()
+    )
 }
 
 /// A pair needs both, and one may be new (H4). Says whether that one has called, or takes a call.

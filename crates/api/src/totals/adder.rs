@@ -39,9 +39,9 @@ pub(super) struct Scan {
 
 impl Scan {
     pub fn new(handle: &Handle, snapshot: Arc<Snapshot>, chosen: &Chosen, began: Time) -> Self {
-        let evidence = handle.evidence_for(&snapshot);
-        let shown = Shown::new(snapshot, &evidence).only(chosen);
-        Self { shown, began, newest: handle.newest(), roster: handle.roster() }
+        let (evidence, roster) = (handle.evidence_for(&snapshot), handle.roster());
+        let shown = Shown::new(snapshot, &evidence, &roster).only(chosen);
+        Self { shown, began, newest: handle.newest(), roster }
     }
 }
 
@@ -67,20 +67,19 @@ impl Adder {
         shown: &Shown,
         roster: &Roster,
     ) -> Result<Totals, Failure> {
-        let (round, view) = (shown.snapshot.round(), &shown.snapshot.view);
+        let round = shown.snapshot.round();
         // The roster may have changed since the scan.
         let number = number_at(round);
         let roster = roster.previous().filter(|it| it.number() >= number).unwrap_or(roster);
         let retired = Members::from_iter(roster.retired_by(number));
-        let lost = Members::from_iter(roster.lost_by(number, |slot| Some(view.version(slot).seq)));
         let mut tally = self.take_tally(&question.formula, roster)?;
         let now = since_boot();
-        let slot = |Row { slot, seq, digest, value, equivocated, void, .. }| {
+        let slot = |Row { slot, seq, digest, value, equivocated, void, lost }| {
             let excluded = match () {
                 () if retired.contains(slot) => Some(Exclusion::Retired),
                 () if equivocated => Some(Exclusion::Equivocated),
                 () if void => Some(Exclusion::Void),
-                () if lost.contains(slot) => Some(Exclusion::Lost),
+                () if lost => Some(Exclusion::Lost),
                 () if value.is_none() => Some(Exclusion::Unwritten),
                 () => {
                     question.max_age.and_then(|max_age| self.dates.judge(slot, seq, now, max_age))

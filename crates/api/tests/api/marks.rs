@@ -1,4 +1,4 @@
-//! Void slots, and the mark on a proven equivocator's slot.
+//! Void and lost slots, and the mark on a proven equivocator's slot.
 
 use std::sync::Arc;
 
@@ -7,11 +7,11 @@ use serde_json::json;
 use stillframe_client::{Format, View};
 use stillframe_core::crypto::{Digest, SecretKeys, Statement};
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
-use stillframe_core::roster::Edit;
+use stillframe_core::roster::{Edit, lost_edits};
 use stillframe_core::{Roster, Snapshot};
 
 use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
-use crate::snapshots::{after, refilled, roster, second_roster};
+use crate::snapshots::{after, in_second_roster, random, refilled, roster, second_roster};
 
 /// `base` with a rival of the slot's value joined in. Its seq must be even.
 pub fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
@@ -48,6 +48,46 @@ async fn a_void_slot_has_a_seq_and_no_value_in_every_kind_of_answer() {
     let overview = ask(node.address, "GET /v1/overview?slot=1", b"");
     let (_, body) = node.stalled(&healthy(), overview).await;
     assert_eq!((&body["chosen"], &body["slots"][1]["void"]), (&expected, &json!(true)));
+}
+
+#[tokio::test]
+async fn a_lost_slot_has_no_value_in_any_kind_of_answer_unless_a_scan_asks() {
+    let (first, restart) = (roster(64), Edit::Restart { view: Digest::default(), weight: 0 });
+    let edits = [vec![restart], lost_edits(&[1].into_iter().collect())].concat();
+    let change = first.propose(edits).sign(&SecretKeys::from_seed(&[0; 32]));
+    let restarted = Arc::new(first.follow(&[change]).unwrap());
+    for (format, ahead) in [(Format::Json, false), (Format::Cbor, false), (Format::Cbor, true)] {
+        let mut node = Served::start(64).await;
+        let before = refilled(&node.genesis, 5000);
+        let client = node.client.clone().with_format(format).with_values_ahead(ahead);
+        let (scanner, asking) = (client.scanner(), client.clone().with_earlier_values(true));
+        node.inbox.advanced(before.clone());
+        let mut watch = node.watch(client.clone()).await;
+        assert_shows(&watch.next().await.unwrap(), &before);
+        assert_shows(&node.showing(&before, scanner.scan()).await.unwrap(), &before);
+
+        // The view has the same id as the one that these clients hold.
+        let lost = in_second_roster(&before);
+        node.inbox.set_roster(restarted.clone());
+        node.inbox.advanced(lost.clone());
+        let mut expected = node.showing(&lost, asking.scan()).await.unwrap();
+        assert_shows(&expected, &lost);
+        assert_eq!(expected.lost, [1]);
+        expected.slots[1].value = None;
+        assert!(watch.next().await.unwrap() == expected);
+        for _ in 0..2 {
+            assert!(node.showing(&lost, scanner.scan()).await.unwrap() == expected);
+            assert!(node.showing(&lost, client.scan()).await.unwrap() == expected);
+            assert_shows(&node.showing(&lost, asking.scan()).await.unwrap(), &lost);
+        }
+        let overview = ask(node.address, "GET /v1/overview?slot=1", b"");
+        let (_, body) = node.stalled(&healthy(), overview).await;
+        let shown = (&body["chosen"]["value"], &body["slots"][1]["lost"]);
+        assert_eq!(shown, (&json!(null), &json!(true)));
+
+        let written = after(&lost, [(1, random(5000))]);
+        assert_shows(&node.serving(&written, scanner.scan()).await.unwrap(), &written);
+    }
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use stillframe_api::service::{Failure, Millis, Params, Viewer, choice_in};
+use stillframe_api::service::{Detail, Failure, Millis, Params, Viewer, choice_in};
 use stillframe_client::history::{GAP_HEADER, Gap, Moment, SEEN_AT_HEADER, Sale, Time};
 use stillframe_core::lattice::Height;
 use stillframe_core::roster::number_at;
@@ -40,6 +40,8 @@ pub struct ScanQuery {
     slots: Option<String>,
     #[serde(default)]
     proof: bool,
+    #[serde(default)]
+    earlier_values: bool,
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
 }
@@ -76,7 +78,8 @@ pub async fn scan(
             Moment::At(time) => format!("no view from {time} or earlier is kept"),
         }));
     };
-    let answer = viewer.answer(&snapshot, &roster, evidence, slots.as_ref(), query.proof)?;
+    let detail = Detail { has_proof: query.proof, earlier_values: query.earlier_values };
+    let answer = viewer.answer(&snapshot, &roster, evidence, slots.as_ref(), detail)?;
     let gap = gap.map(|gap| [(GAP_HEADER, serde_json::json!(gap).to_string())]);
     Ok(([(SEEN_AT_HEADER, Time(place.time).to_string())], gap, answer).into_response())
 }

@@ -94,6 +94,8 @@ impl<P: Machine> Driver<P> {
             self.handle_survey(now, from, survey);
         } else if let Message::Health(survey, health) = message {
             self.handle_health(now, from, survey, *health);
+        } else if let Message::Confined { roster } = message {
+            self.requests.inbox.note_confined(from, roster);
         } else if message.lane() == Lane::Read && !self.has_reader {
             let has_room = self.to_reads.give(from, ForReads::Message(message), length);
             self.metrics.crowded.inc_by((!has_room).into());

@@ -96,7 +96,7 @@ impl<P: Machine> Driver<P> {
             self.orders.flush();
             return self.timer.put_off(now).map(|()| false);
         }
-        if let Some(number) = self.store.poll_synced()? {
+        if let Some(number) = self.roster_file.pass_synced(self.store.poll_synced()?) {
             self.core.handle_synced(now, number);
         }
         self.show_what_is_saved()?;
@@ -137,7 +137,13 @@ impl<P: Machine> Driver<P> {
     }
 
     fn report(&mut self, now: Time) {
-        let mut status = self.core.status(now);
+        let (mut status, hindrance) = (self.core.status(now), self.roster_file.gate.hindrance());
+        (status.disk_hangs, status.ready) =
+            if hindrance.is_some() { (false, false) } else { (status.disk_hangs, status.ready) };
+        self.requests.inbox.set_hindrance(hindrance);
+        if let Some(roster) = self.roster_file.gate.confined_to() {
+            self.requests.inbox.note_confined(self.config.me, roster);
+        }
         if let Some(at) = self.core.fresh_at() {
             self.greeter.note_fresh(now.saturating_sub(at));
         }
@@ -183,7 +189,10 @@ impl<P: Machine> Driver<P> {
                 }
                 Output::Send { to, message } => self.route(now, to, &message),
                 Output::Away { all, new } => self.set_away(all, new),
-                Output::Write(write) => self.store.push(write),
+                Output::Write(write) => {
+                    self.roster_file.gate.handle_write(&write);
+                    self.store.push(write)
+                }
                 Output::Updated { request, seq, superseded, snapshot } => {
                     self.requests.note_updated(request);
                     self.requests.inbox.updated(request, seq, superseded, snapshot);

@@ -99,6 +99,9 @@ impl<P: Machine> Driver<P> {
         let may_answer_at = self.surveys.may_answer_at.entry(from).or_default();
         if now >= *may_answer_at {
             *may_answer_at = now + GAP;
+            if let Some(roster) = self.roster_file.gate.confined_to() {
+                self.route(now, vec![from], &Message::Confined { roster });
+            }
             self.route(now, vec![from], &Message::Health(survey, self.answer(survey).into()));
         }
     }

@@ -21,9 +21,10 @@ use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
-use super::canvass::Canvass;
+use super::canvass::{Canvass, WAITING};
 use super::last_seq::LastSeq;
 use super::link::{Arrival, Dialler, Link};
+use super::marks::Marks;
 use super::routes::Routes;
 use super::start::Start;
 use crate::daemon::{PARTING, listen};
@@ -94,8 +95,8 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
         asked: HashMap::new(),
         statuses: Vec::new(),
         for_updates: HashMap::new(),
-        saved_marks: Members::default(),
-        canvass: (!evidence::can_save(&config.folder)).then(Canvass::default),
+        marks: Marks::new(&config),
+        canvass: Canvass::new(!evidence::can_save(&config.folder, &config.keys)),
         requests,
         reporter,
         config,
@@ -147,10 +148,8 @@ struct Driver {
     statuses: Vec<RequestId>,
     /// The slots that clients want to see in the views that acknowledge their updates.
     for_updates: HashMap<RequestId, Option<Members>>,
-    /// The slots against whose present keys the folder has a proof of equivocation.
-    saved_marks: Members,
-    /// Only while a guest that cannot save proofs has yet to ask the voters for theirs.
-    canvass: Option<Canvass>,
+    marks: Marks,
+    canvass: Canvass,
     requests: RequestMetrics,
     reporter: Reporter,
     config: GuestConfig,
@@ -172,14 +171,12 @@ impl Driver {
             self.holder.iter_mut().for_each(|it| it.set(self.core.note()));
             self.inbox.set_pause(self.core.pause(self.clock.now()));
             while let Some(output) = self.core.poll_output() {
-                let output = match &mut self.canvass {
-                    Some(canvass) => canvass.sift(output),
-                    None => Some(output),
-                };
-                output.map_or(Ok(()), |it| self.carry_out(it))?;
+                self.canvass.sift(output).map_or(Ok(()), |it| self.carry_out(it))?;
             }
-            if let Some((canvass, _)) = self.canvass.as_mut().zip(self.core.scanned_seq()) {
-                canvass.ask(self.core.roster(), &self.dialler);
+            // A scan must have shown that the voters are up.
+            let is_due = self.canvass.holds_views() || self.marks.needs_canvass();
+            if is_due && self.core.scanned_seq().is_some() {
+                self.canvass.ask(self.core.roster(), &self.dialler, &self.marks);
             }
             let start_at = self.start.as_ref().map_or(Time::MAX, Start::deadline);
             let deadline = self.core.deadline().min(status_at).min(start_at);
@@ -195,7 +192,7 @@ impl Driver {
                     Arrival::Message(message) => self.core.handle_message(self.clock.now(), link, message),
                     Arrival::Closed => self.core.handle_closed(link),
                 },
-                Some(proofs) = async { self.canvass.as_mut()?.proofs().await } => self.end_canvass(proofs)?,
+                Some((proofs, views)) = self.canvass.end() => self.end_canvass(proofs, views)?,
                 () = tokio::time::sleep(deadline.saturating_sub(self.clock.now())) => {}
             }
         }
@@ -251,7 +248,7 @@ impl Driver {
                 self.for_updates.remove(&request);
                 self.requests.abandoned.inc_by(self.asked.remove(&request).is_some().into());
                 self.core.handle_cancel(request);
-                self.canvass.iter_mut().for_each(|it| it.cancel(request));
+                self.canvass.cancel(request);
             }
             Command::Status { request } => self.statuses.push(request),
             Command::Submit(_) => unreachable!("only a voter's server takes a change"),
@@ -270,10 +267,12 @@ impl Driver {
         if due_at > now {
             return due_at.min(self.reporter.deadline());
         }
+        let is_canvassing = self.canvass.holds_views() && self.core.scanned_seq().is_some();
+        self.inbox.set_hindrance(is_canvassing.then(|| WAITING.into()));
         self.inbox.set_unlisted(self.core.unlisted_in());
         for request in self.statuses.drain(..) {
             let mut status = self.core.status(now);
-            if self.canvass.is_some() {
+            if self.canvass.holds_views() {
                 (status.ready, status.standing) = (false, Standing::CatchingUp);
             }
             self.inbox.status(request, status);
@@ -343,27 +342,22 @@ impl Driver {
     }
 
     /// Shows the marks, and only then the views that have waited for them.
-    fn end_canvass(&mut self, proofs: Vec<Equivocation>) -> Result<()> {
+    fn end_canvass(&mut self, proofs: Vec<Equivocation>, views: Vec<GuestOutput>) -> Result<()> {
+        self.marks.confirm(&proofs);
         self.core.recall(proofs);
-        let mut outputs = Vec::from_iter(std::iter::from_fn(|| self.core.poll_output()));
-        outputs.extend(self.canvass.take().into_iter().flat_map(|it| it.views));
-        outputs.into_iter().try_for_each(|it| self.carry_out(it))
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.core.poll_output()));
+        outputs.into_iter().chain(views).try_for_each(|it| self.carry_out(it))
     }
 
     fn recall_marks(&mut self) {
-        self.core.recall(evidence::recall(&self.config.folder, &self.config.keys));
+        self.marks.set_roster(self.core.roster());
+        self.core.recall(self.marks.shown());
+        self.inbox.set_evidence(self.marks.shown());
     }
 
-    /// They are saved first, since the gateway of the next start may be a liar that withholds them.
-    /// A failure is no reason to stop, or any liar could stop every guest whose folder is read-only.
     fn show_marks(&mut self, proofs: Vec<Equivocation>) {
-        let new = proofs.iter().filter(|it| !self.saved_marks.contains(it.0.entry.slot));
-        let GuestConfig { folder, keys, .. } = &self.config;
-        match evidence::add_anywhere(folder, keys, &Vec::from_iter(new.copied())) {
-            Ok(()) => self.saved_marks = proofs.iter().map(|it| it.0.entry.slot).collect(),
-            Err(error) => tracing::warn!("cannot save the proof that a member lied: {error:#}"),
-        }
-        self.inbox.set_evidence(proofs);
+        self.marks.learn(proofs);
+        self.inbox.set_evidence(self.marks.shown());
     }
 
     /// It goes on links that the core knows nothing of.
@@ -400,8 +394,9 @@ impl Driver {
         if roster.contact(*me) != first.contact(*me) {
             self.reporter.retire();
         }
+        self.canvass.abandon();
+        self.recall_marks();
         self.inbox.set_roster(roster);
         self.learn_addresses();
-        self.recall_marks();
     }
 }

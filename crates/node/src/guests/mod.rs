@@ -11,6 +11,7 @@ mod gateway;
 mod guest;
 mod last_seq;
 mod link;
+mod marks;
 mod routes;
 mod start;
 

@@ -5,12 +5,16 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::process::geteuid;
 use stillframe_config::Folder;
 
 use crate::refuge::Refuges;
+use crate::volatile;
 
 const STAND_IN: &str = "roster-date";
 /// FAT keeps no finer dates.
@@ -35,24 +39,31 @@ fn number_on(file: &Path) -> io::Result<Option<u32>> {
     Ok(u32::try_from(offset / SECONDS_PER_ROSTER).ok().filter(|number| date_of(*number) == date))
 }
 
-/// Does nothing where neither the key nor a refuge takes a date, since only `data/` must be writable.
-pub fn write(folder: &Folder, refuges: &Refuges, number: u32) -> io::Result<()> {
+/// Whether [`write`] can be expected to leave a date that outlasts a boot.
+pub fn would_last(folder: &Folder, refuges: &Refuges) -> bool {
+    let (key, user) = (folder.secret_key(), geteuid().as_raw());
+    let takes_date = key.metadata().is_ok_and(|it| user == 0 || user == it.uid())
+        && statvfs(&key).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::RDONLY));
+    takes_date && volatile::lasts(&key) || refuges.lasting.make_lasting().is_some()
+}
+
+/// Says whether the date will outlast a boot. Only `data/` must be writable, so it is no error if nothing takes it.
+pub fn write(folder: &Folder, refuges: &Refuges, number: u32) -> io::Result<bool> {
     use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
     let date = |file: File| file.set_modified(date_of(number)).and_then(|()| file.sync_all());
-    File::open(folder.secret_key()).and_then(date).or_else(|error| match error.kind() {
-        ReadOnlyFilesystem | PermissionDenied | NotFound => {
-            let date_stand_in = |refuge: &Path| {
-                date(File::options().append(true).create(true).open(refuge.join(STAND_IN))?)?;
-                File::open(refuge)?.sync_all()
-            };
-            // Any user can fill its disk, which must not stop the node. Each checkpoint tries again.
-            for refuge in [refuges.lasting.make(), refuges.in_memory.make()].into_iter().flatten() {
-                if let Err(error) = date_stand_in(refuge) {
-                    tracing::warn!("cannot note the roster in {}: {error}", refuge.display());
-                }
-            }
-            Ok(())
+    match File::open(folder.secret_key()).and_then(date) {
+        Ok(()) if volatile::lasts(&folder.secret_key()) => return Ok(true),
+        Err(error) if !matches!(error.kind(), ReadOnlyFilesystem | PermissionDenied | NotFound) => {
+            return Err(error);
         }
-        _ => Err(error),
-    })
+        _ => {}
+    }
+    // Any user can fill a refuge's disk, which must not stop the node.
+    let date_stand_in = |refuge: &Path| {
+        let file = File::options().append(true).create(true).open(refuge.join(STAND_IN));
+        file.and_then(date).and_then(|()| File::open(refuge)?.sync_all()).is_ok()
+    };
+    refuges.in_memory.make().map(date_stand_in);
+    let is_dated = refuges.lasting.make().is_some_and(date_stand_in);
+    Ok(is_dated && refuges.lasting.make_lasting().is_some())
 }
