@@ -21,6 +21,8 @@ from harness.steps import (
 
 def case() -> Verdict:
     survivor, *lost = sites = start(on_loopback(4))
+    # The survivor is then in every quorum, so it holds a shard of a long value, and no more.
+    sites[3].kill()
     cause = os.urandom(10 if CONTROL else 10_000)
     sites[1].save(b"replaced")
     sites[1].save(cause)
@@ -43,5 +45,5 @@ def case() -> Verdict:
     view = start(sites)[0].view()
     if value(view, 1) == cause or value(view, 2) != b"effect":
         return False, "the later update was not kept without the earlier"
-    shown = value(view, 1), view.get("lost")
+    shown = view["slots"][1]["value"], view.get("lost")
     return shown != (None, [1]), f"the slot's value and the list of lost slots: {shown}"
