@@ -126,9 +126,10 @@ class Cluster(Processes):
         with self.client(node) as client:
             wait_until_ready(client)
 
-    def restart(self, saved: stillframe.View, *flags: str) -> None:
+    def restart(self, saved: stillframe.View | bytes, *flags: str) -> None:
         """Every site loses its data, and follows "Restart after a disaster" in docs/roster.md."""
-        (self.folder / "saved.json").write_bytes(saved.to_json())
+        text = saved if isinstance(saved, bytes) else saved.to_json()
+        (self.folder / "saved.json").write_bytes(text)
 
         def roster(*words: str) -> None:
             command = [self.program, "roster", *words, "saved.json"]

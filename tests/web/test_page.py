@@ -407,6 +407,18 @@ def test_a_slow_site_is_marked_and_a_node_in_doubt_claims_no_margin(
     expect(page.locator("#slot-doubt")).to_be_visible()
 
 
+def test_a_lost_slot_says_why_it_has_no_value(cluster: Cluster, page: Page) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    overview["slots"][1] |= {"seq": 8, "lost": True}
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    page.get_by_label("Slot 1: Value lost").click()
+    expect(page.locator("#slot-size")).to_contain_text(
+        "a restart lost its newest value"
+    )
+    expect(page.locator("#legend")).to_contain_text("Value lost1")
+
+
 def test_a_starved_node_blames_itself_first(cluster: Cluster, page: Page) -> None:
     page.goto(cluster.url(0))
     is_done = threading.Event()
