@@ -12,12 +12,24 @@ The surveys caused two more faults. Aedes answers an UNSUBSCRIBE before the SUBS
 | A topic with only a retained copy | Has `"at_ms": null` | No such field. The example agent of 0.4.1 would then take the value for another program's, and a dead site for live |
 | Room for an outage | Spaces at the value's end | Dropping `before` from a full slot. Counting the room without sending it fails at a light site, whose limit only a refusal tells |
 | A retained copy that differs after a backlog | Moves the present value under `before` | Only filling `retained`. A breaker would then stay `on` after the broker had dropped its `off`, which 0.4.1 got right |
-| The other topics after a backlog | Keep their present values | Ending all of them. A mere burst looks like a backlog, and would leave no value |
+| The other topics after a backlog | Keep their present values, unless it was a flood | Ending all of them. A mere burst looks like a backlog, and would leave no value |
 | A message that does not fit | Moves the last one under `before` | Keeping that as the present value, with an error that only the site's operator sees |
+| A full slot after an outage | A `before` that only repeats its retained copy gives way first | The oldest first. Of 992 topics, half of them retained, 268 unretained ones then vanished, while 229 others showed one payload twice |
 | Packing | Chooses from the whole table for each write | Patching the last write, which needed a list of all writes with unknown outcomes |
 
 **What it gains.** The crate went from 3,923 lines to 2,338, with its tests. The bridge writes no file of its own, and reads no `$SYS` topic. Of the seven known issues, each is now a test that expects all three fields.
 
 **What it costs.** Readers of slow topics must look under `retained`, and a topic takes 11 more bytes. On a link that is always busy, a topic whose retained copy is older than its unretained messages loses its present value at each fetch, until its next message.
 
-**What is left.** A message that the broker drops, and that leaves no retained copy, goes unnoticed. The present value is then the last that came, with its true time. The surveys of 0.4.1 noticed some such clearings.
+**Floods.** At first a dropped message that left no retained copy went unnoticed, where the surveys of 0.4.1 had noticed some clearings. With Mosquitto and a paused bridge, a cleared offer stayed present for good.
+Now over 64 KiB of live messages between two answers to pings end every value, as a lost connection does. A burst with one message for each topic of a slot is always smaller, so it ends none. Retained copies do not count, or each fetch would undo the last.
+
+| When the values end | Histories of the seeded test until a present value was old |
+|---|---|
+| At the next answer to a ping | 1,888. The full queue held a message behind that answer, and dropped its successor |
+| At the next two | 8,358. Two answers stood side by side, and pings have no ids |
+| At the next, and again at the answer to an UNSUBSCRIBE that is sent then | None in 100,000 |
+
+Hanging up was not tried: it would lose the rest of a harmless burst, and fetch all retained copies outside their budget.
+
+**What is left.** A drop behind less than that, or behind retained copies, goes unnoticed if it leaves no retained copy. The present value is then the last that came, with its true time.

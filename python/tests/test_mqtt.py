@@ -206,18 +206,43 @@ def test_quiet_retained_topics_are_shown_while_connected_and_give_way_to_news(si
 
 
 @at_each_broker
-def test_a_burst_leaves_every_topic_present_and_raises_no_error(site: Site) -> None:
+@pytest.mark.parametrize("count", [280, 500], ids=["within a slot's size", "beyond it"])
+def test_only_a_flood_ends_present_values_and_neither_raises_an_error(
+    site: Site, count: int
+) -> None:
     site.connect(BROKER, BRIDGE)
     site.publish("site/kept", b"1", "-s", "--retain")
     site.publish("site/once", b"2")
     before = site.topics_with("site/once")
     with site.paused(BRIDGE):
-        site.publish("site/cells", (b"x" * 200 + b"\n") * 500, "-l")
+        site.publish("site/cells", (b"x" * 200 + b"\n") * count, "-l")
     site.publish("site/last", b"3")
     start = site.value_once(lambda value: "site/last" in value["topics"])["at_ms"]
     topics = site.value_once(lambda value: value["at_ms"] > start + 6000)["topics"]
+    if count == 500:
+        before = earlier(before)
+        before["site/kept"]["retained"] = {"json": 1}
     assert topics == topics | before
     assert "error" not in site.said()
+
+
+def test_a_dropped_message_that_leaves_no_copy_ends_the_present_value(site: Site) -> None:
+    site.connect(BROKER, BRIDGE)
+    site.publish("site/offer", b"500", "-s", "--retain")
+    site.publish("site/breaker", b"on")
+    site.topics_with("site/breaker")
+    with site.paused(BRIDGE):
+        site.publish("site/cells", (b"x" * 2000 + b"\n") * 8000, "-l")
+        site.publish("site/offer", b"", "-n", "--retain")
+        site.publish("site/breaker", b"off")
+    site.await_topic("site/offer", before={"json": 500})
+    site.await_topic("site/breaker", before={"text": "on"})
+
+    def is_present_again(value: Any) -> bool:
+        site.publish("site/breaker", b"off")
+        return "text" in value["topics"]["site/breaker"]
+
+    site.value_once(is_present_again)
 
 
 def test_the_last_message_of_a_connection_is_saved_in_the_outage(site: Site) -> None:

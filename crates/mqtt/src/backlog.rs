@@ -3,6 +3,8 @@
 //! A broker drops what does not fit that queue, and tells no one. The answer to a ping waits in the same
 //! queue, so the messages between a ping and its answer are at least all that were queued.
 
+use stillframe_client::wire::VALUE_BYTES_MAX;
+
 /// A broker queues only once the socket's buffers are full, and those are larger than this.
 const LONG_BYTES: usize = 32 << 10;
 /// Far below the usual limits of brokers, which are 100 or 1,000, and twice the answers to a narrow survey.
@@ -23,6 +25,11 @@ impl Queue {
 
     pub fn is_long(&self) -> bool {
         self.messages >= LONG_MESSAGES && self.bytes >= LONG_BYTES
+    }
+
+    /// Longer than a burst with one message for each topic that a slot can hold.
+    pub fn is_flood(&self) -> bool {
+        self.is_long() && self.bytes > VALUE_BYTES_MAX
     }
 }
 

@@ -90,6 +90,7 @@ impl Broker {
                     Output::Message(topic, payload, arrival) => {
                         mailbox.put(&topic, &payload, arrival)
                     }
+                    Output::Flooded => mailbox.outdate(),
                     Output::Silent => note!(
                         "No message has come yet. If one should have, check --topic, and that the broker lets this user read it."
                     ),

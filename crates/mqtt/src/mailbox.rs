@@ -42,7 +42,12 @@ impl Mailbox {
     pub fn end_connection(&self) {
         let mut state = self.state();
         state.is_connected = false;
-        state.table.end_connection();
+        state.table.outdate();
+        self.news.notify_one();
+    }
+
+    pub fn outdate(&self) {
+        self.state().table.outdate();
         self.news.notify_one();
     }
 

@@ -5,8 +5,8 @@
 //! 1. The live messages and retained copies of topics that are in the slot. Those that grow least come first.
 //! 2. For each of those that did not fit, its last saved message, under `before`.
 //! 3. Those of new topics, the shortest first.
-//! 4. Other messages under `before`, and then cleared topics, the newest first. They give way, or
-//!    short-lived names would fill the slot.
+//! 4. Other messages under `before`, then those that only repeat a retained copy, and then cleared
+//!    topics, the newest first. They give way, or short-lived names would fill the slot.
 
 use std::cmp::Reverse;
 
@@ -90,7 +90,8 @@ impl Packer {
         let spare = table.topics().iter().filter(|(_, it)| it.before.is_some() || it.is_cleared());
         let mut spare = Vec::from_iter(spare);
         spare.sort_by_key(|(name, it)| {
-            (it.is_cleared(), !self.written.contains_key(*name), Reverse(it.at_ms))
+            let is_repeated = it.before.is_some() && it.before == it.retained;
+            (it.is_cleared(), is_repeated, !self.written.contains_key(*name), Reverse(it.at_ms))
         });
         for (name, topic) in spare {
             if !packed.fit(name, topic.clone()) && !topic.is_cleared() {

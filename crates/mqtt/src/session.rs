@@ -2,6 +2,7 @@
 //!
 //! It subscribes to every filter, and again after a [backlog](crate::backlog), which fetches the retained
 //! copies of what the broker may have dropped. Topics that a [listing](crate::listing) finds are fetched by name.
+//! A dropped message may leave no copy, so after a flood nothing that has come is taken for the newest.
 //!
 //! Call `tick` and the handlers, and empty `outputs` after each.
 
@@ -10,7 +11,8 @@ use bytes::Bytes;
 use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonCode, Unsubscribe};
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, Queue};
+use crate::link::client_id;
 use crate::table::Arrival;
 
 /// Some brokers take no more filters in one subscription. So few answers also make no backlog.
@@ -25,6 +27,8 @@ pub(crate) enum Output {
     List,
     Subscribed,
     Message(String, Bytes, Arrival),
+    /// Any message so far may have been replaced by one that the broker has dropped.
+    Flooded,
     /// Retained copies may be missing, and cannot be fetched by name.
     Unlisted,
     /// A connection's first tick has brought no message. Mosquitto grants a filter that it forbids, and sends nothing.
@@ -41,6 +45,10 @@ pub(crate) struct Session {
     has_broken_silence: bool,
     backlog: Backlog,
     has_had_backlog: bool,
+    /// The live messages since the last answer to a ping.
+    unanswered: Queue,
+    /// The id of a request whose answer comes behind all that a flood has queued.
+    probe: Option<u16>,
     needs_refetch: bool,
     has_refetched_this_tick: bool,
     /// What retained copies have cost, less what has been earned since.
@@ -87,6 +95,15 @@ impl Session {
             }
             Packet::PingResp => {
                 self.backlog.note_answer();
+                if std::mem::take(&mut self.unanswered).is_flood() {
+                    self.begin_probe();
+                } else if self.probe.is_none() {
+                    self.refetch();
+                }
+            }
+            Packet::UnsubAck(answer) if self.probe == Some(answer.pkid) => {
+                self.probe = None;
+                self.report_flood();
                 self.refetch();
             }
             _ => {}
@@ -117,6 +134,9 @@ impl Session {
             self.begin_batch();
         }
         self.backlog.tick();
+        if self.probe.is_some() || self.unanswered.is_flood() {
+            self.begin_probe();
+        }
         self.ping();
         self.refetch();
     }
@@ -127,6 +147,9 @@ impl Session {
         self.owed_bytes =
             if is_live { self.owed_bytes.saturating_sub(bytes) } else { self.owed_bytes + bytes };
         self.has_had_oversized |= !is_live && message.payload.len() > VALUE_BYTES_MAX;
+        if is_live {
+            self.unanswered.add(bytes);
+        }
         if let Some(was_live) = self.backlog.note_message(bytes, is_live) {
             self.has_had_backlog = true;
             // Retained copies that are a backlog by themselves would only be one again.
@@ -144,6 +167,20 @@ impl Session {
             Arrival::Retained { after_backlog: self.has_had_backlog }
         };
         self.outputs.push(Output::Message(message.topic, message.payload, arrival));
+    }
+
+    /// The full queue may have held more than has been read. Pings have no ids, so its end is found
+    /// by giving up a name that was never subscribed to.
+    fn begin_probe(&mut self) {
+        self.report_flood();
+        let request = Unsubscribe { pkid: self.next_id(), topics: vec![client_id()] };
+        self.probe = Some(request.pkid);
+        self.outputs.push(Output::Send(Packet::Unsubscribe(request)));
+    }
+
+    fn report_flood(&mut self) {
+        self.needs_refetch = true;
+        self.outputs.push(Output::Flooded);
     }
 
     /// Asks for the retained copies again, if a backlog calls for that and the budget allows it.

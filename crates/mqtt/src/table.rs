@@ -70,7 +70,7 @@ impl Table {
     }
 
     /// Moves every topic's message under `before`.
-    pub fn end_connection(&mut self) {
+    pub fn outdate(&mut self) {
         self.rewrite(|topic| topic.to_earlier());
     }
 

@@ -93,13 +93,22 @@ fn cleared_topics_make_room_for_new_ones() {
 fn earlier_messages_make_room_for_retained_copies() {
     let mut bridge = Bridge::with(&[("a", 100), ("b", 100), ("gone", 100)]);
     let limit = bytes(bridge.table.topics());
-    bridge.table.end_connection();
+    bridge.table.outdate();
     assert_eq!(summary(&bridge.save(limit)), "a before 100, b before 100, gone before 100");
     for name in ["a", "b", "c"] {
         assert!(bridge.table.put(name, &[b'y'; 100], RETAINED).is_ok());
     }
     assert_eq!(summary(&bridge.save(limit)), "a retained 100, b retained 100, c retained 100");
     assert!(summary(&bridge.save(999)).starts_with("a before 100 retained 100"));
+}
+
+#[test]
+fn an_earlier_message_that_only_repeats_its_retained_copy_gives_way_first() {
+    let mut bridge = Bridge::with(&[("kept", 10), ("unretained", 10)]);
+    let limit = bytes(bridge.table.topics());
+    bridge.table.outdate();
+    assert!(bridge.table.put("kept", &[b'x'; 10], RETAINED).is_ok());
+    assert_eq!(summary(&bridge.save(limit)), "kept retained 10, unretained before 10");
 }
 
 #[test]
@@ -202,7 +211,7 @@ fn what_fits_while_connected_also_fits_in_an_outage() {
     let length = encode_now(bridge.table.topics(), true).len();
     for _ in 0..2 {
         assert_eq!([length - 1, length].map(|it| bridge.pack(it).topics.len()), [1, 2]);
-        bridge.table.end_connection();
+        bridge.table.outdate();
     }
 }
 

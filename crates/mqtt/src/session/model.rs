@@ -24,7 +24,6 @@ pub struct World {
     pub to_bridge: VecDeque<Packet>,
     /// How much shorter than usual the broker's queue is.
     pub queue_shortfall: usize,
-    pub dropped: usize,
     pub fetched: BTreeMap<String, usize>,
     pub now_ms: u64,
     pub is_listing: bool,
@@ -33,8 +32,10 @@ pub struct World {
     pub is_connected: bool,
     pub is_unlisted: bool,
     pub silences: usize,
-    /// The messages that the bridge has read on this connection, each with its time.
+    /// The messages that the bridge has read since the last cut or flood, each with its time.
     pub heard: Vec<(u64, Publish)>,
+    /// What each topic showed first just before that.
+    pub earlier: BTreeMap<String, String>,
 }
 
 impl World {
@@ -47,8 +48,8 @@ impl World {
 
     pub fn restart_bridge(&mut self) {
         let saved = decode(&encode_now(self.table.topics(), true));
-        self.table = Table::default();
         self.cut();
+        self.table = Table::default();
         self.table.inherit(&saved);
     }
 
@@ -66,16 +67,23 @@ impl World {
         self.to_broker.clear();
         self.to_bridge.clear();
         self.subscriptions.clear();
-        self.heard.clear();
-        self.table.end_connection();
+        self.outdate();
         (self.session, self.is_connected) = (Session::new(&["#".into()]), false);
         self.collect();
     }
 
+    fn outdate(&mut self) {
+        let first = |name: &String| {
+            Some((name.clone(), self.shown(name).into_iter().flatten().next()?.into()))
+        };
+        self.earlier = self.table.topics().keys().filter_map(first).collect();
+        self.heard.clear();
+        self.table.outdate();
+    }
+
     fn queue(&mut self, packet: Packet) {
-        match self.to_bridge.len() + self.queue_shortfall {
-            QUEUE_PACKETS_MAX => self.dropped += 1,
-            _ => self.to_bridge.push_back(packet),
+        if self.to_bridge.len() + self.queue_shortfall < QUEUE_PACKETS_MAX {
+            self.to_bridge.push_back(packet);
         }
     }
 
@@ -159,6 +167,7 @@ impl World {
             match output {
                 Output::Send(packet) => self.to_broker.push_back(packet),
                 Output::Message(name, bytes, arrival) => _ = self.table.put(&name, &bytes, arrival),
+                Output::Flooded => self.outdate(),
                 Output::Subscribed => self.is_connected = true,
                 Output::Unlisted => self.is_unlisted = true,
                 Output::List => self.is_listing = true,

@@ -9,7 +9,7 @@ use crate::value::{decode, encode_now};
 const TOPICS: [&str; 3] = ["kept", "mixed", "plain"];
 
 /// Each field says only what the packets of this connection, or the end of the last, bear out.
-fn check(world: &World, earlier: &BTreeMap<&str, Option<String>>, seed: u64) {
+fn check(world: &World, seed: u64) {
     for name in TOPICS {
         let last = |retain| {
             let mut heard = world.heard.iter().enumerate();
@@ -32,7 +32,7 @@ fn check(world: &World, earlier: &BTreeMap<&str, Option<String>>, seed: u64) {
             (None, _) => {
                 let is_replaced = before.is_none() && at_ms.is_none() && copy.is_some();
                 (present, retained) == (None, copy.map(|it| it.2))
-                    && (is_replaced || before == earlier[name].as_deref())
+                    && (is_replaced || before == world.earlier.get(name).map(|it| &**it))
             }
         };
         assert!(is_right, "seed {seed}: {name} shows {:?}", world.shown(name));
@@ -43,7 +43,6 @@ fn check(world: &World, earlier: &BTreeMap<&str, Option<String>>, seed: u64) {
 fn each_field_is_true_in_any_history() {
     for seed in 0..2000 {
         let (mut dice, mut world) = (fastrand::Rng::with_seed(seed), World::connected());
-        let mut earlier = BTreeMap::from(TOPICS.map(|it| (it, None)));
         // The newest message of each topic, and whether it was retained.
         let mut newest = BTreeMap::new();
         for _ in 0..80 {
@@ -61,9 +60,6 @@ fn each_field_is_true_in_any_history() {
                 29 => world.flood(),
                 30..32 => world.save_broker(),
                 kind @ 32..35 => {
-                    for (name, last) in &mut earlier {
-                        *last = world.shown(name).into_iter().flatten().next().map(String::from);
-                    }
                     [World::cut, World::restart_bridge, World::crash_broker]
                         [usize::from(kind - 32)](&mut world);
                     if kind == 34 {
@@ -75,17 +71,17 @@ fn each_field_is_true_in_any_history() {
                     world.settle();
                     for (name, &(payload, retain)) in &newest {
                         let [present, _, retained] = world.shown(name);
-                        // At rest, a retained message is never missing. Others are if the broker drops them.
+                        // At rest, a retained message is never missing, and no present value is old.
                         let is_right = if retain && !payload.is_empty() {
                             present.or(retained) == Some(payload)
                         } else {
-                            world.dropped > 0 || present.is_none_or(|it| it == payload)
+                            present.is_none_or(|it| it == payload)
                         };
                         assert!(is_right, "seed {seed}: {name} shows {:?}", world.shown(name));
                     }
                 }
             }
-            check(&world, &earlier, seed);
+            check(&world, seed);
         }
     }
 }
@@ -105,7 +101,7 @@ fn it_makes_no_difference_when_the_opening_ends() {
             for (name, payload, arrival) in events {
                 match arrival {
                     Some(arrival) => assert!(table.put(name, payload, *arrival).is_ok()),
-                    None => table.end_connection(),
+                    None => table.outdate(),
                 }
             }
         };

@@ -89,16 +89,88 @@ fn a_dropped_message_does_not_replace_a_later_one_of_the_same_backlog() {
 
 #[test]
 fn a_drop_behind_a_few_large_messages_ends_the_present_value() {
-    let mut world = after(&[("idle", true)]);
-    world.publish("same", "on", true);
-    world.publish("unretained", "on", false);
-    world.drain();
-    world.queue_shortfall = QUEUE_PACKETS_MAX - 20;
-    (0..20).for_each(|_| world.publish("photo", &"x".repeat(50_000), false));
-    world.publish("mode", "fault", true);
-    world.drain();
-    assert_eq!(world.shown("mode"), [None, Some("idle"), Some("fault")]);
-    assert_eq!(["same", "unretained"].map(|it| world.shown(it)), [[Some("on"), None, None]; 2]);
+    let on = Some("on");
+    for (bytes, others) in
+        [(3000, [[on, None, None]; 2]), (50_000, [[None, on, on], [None, on, None]])]
+    {
+        let mut world = after(&[("idle", true)]);
+        world.publish("same", "on", true);
+        world.publish("unretained", "on", false);
+        world.drain();
+        world.queue_shortfall = QUEUE_PACKETS_MAX - 20;
+        (0..20).for_each(|_| world.publish("photo", &"x".repeat(bytes), false));
+        world.publish("mode", "fault", true);
+        world.drain();
+        assert_eq!(world.shown("mode"), [None, Some("idle"), Some("fault")]);
+        assert_eq!(["same", "unretained"].map(|it| world.shown(it)), others);
+    }
+}
+
+#[test]
+fn a_dropped_message_that_leaves_no_copy_ends_the_present_value() {
+    for (payload, retain) in [("", true), ("off", false)] {
+        let mut world = after(&[("on", true)]);
+        world.flood();
+        world.publish("mode", payload, retain);
+        world.settle();
+        assert_eq!(world.shown("mode"), [None, Some("on"), (!retain).then_some("on")]);
+    }
+}
+
+#[test]
+fn nor_does_the_last_message_of_the_queue_outlive_its_dropped_clearing() {
+    for answers_ahead in 0..3 {
+        let mut world = World::connected();
+        world.flood();
+        world.bridge_reads();
+        for _ in 0..answers_ahead {
+            world.bridge_reads();
+            world.tick();
+            world.broker_reads();
+        }
+        world.publish("offer", "40 kW", true);
+        world.publish("offer", "", true);
+        world.settle();
+        assert_eq!(world.shown("offer"), [None, Some("40 kW"), None]);
+    }
+}
+
+#[test]
+fn a_retained_copy_does_not_outlive_its_dropped_clearing() {
+    let mut world = after(&[("40 kW", true)]);
+    world.publish("limit", "500", true);
+    world.restart_bridge();
+    world.settle();
+    world.flood();
+    world.publish("mode", "", true);
+    world.settle();
+    assert_eq!(world.shown("mode"), [None, Some("40 kW"), None]);
+    assert_eq!(world.shown("limit"), [None, None, Some("500")]);
+}
+
+#[test]
+fn a_queue_that_drops_every_answer_ends_the_present_value_too() {
+    let mut world = after(&[("on", false)]);
+    world.flood();
+    world.publish("mode", "off", false);
+    for _ in 0..QUEUE_PACKETS_MAX {
+        world.broker_reads();
+        world.bridge_reads();
+        world.flood();
+    }
+    world.tick();
+    assert_eq!(world.shown("mode"), [None, Some("on"), None]);
+}
+
+#[test]
+fn bursts_that_each_fit_the_slot_end_no_present_value() {
+    let mut world = after(&[("on", false)]);
+    for _ in 0..10 {
+        (0..180).for_each(|it| world.publish(&format!("cell{it}"), &"x".repeat(300), false));
+        world.drain();
+        assert_eq!(world.shown("mode"), [Some("on"), None, None]);
+        assert!(world.shown("cell179")[0].is_some());
+    }
 }
 
 #[test]
