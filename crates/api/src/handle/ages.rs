@@ -51,7 +51,8 @@ fn has_only_claimed(last: &Snapshot, next: &Snapshot, (slot, seq): (u16, u64)) -
         && last.view.version(slot).seq == seq;
     is_known && {
         let [old, new] = [last, next].map(|it| Body::split(&it.values[usize::from(slot)]));
-        old.1 != new.1 && old.0 == new.0
+        // Only an update signs a value that points to its annex.
+        old.1 != new.1 && old.0 == new.0 && !Body::of(next.body(slot)).points_to_annex()
     }
 }
 
@@ -105,6 +106,17 @@ mod tests {
     use stillframe_core::Roster;
 
     use super::*;
+
+    #[test]
+    fn a_value_that_begins_to_point_to_its_annex_was_written() {
+        let mut last = Snapshot::genesis(&Roster::stand_in(4, 1).0);
+        last.values[1] = "a".into();
+        for (claims, is_claim) in [(&b"a list"[..], true), (b"\xff\xff", false)] {
+            let mut next = last.clone();
+            next.values[1] = Body { value: Some(b"a"), claims, ..Body::default() }.encode();
+            assert_eq!(has_only_claimed(&last, &next, (1, 0)), is_claim);
+        }
+    }
 
     #[test]
     fn a_value_is_never_given_the_age_of_another() {

@@ -32,7 +32,8 @@ struct Record {
     current_at: Option<Time>,
     /// When `newest.seq` was first noted.
     noted_at: Time,
-    /// Hashes of the value and of the claims. A reservation raises the seq, and renews no value.
+    /// Hashes of the value and of the claims. Under wire version 8 a reservation raises the seq, and
+    /// renews no value.
     parts: [u64; 2],
 }
 
@@ -53,7 +54,9 @@ impl Dates {
             if seq > record.newest.seq {
                 let (value, claims) = Body::split(snapshot.body(slot));
                 let (old, parts) = (*record, [value, claims].map(hash));
-                let has_only_claimed = parts[0] == old.parts[0] && parts[1] != old.parts[1];
+                let has_only_claimed = parts[0] == old.parts[0]
+                    && parts[1] != old.parts[1]
+                    && !Body::of(snapshot.body(slot)).points_to_annex();
                 let newest = match has_only_claimed {
                     true => Date { seq, ..old.newest },
                     false => Date { seq, after: old.current_at, before: now },
@@ -124,6 +127,19 @@ mod tests {
         assert_eq!(at(start + MINUTE), None);
         assert_eq!(at(start + MINUTE + Duration::from_nanos(1)), Some(Exclusion::Undated));
         assert_eq!(at(since_boot() + MINUTE * 2), Some(Exclusion::Stale));
+    }
+
+    #[test]
+    fn a_claim_renews_no_value_and_the_next_write_of_the_same_one_does() {
+        let (mut dates, start) = (Dates::default(), since_boot());
+        let with = |claims| Body { value: Some(b"a"), claims, ..Body::default() }.encode();
+        note(&mut dates, start, 2, b"a");
+        note(&mut dates, start, 4, &with(b"a list"));
+        assert_eq!(dates.judge(1, 4, start, MINUTE), Some(Exclusion::Undated));
+        let pointing = with(b"\xff\xff");
+        assert!(Body::of(&pointing).points_to_annex());
+        note(&mut dates, start, 6, &pointing);
+        assert_eq!(dates.judge(1, 6, start, MINUTE), None);
     }
 
     #[test]
