@@ -26,6 +26,8 @@ class Rolling(Changes):
         others = [site for site in self.live() if site is not kept]
         old = int(re.findall(r"Wire version: (\d+)", self.roster("show").stdout)[0])
         self.roll(others, is_next=True)
+        refusal = self.roster("version", old + 1)
+        assert refusal.returncode and "1 guest(s) would be left behind" in refusal.stderr, refusal
         self.switch_without(kept, old + 1)
         self.switch_without(kept, old)
         self.roll([*others, kept], is_next=False)
@@ -41,7 +43,9 @@ class Rolling(Changes):
     def switch_without(self, site: Site, version: int) -> None:
         self.end_calm(site)
         site.kill()
-        self.sign("version", version)
+        self.note("roster version")
+        # Its gateway may take a moment to see that it has gone.
+        self.insist("version", version)
         self.wait(JUDGED_SECONDS)
         self.restart_on(site, is_next=True)
         self.wait(JUDGED_SECONDS)

@@ -110,6 +110,7 @@ pub(crate) async fn fleet(
             cause: usual.cause(state, word),
             answer_ms: word.map(|word| millis(word.trip)),
             own_word: word.map(|word| own_word(word, signature_of(slot))),
+            old_guests: signature_of(slot).map(|_| handle.old_guests_of(slot)).unwrap_or_default(),
         }
     };
     Ok(Json(Fleet { slot: me, sites: words.iter().map(site).collect() }))

@@ -29,6 +29,9 @@ pub struct Site {
     pub answer_ms: Option<f64>,
     /// Null if it did not answer.
     pub own_word: Option<OwnWord>,
+    /// With a challenge: the guests that it serves now, and that cannot follow wire version 9.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub old_guests: Vec<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

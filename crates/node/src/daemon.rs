@@ -179,6 +179,7 @@ fn serve<P: Machine + Send>(
     let arrival = Some(Arrival::after(site.voted_round()));
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
+    let old_guests = gateway.old_guests.clone();
     let door = gateway.spawn(
         clock,
         [wakes_reader.clone(), wakes_rounds.clone()],
@@ -215,6 +216,7 @@ fn serve<P: Machine + Send>(
         greeter: transport.greeter(),
         arrival,
         holder,
+        old_guests,
         is_away: false,
         surveys: Default::default(),
         outcome: None,

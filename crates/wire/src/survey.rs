@@ -4,6 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_kernel::crypto::Signature;
 use stillframe_kernel::roster::{Challenge, Versions};
 
+/// A voter names at most this many guests that cannot follow the newest wire version.
+pub const OLD_GUESTS_MAX: usize = 256;
+
 /// The asker's clock and round. The answer repeats them, so the asker need remember nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Survey {

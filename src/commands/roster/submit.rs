@@ -121,7 +121,7 @@ async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
     if !edits.any(|it| matches!(it, Edit::Version(_))) || client.status().await?.roster >= number {
         return Ok(());
     }
-    version::ask_voters(next, version, None, client).await.with_context(|| {
+    version::ask_voters(next, version, None, client).await.map(drop).with_context(|| {
         format!(
             "roster {number} would put wire version {version} in force. Run `stillframe roster \
              version {version}` to go on with that, or `stillframe roster withdraw` to call it off"

@@ -1,6 +1,6 @@
 //! `stillframe roster version`: asks the voters whether they speak a wire version, before it is signed (H13).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
@@ -8,7 +8,7 @@ use stillframe_cli::{Connection, say};
 use stillframe_client::Client;
 use stillframe_client::fleet::Site;
 use stillframe_config::keys;
-use stillframe_core::roster::{Challenge, Versions};
+use stillframe_core::roster::{Challenge, FIRST_WIRE_VERSION, Versions};
 use stillframe_core::{NodeId, Roster};
 
 use super::names;
@@ -26,28 +26,44 @@ pub struct Switch {
     /// is upgraded [default: a tenth of f]
     #[arg(long, value_name = "COUNT")]
     leave_behind: Option<usize>,
+    /// Switch though some light sites or observers cannot follow. Their scans fail until they are upgraded
+    #[arg(long)]
+    leave_guests: bool,
     #[command(flatten)]
     pub connection: Connection,
 }
 
 impl Switch {
     pub async fn ask_voters(&self, roster: &Roster, client: &Client) -> Result<()> {
-        ask_voters(roster, self.version, self.leave_behind, client).await
+        let old = ask_voters(roster, self.version, self.leave_behind, client).await?;
+        if self.version <= FIRST_WIRE_VERSION || old.is_empty() {
+            return Ok(());
+        }
+        say!("These guests cannot follow it, says a voter: {}.", names::some_of(roster, &old));
+        ensure!(
+            self.leave_guests,
+            "{} guest(s) would be left behind, and their scans would fail: upgrade them first, or \
+             give --leave-guests. Nothing was changed",
+            old.len()
+        );
+        Ok(())
     }
 }
 
-/// Succeeds if enough voters of `roster` have just signed that they speak `version`.
+/// Succeeds if enough voters of `roster` have just signed that they speak `version`. Returns the guests
+/// that they say cannot follow version 9.
 pub async fn ask_voters(
     roster: &Roster,
     version: u16,
     leave_behind: Option<usize>,
     client: &Client,
-) -> Result<()> {
+) -> Result<Vec<NodeId>> {
     let challenge = keys::random();
-    let mut words = BTreeMap::new();
+    let (mut words, mut old_guests) = (BTreeMap::new(), BTreeSet::new());
     for _ in 0..REQUESTS_MAX {
         let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
         words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
+        old_guests.extend(fleet.sites.into_iter().flat_map(|site| site.old_guests));
         if words.len() == roster.voters().len() {
             break;
         }
@@ -81,7 +97,7 @@ pub async fn ask_voters(
              --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
         faults - count
     );
-    Ok(())
+    Ok(old_guests.into_iter().filter(|id| roster.guest(*id).is_some()).collect())
 }
 
 /// The node that was asked may lie, so only the voter's own signature counts.

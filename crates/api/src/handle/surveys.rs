@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
-use stillframe_core::message::Health;
+use stillframe_core::message::{Health, OLD_GUESTS_MAX};
 use stillframe_core::roster::{Challenge, Member};
 use stillframe_core::{NodeId, Roster, Time};
 
@@ -35,6 +35,7 @@ struct State {
     signatures: BTreeMap<NodeId, (Challenge, Signature)>,
     /// The last roster that each of these can vote under, and when it said so.
     confined: BTreeMap<NodeId, (u32, Time)>,
+    old_guests: BTreeMap<NodeId, Vec<NodeId>>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
     /// The members that are to be asked to dial this node, and when one last did.
@@ -92,6 +93,13 @@ impl Inbox {
         self.surveys.state().confined.insert(from, (roster, since_boot()));
     }
 
+    /// The guests of that member's gateway that cannot follow wire version 9.
+    pub fn note_old_guests(&self, from: NodeId, mut guests: Vec<NodeId>) {
+        guests.truncate(OLD_GUESTS_MAX);
+        guests.shrink_to_fit();
+        self.surveys.state().old_guests.insert(from, guests);
+    }
+
     pub fn note_signature(&self, from: NodeId, challenge: Challenge, signature: Signature) {
         self.surveys.state().signatures.insert(from, (challenge, signature));
     }
@@ -134,6 +142,11 @@ impl Handle {
     pub(crate) fn signature_of(&self, member: NodeId, challenge: Challenge) -> Option<Signature> {
         let last = self.0.surveys.state().signatures.get(&member).copied();
         last.filter(|last| last.0 == challenge).map(|last| last.1)
+    }
+
+    /// As of the member's last answer to a challenge.
+    pub(crate) fn old_guests_of(&self, member: NodeId) -> Vec<NodeId> {
+        self.0.surveys.state().old_guests.get(&member).cloned().unwrap_or_default()
     }
 
     pub(crate) fn precedence(&self) -> Precedence {

@@ -48,6 +48,7 @@ pub struct Driver<P> {
     pub greeter: Greeter,
     pub arrival: Option<Arrival>,
     pub holder: HolderNote,
+    pub old_guests: crate::guests::OldGuests,
     pub router: Router,
     pub allowances: Allowances,
     pub store: Store,

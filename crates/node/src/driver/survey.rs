@@ -9,7 +9,7 @@ use std::time::Duration;
 use stillframe_api::is_held_back;
 use stillframe_config::Config;
 use stillframe_core::members::Members;
-use stillframe_core::message::{Health, OWN_VERSIONS, Survey};
+use stillframe_core::message::{Health, OLD_GUESTS_MAX, OWN_VERSIONS, Survey};
 use stillframe_core::nat::Nat;
 use stillframe_core::roster::Challenge;
 use stillframe_core::{Machine, Message, NodeId, Roster, Status, Time};
@@ -71,6 +71,7 @@ impl<P: Machine> Driver<P> {
             let survey = self.survey(now, challenge);
             if wanted.contains(&self.config.me) {
                 wanted.retain(|id| *id != self.config.me);
+                self.requests.inbox.note_old_guests(self.config.me, self.old_guests());
                 self.handle_health(now, self.config.me, survey, self.answer(survey));
             }
             self.route(now, wanted, &Message::Survey(survey));
@@ -102,8 +103,15 @@ impl<P: Machine> Driver<P> {
             if let Some(roster) = self.roster_file.gate.confined_to() {
                 self.route(now, vec![from], &Message::Confined { roster });
             }
+            if survey.challenge.is_some() {
+                self.route(now, vec![from], &Message::OldGuests(self.old_guests()));
+            }
             self.route(now, vec![from], &Message::Health(survey, self.answer(survey).into()));
         }
+    }
+
+    fn old_guests(&self) -> Vec<NodeId> {
+        self.old_guests.listed_in(&self.config.roster, OLD_GUESTS_MAX)
     }
 
     fn answer(&self, survey: Survey) -> Health {

@@ -30,6 +30,7 @@ use self::budgets::processor_time;
 use self::hall::{Event, Hall, Payer, Seat};
 use self::porch::Porch;
 use super::frames::PIECE_BYTES;
+use super::old::{self, OldGuests};
 use crate::daemon::lower_priority;
 use crate::files::Shares;
 use crate::metrics::add;
@@ -71,6 +72,7 @@ pub struct GatewayThread {
     meddler: Option<Box<dyn Meddler>>,
     nice: u8,
     files: Shares,
+    pub old_guests: OldGuests,
 }
 
 impl GatewayThread {
@@ -91,6 +93,7 @@ impl GatewayThread {
         // A guest can read only whole records, and on a thin link it must see that an answer is coming.
         let mut tls = Arc::unwrap_or_clone(tls.server);
         tls.max_fragment_size = Some(PIECE_BYTES * 2);
+        tls.alpn_protocols = vec![old::PROTOCOL.into()];
         Ok(Self {
             gateway,
             bell,
@@ -99,6 +102,7 @@ impl GatewayThread {
             meddler,
             nice: config.bulk_nice,
             files,
+            old_guests: OldGuests::default(),
         })
     }
 
@@ -125,9 +129,9 @@ impl GatewayThread {
         mut sockets: mpsc::Receiver<std::net::TcpStream>,
     ) {
         let sockets_max = self.files.seats + self.files.porch - self.door_sockets();
-        let Self { mut gateway, bell, tls, metrics, mut meddler, files, .. } = self;
+        let Self { mut gateway, bell, tls, metrics, mut meddler, files, old_guests, .. } = self;
         let (events, mut arrivals) = mpsc::unbounded_channel();
-        let hall = Rc::new(Hall::new(Porch::new(tls, files.porch), events, metrics));
+        let hall = Rc::new(Hall::new(Porch::new(tls, files.porch), events, metrics, old_guests));
         // A task holds its socket for a moment longer than its seat, or its place in the porch.
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut invited, mut news) = (0, None, Vec::new());

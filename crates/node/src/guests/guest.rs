@@ -71,8 +71,10 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(keys.clone());
     let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
+    let mut tls = Arc::unwrap_or_clone(Tls::new(&roster, &keys)?.client);
+    tls.alpn_protocols = vec![super::old::PROTOCOL.into()];
     let dialler = Dialler {
-        tls: Tls::new(&roster, &keys)?.client.into(),
+        tls: Arc::new(tls).into(),
         arrivals,
         metrics: peers,
         routes: Routes::new(config.folder.addresses()).into(),

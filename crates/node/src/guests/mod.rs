@@ -12,9 +12,11 @@ mod guest;
 mod last_seq;
 mod link;
 mod marks;
+mod old;
 mod routes;
 mod start;
 
 pub use self::admission::await_admission;
 pub use gateway::{Door, GatewayThread, Meddler};
 pub use guest::{run_guest, run_guest_with};
+pub use old::OldGuests;

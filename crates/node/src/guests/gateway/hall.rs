@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::Metrics;
 use super::budgets::{Effort, Pauses, Turns, Unfinished};
 use super::porch::Porch;
-use crate::guests::frames;
+use crate::guests::{OldGuests, frames};
 use crate::transport::Tls;
 
 /// All listed keys together are read at 2,000 pieces of messages a second, and save up for half a second.
@@ -63,6 +63,7 @@ pub struct Hall {
     unfinished: RefCell<Unfinished>,
     pub effort: Effort,
     pub metrics: Metrics,
+    old_guests: OldGuests,
 }
 
 impl Hall {
@@ -70,6 +71,7 @@ impl Hall {
         porch: Porch,
         events: mpsc::UnboundedSender<(SeatId, Event)>,
         metrics: Metrics,
+        old_guests: OldGuests,
     ) -> Self {
         Self {
             porch,
@@ -84,6 +86,7 @@ impl Hall {
             unfinished: RefCell::default(),
             effort: Effort::new(),
             metrics,
+            old_guests,
         }
     }
 
@@ -95,11 +98,15 @@ impl Hall {
         let visit = async {
             let stream = Box::pin(self.porch.greet(seat, socket)).await?;
             let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
+            if stream.get_ref().1.alpn_protocol().is_none() {
+                self.old_guests.seats().insert(seat, key);
+            }
             Box::pin(self.effort.pay_for(self.converse(seat, key, stream))).await
         };
         if let Err(error) = visit.await {
             tracing::debug!("a guest's connection has ended: {error}");
         }
+        self.old_guests.seats().remove(&seat);
     }
 
     async fn converse(
