@@ -1,0 +1,36 @@
+# What the promises assume
+
+**Problem.** The known issues had 29 rows of lost data or wrong answers. Rules have ended half of them. Patches for the rest had been tried again and again, and each had stranded an intact fleet or slowed every call.
+Listed as bugs, they hid the real ones, and told an operator nothing of what to do.
+
+**Decision.** A case moves to [the assumptions](../docs/assumptions.md) only if it takes more than f faulty voters, a stolen key or an operator's wrong word, or if the history is still linearizable. Its test stays, and still fails, so a change in behaviour shows.
+We count a voter as faulty if it lies, or starts on other data than it last synced. A crash, a reboot or a cut link on an intact disk never counts.
+
+## Why each case may move
+
+| Case | It takes | Why no rule can end it |
+|---|---|---|
+| Disk images serve an earlier roster | Over f of that roster on old disks. A quorum of it had closed, so over f of any quorum that serves again have forgotten that | They have the same bytes, and hear the same, as intact disks after a blackout, which must serve |
+| No alert afterwards | The case above. It adds no wrong answer of its own | A scan leaves no trace, and later values can cover a lost one |
+| A hot backup restored in place | Over f old disks. Up to f do no harm | Every byte and time is as after a crash and a `chown -R` |
+| A rollback with memory | The same | The process is like one that was paused |
+| Over f disks lost | By its name | No salvage holds the data |
+| A site that was not salvaged | That disaster, and steps in another order than the manual's | The rest cannot wait for a site that may be gone |
+| A disk spoils synced blocks | Over f such disks, and even then no answer is wrong | The disk chooses which sectors share a block |
+| A hidden pause | f liars and a restored disk, so f+1 faulty voters in one run, and a clock that is wrong too | A poll after each certificate would, for updates only. It stalled thin voters |
+| A wrong word to a command | The operator | No node can check it |
+| A proof of 0.2.0 under a rival | A verifier that is given a roster which never held | The proof has the same bytes under both, and saved proofs must go on passing |
+| A thief gives a sale back | That site's key. The limit is promised only for correct sites | The thief is the owner to every check |
+| A false floor | The client's own node lies, and the result is a refusal | It would take a proof of every slot in every answer |
+| A late update with no ticket | Nothing. But the call had no answer, so it overlaps every later one | It looks like an update that has just begun |
+| An opening with `keep` | A slow voter. The late entry was never acknowledged, and lands before the opening's | Voters would have to store every entry that they vouch for |
+
+## The closest calls
+
+- **Disk images.** A fleet that grew from 5 to 10 tolerates 3 faults. Three founders on old images and one correct site that missed the change make a quorum of the first roster, and that site's scans are stale. So it is within the new f, though three times the old one.
+  The page therefore says that an earlier roster keeps its f while a voter may start under it. That is an assumption on restoring, since crashes, cut links and f liars of each roster never lead there.
+- **The hidden pause.** The manual stops counting a restored disk once it is ready, which promises more than a fixed set of f faulty voters would. Only that extra rests on clocks.
+
+## What did not move
+
+Too early a `--free-from` is an operator's wrong word too. But a pool can be made to need no such word, so it stays a known issue.
