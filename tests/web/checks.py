@@ -1,4 +1,4 @@
-"""A check that schemathesis adds to its own, for what no schema can say."""
+"""Checks that schemathesis adds to its own, for what no schema can say."""
 
 import re
 
@@ -15,8 +15,10 @@ def only_a_bad_choice_of_slots_gets_422(
     case: schemathesis.Case,
 ) -> None:
     if response.status_code == 422:
-        labels = {"by", "bound_by"} & set(case.query or {})
-        if labels and response.json()["error"] == "no_such_label":
+        labels = {
+            str((case.query or {}).get(it, "region")) for it in ("by", "bound_by")
+        }
+        if labels != {"region"} and response.json()["error"] == "no_such_label":
             return
         choice = (case.query or {}).get("slots")
         assert choice is not None, "the request chose no slots"
@@ -24,3 +26,17 @@ def only_a_bad_choice_of_slots_gets_422(
             "the chosen slots exist"
         )
         assert response.json()["error"] == "no_such_slot"
+
+
+@schemathesis.check
+def a_valid_total_gets_400_only_for_its_bounds(
+    _: schemathesis.CheckContext,
+    response: schemathesis.Response,
+    case: schemathesis.Case,
+) -> None:
+    is_valid = case.meta and case.meta.generation.mode.is_positive
+    if case.path == "/v1/total" and response.status_code == 400 and is_valid:
+        assert re.match(
+            "min is above max|m(in|ax) is wrong: .* too large",
+            response.json()["message"],
+        )

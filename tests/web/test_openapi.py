@@ -20,6 +20,7 @@ def test_schemathesis_finds_nothing(
     for path, method in [
         ("/v1/scan", "get"),
         ("/v1/update-then-scan", "post"),
+        ("/v1/total", "get"),
     ] * is_choice_sound:
         parameters = description["paths"][path][method]["parameters"]
         [slots] = [it for it in parameters if it["name"] == "slots"]
