@@ -1,5 +1,6 @@
 //! Reads every segment again and again, so that damage is found while a backup still has the file.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::thread::sleep;
 use std::time::Duration;
@@ -9,11 +10,17 @@ use anyhow::Result;
 use crate::store::Store;
 
 const BYTES_A_SECOND: f64 = 16e6;
-const PAUSE: Duration = Duration::from_secs(3600);
+const PAUSE: Duration = Duration::from_secs(5);
+/// The passes in between read only damaged segments, to notice their repair.
+const PASSES_APART: usize = 720;
+const UNINDEXED: &str = "the index lacks some of its views, so once it is whole, stop the archive and delete index.redb";
 
 pub fn run(store: &Store) {
-    loop {
-        if let Err(error) = check_all(store) {
+    for pass in (0..PASSES_APART).cycle() {
+        let is_due = |name: &u64| pass == 0 || store.damaged().contains_key(name);
+        if (pass == 0 || !store.damaged().is_empty())
+            && let Err(error) = check_some(store, is_due)
+        {
             tracing::warn!("cannot check the segments: {error:#}");
         }
         sleep(PAUSE);
@@ -21,10 +28,13 @@ pub fn run(store: &Store) {
 }
 
 /// The newest come first, so that a pass which a restart cuts short has checked what is new.
-fn check_all(store: &Store) -> Result<()> {
-    let segments: Vec<_> = store.index.read(|index| index.segments()?.collect())?;
-    for (name, bytes) in segments.into_iter().rev() {
-        match check(store, name, bytes) {
+fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
+    let files = store.segment_files()?;
+    let indexed: BTreeMap<_, _> = store.index.read(|index| index.segments()?.collect())?;
+    let names = BTreeSet::from_iter(files.iter().chain(indexed.keys()).copied());
+    for name in names.into_iter().rev().filter(is_due) {
+        let bytes = indexed.get(&name).copied().unwrap_or(0);
+        match check(store, name, bytes, files.range(name + 1..).next().copied()) {
             Ok(()) => drop(store.damaged().remove(&name)),
             Err(cause) => drop(store.report(name, cause)),
         }
@@ -33,12 +43,22 @@ fn check_all(store: &Store) -> Result<()> {
     Ok(())
 }
 
-fn check(store: &Store, name: u64, bytes: u64) -> io::Result<()> {
+/// So many `bytes` of the segment are indexed. Any more are a torn write, unless the `next` segment
+/// follows a view in them.
+fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<()> {
+    let require = |time| match store.index.read(|index| index.first_in(time..=time)) {
+        Ok(None) => Err(io::Error::other(UNINDEXED)),
+        _ => Ok(()),
+    };
     let (segment, mut offset) = (store.segment(name)?, 0);
     while offset < bytes {
         let record = segment.record(offset)?;
         segment.check(&record)?;
+        require(record.head.time)?;
         offset = record.end;
     }
-    Ok(())
+    match next.and_then(|it| store.segment(it).ok()?.record(0).ok()).map(|it| it.head.previous) {
+        Some(last) if last >= name && segment.reaches(bytes + 1) => require(last),
+        _ => Ok(()),
+    }
 }

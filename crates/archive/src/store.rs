@@ -1,6 +1,6 @@
 //! An archive's folder, and the state that its threads share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -65,7 +65,8 @@ pub struct Store {
     pub progress: watch::Sender<Progress>,
     /// The newest roster, and the last earlier one that was needed.
     rosters: Mutex<[Option<Arc<Roster>>; 2]>,
-    damaged: Mutex<BTreeSet<u64>>,
+    /// The segments that have failed a check, each with words for an operator.
+    damaged: Mutex<BTreeMap<u64, String>>,
     _lock: File,
 }
 
@@ -146,7 +147,7 @@ impl Store {
         Ok(files.filter_map(|file| file.map(name).transpose()).collect::<Result<_, _>>()?)
     }
 
-    pub fn damaged(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+    pub fn damaged(&self) -> MutexGuard<'_, BTreeMap<u64, String>> {
         self.damaged.lock().expect("nothing panics under this lock")
     }
 
@@ -156,7 +157,7 @@ impl Store {
             return anyhow::anyhow!("the view has just expired");
         }
         let damage = Damage { path: self.segment_path(name), cause };
-        if self.damaged().insert(name) {
+        if self.damaged().insert(name, damage.to_string()).is_none() {
             tracing::error!("{damage}");
         }
         damage.into()

@@ -200,8 +200,14 @@ fn save(path: &Path, text: &[u8]) -> Result<()> {
 }
 
 async fn sale(client: Client, grant: &Path, proofs: Option<&Path>, json: bool) -> Result<()> {
-    let height = receipt::height_in(grant)?;
+    let ballot = receipt::ballot_in(grant)?;
+    let height = ballot.height();
     let sale = Archive::new(client.clone()).sale(height.round, height.weight).await?;
+    ensure!(
+        sale.view.as_ref().is_none_or(|it| it.id == hex::encode(ballot.view.0)),
+        "the archive has another view in that grant's place: the grant is of another cluster, or the \
+         fleet was set back"
+    );
     let views = [("At", &sale.view), ("Before", &sale.before), ("After", &sale.after)];
     let mut words = match sale.view {
         Some(_) => "The archive has the very view on which that grant was made.\n".to_owned(),

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use stillframe_core::Roster;
-use stillframe_core::lattice::Height;
+use stillframe_core::lattice::Ballot;
 use stillframe_reserve::{Grant, Receipt, Seen, Tally};
 
 use crate::reserve::holder;
@@ -52,9 +52,9 @@ fn read(text: &str) -> Result<Receipt> {
 }
 
 /// That of the view on which the grant in the file was made.
-pub(crate) fn height_in(path: &Path) -> Result<Height> {
+pub(crate) fn ballot_in(path: &Path) -> Result<Ballot> {
     let receipt = read(&encoding_rs::UTF_8.decode(&load(path)?).0);
-    Ok(receipt.with_context(|| format!("cannot use {}", path.display()))?.certificate.height())
+    Ok(receipt.with_context(|| format!("cannot use {}", path.display()))?.certificate.ballot)
 }
 
 /// The grant's receipt, and what its site saw.

@@ -26,19 +26,23 @@ pub struct Key {
 }
 
 /// The accounts for which `seen` shows something else than `earlier`, or anything if there is none.
+/// Those include all that a site lists when its key is caught lying.
 pub fn changed(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<Key> {
     let mut keys = BTreeSet::new();
     for slot in 0..seen.roster.slots() as NodeId {
         let (old, Some(new)) = (earlier.and_then(|it| it.listed(slot)), seen.listed(slot)) else {
             continue;
         };
-        if old.is_some_and(|old| std::ptr::eq(old, new)) {
+        let was_believed = earlier.is_some_and(|it| it.claims(slot).is_some());
+        let is_caught = was_believed && seen.claims(slot).is_none();
+        if !is_caught && old.is_some_and(|old| std::ptr::eq(old, new)) {
             continue;
         }
         for pool in seen.roster.pools().of(slot).map(|it| it.number) {
             let books = old.into_iter().chain([new]).filter_map(|it| it.0.get(&pool));
             let periods = books.flat_map(|book| &book.pages).map(|page| page.period);
-            let differs = |at: &_| old.and_then(|it| it.page(pool, *at)) != new.page(pool, *at);
+            let differs =
+                |at: &_| is_caught || old.and_then(|it| it.page(pool, *at)) != new.page(pool, *at);
             keys.extend(periods.filter(differs).map(|period| Key { pool, period, slot }));
         }
     }

@@ -140,6 +140,42 @@ async fn a_damaged_segment_is_found_unasked_and_spoils_no_other() {
 }
 
 #[tokio::test]
+async fn damage_is_reported_until_the_index_has_all_of_a_repaired_segment() {
+    let mut fleet = Fleet::recording().await;
+    let shown = [fleet.keep_noise().await, fleet.keep_noise().await];
+    fleet.record(&[]).await;
+    let path = &fleet.segments()[0];
+    let whole = fs::read(path).unwrap();
+    let flipped = [&[!whole[0]], &whole[1..]].concat();
+    let index = fleet.path("archive/index.redb");
+
+    fs::write(path, &flipped).unwrap();
+    fleet.record(&[]).await;
+    fleet.await_status("it finds the damage", |it| !it.damaged.is_empty()).await;
+    fs::write(path, &whole).unwrap();
+    fleet.await_status("it finds the repair", |it| it.damaged.is_empty()).await;
+
+    for damaged in [&flipped, &whole[..whole.len() / 2]] {
+        fleet.process = None;
+        fs::write(path, damaged).unwrap();
+        fs::remove_file(&index).unwrap();
+        for bytes in [damaged, &whole] {
+            fs::write(path, bytes).unwrap();
+            fleet.record(&[]).await;
+            let status = fleet.await_status("it names the file", |it| !it.damaged.is_empty()).await;
+            assert_eq!(status.damaged, [path.to_str().unwrap()]);
+            assert!(status.warnings.concat().contains("delete index.redb"), "{status:?}");
+        }
+    }
+    fleet.process = None;
+    fs::remove_file(&index).unwrap();
+    fleet.record(&[]).await;
+    for past in &shown {
+        fleet.assert_has(past).await;
+    }
+}
+
+#[tokio::test]
 async fn retention_deletes_the_oldest_files_by_size_or_by_age() {
     for limit in ["--keep-bytes=1MB", "--keep-for=2s"] {
         let mut fleet = Fleet::start().await;

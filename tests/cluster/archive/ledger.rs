@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use base64_simd::STANDARD as BASE64;
 use serde_json::json;
 use stillframe_client::Claim;
 use stillframe_client::history::Moment;
@@ -108,11 +109,23 @@ async fn a_sale_has_its_own_view_or_those_on_both_sides() {
         }
     }
     let grant = fleet.verify("grants/seen.json").unwrap();
-    let round = exact.unwrap()["view"]["round"].as_u64().unwrap();
+    let view = &exact.unwrap()["view"];
+    let (round, id) = (view["round"].as_u64().unwrap(), view["id"].as_str().unwrap());
     let kept = fleet.archive().scan(Moment::Round(round)).await.unwrap();
     assert!(!kept.view.proof.unwrap().claims.is_empty());
     assert!(round.abs_diff(grant["round"].as_u64().unwrap()) <= 1);
     assert!(fleet.verify("seen").unwrap()["scans"].as_u64() >= Some(1));
+
+    // Another cluster's view can have the same round and weight.
+    let mut other: serde_json::Value =
+        serde_json::from_slice(&fs::read(fleet.path("grants/seen.json")).unwrap()).unwrap();
+    let mut receipt = BASE64.decode_to_vec(other["receipt"].as_str().unwrap()).unwrap();
+    let id = hex::decode(id).unwrap();
+    let at = receipt.windows(id.len()).position(|it| it == id).unwrap();
+    receipt[at] ^= 1;
+    other["receipt"] = BASE64.encode_to_string(receipt).into();
+    fs::write(fleet.path("other.json"), other.to_string()).unwrap();
+    assert_says(fleet.history("sale other.json").unwrap_err(), "another cluster");
 
     fleet.process = None;
     assert!(fleet.reserve(1, claim(50, 400, "missed"), "missed").await);

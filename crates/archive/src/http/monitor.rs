@@ -34,10 +34,10 @@ fn status_of(store: &Store) -> Result<Status> {
         Ok((index.first_in(..)?, index.last_in(..)?, index.0.open_table(VIEWS)?.len()?))
     })?;
     let path = |name: &u64| store.segment_path(*name).display().to_string();
-    let damaged = Vec::from_iter(store.damaged().iter().map(path));
+    let damaged = Vec::from_iter(store.damaged().keys().map(path));
     let trouble = progress.trouble().map(|(_, why)| format!("It is not recording: {why}."));
     let (recording, mut warnings) = (trouble.is_none(), Vec::from_iter(trouble));
-    warnings.extend(damaged.iter().map(|path| format!("{path} is damaged.")));
+    warnings.extend(store.damaged().values().map(|damage| format!("{damage}.")));
     if progress.known_until > Time::now().0 + SILENCE_MS_MAX {
         let until = Time(progress.known_until);
         warnings.push(format!("The clock has gone back, so new views are dated {until}."));

@@ -131,3 +131,18 @@ fn a_liars_amounts_overflow_nothing_and_are_called_doubtful() {
     assert_eq!(shown, [0, Amount::MAX, 0]);
     assert!(books.account.balance().is_doubtful);
 }
+
+#[test]
+fn what_a_site_lists_becomes_doubtful_once_its_key_is_caught_lying() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 5, Granted)]);
+    let mut caught = books.last.clone().unwrap();
+    caught.disbelieve(KEY.slot);
+    assert_eq!(changed(books.last.as_ref(), &caught), [KEY].into());
+    assert!(changed(Some(&caught), &caught).is_empty());
+    books.account.observe(KEY, &caught, 1, true);
+    assert_eq!(
+        books.account.balance(),
+        Balance { kept: 5, is_doubtful: true, ..Balance::default() }
+    );
+}
