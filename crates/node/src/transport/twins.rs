@@ -69,7 +69,7 @@ pub struct Card {
 struct Face {
     life: Life,
     place: Place,
-    /// When it began, in microseconds by its own wall clock.
+    /// When it began, in microseconds by its own wall clock. Beside a signed title, it is [`Title::packed`].
     born: u64,
     /// Another life with this key, or zeros.
     other: Life,
@@ -80,10 +80,14 @@ struct Face {
 impl Face {
     /// Each names the other.
     fn prevails_over(&self, twin: &Self) -> bool {
-        let by_clocks = i128::from(twin.born) - i128::from(self.born);
-        // Copies of one folder have its take for a title.
-        let by_start = if self.title == twin.title { by_clocks } else { 0 };
-        (self.title.lead_over(twin.title, by_clocks), by_start, self.life) > (0, 0, twin.life)
+        // Copies of one folder have its take for a title, so the one that started first goes on.
+        let lead = match self.title == twin.title && self.title.is_signed() {
+            true => Title::lead_of_packed(self.born, twin.born),
+            false => {
+                self.title.lead_over(twin.title, i128::from(twin.born) - i128::from(self.born))
+            }
+        };
+        (lead, self.life) > (0, twin.life)
     }
 }
 
@@ -162,7 +166,8 @@ impl Twins {
     fn face(&self, other: Life, age: Title) -> Face {
         // With no other life to name, the card stays the same, which spares handshakes a second try.
         let title = self.signed.filter(|_| other != Life::default()).unwrap_or(age);
-        Face { life: self.life, place: self.place, born: self.born, other, title }
+        let born = if title.is_signed() { age.packed(self.born) } else { self.born };
+        Face { life: self.life, place: self.place, born, other, title }
     }
 
     /// This process's card, and the one that goes back to `peer`.
@@ -314,8 +319,16 @@ mod tests {
     }
 
     /// Whether each stops, if they saw each other at these ages, and their clocks gave these starts.
+    /// It must be the same for copies of a folder that has a take.
     fn stops(seconds: [(u64, u64); 2]) -> [bool; 2] {
+        let [bare, taken] = [None, Some(10)].map(|take| stops_with(seconds, take));
+        assert_eq!(bare, taken, "with no take, and with one");
+        bare
+    }
+
+    fn stops_with(seconds: [(u64, u64); 2], take: Option<Seq>) -> [bool; 2] {
         let mut twins = seconds.map(|(_, born)| Twins { born: born * 1_000_000, ..process(1, 0) });
+        twins.iter_mut().for_each(|twin| twin.signed = take.map(Title::signed));
         let lives = [twins[1].life, twins[0].life];
         for ((twin, other), (age, _)) in twins.iter_mut().zip(lives).zip(seconds) {
             let age = Duration::from_secs(age);
