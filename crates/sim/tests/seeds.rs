@@ -177,6 +177,18 @@ fn every_equivocator_is_named() {
 }
 
 #[test]
+fn two_takes_for_every_seq_break_no_promise_and_convict_nobody() {
+    let told = |seed| {
+        let mut plan = Plan::new(seed, Some(13));
+        (plan.lies, plan.setup.wire_version) = (Some("tie".parse().unwrap()), WIRE_VERSION);
+        let world = passes(&plan).world;
+        assert!(world.watch.caught.is_empty(), "seed {seed}");
+        world.told.count()
+    };
+    assert!((0..12).into_par_iter().map(told).sum::<u64>() > 0);
+}
+
+#[test]
 fn every_lie_is_told_and_breaks_no_promise() {
     Kind::ALL.par_iter().for_each(|kind| {
         let told = |seed| calm_with_liars(seed, *kind).world.told.count();

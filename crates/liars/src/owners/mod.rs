@@ -16,7 +16,7 @@ mod withhold;
 pub(crate) use bad_delta::BadDelta;
 pub(crate) use bad_signature::BadSignature;
 pub(crate) use bloat::Bloat;
-pub(crate) use equivocate::Equivocate;
+pub(crate) use equivocate::{Equivocate, Tie};
 pub(crate) use half_spread::HalfSpread;
 pub(crate) use launder::Launder;
 pub(crate) use plead::Plead;
