@@ -110,8 +110,12 @@ def light_sites(faults: Changes) -> None:
                 row = ask(voter)["slots"][light.slot]
                 is_shown = row["seq"] == ack["seq"] and row["value"] == base64.b64encode(value).decode()
                 expect(site, "stale", is_shown or row["seq"] > ack["seq"], (ack, row))
+    for site, process in zip([light, copy], processes, strict=True):
+        if process and process.poll() is None:
+            is_served = faults.until(partial(ask, site, "update", b"alone"), 60)
+            expect(site, "stall", is_served, "the copy that is left")
     ends = [it and it.poll() for it in processes]
-    expect(light, "no-halt", 4 in ends, ends)
+    expect(light, "no-halt", set(ends) == {4, None}, ends)
 
 
 def thin_guest(faults: Changes) -> None:

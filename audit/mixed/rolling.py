@@ -1,7 +1,8 @@
 """A rolling upgrade from `--program` to `--next`, a switch to its wire version, and the whole way back.
 
-There is no other fault, and only calls at a restarting node may fail. The clients stay those of `--program`.
-So does one light site, until it is switched off: it misses both switches, with the power that it has sold.
+A voter and a light site are then upgraded again. There is no other fault, and only calls at a restarting
+node may fail. The clients stay those of `--program`. So does one light site, until it is switched off: it
+misses both switches, with the power that it has sold.
 """
 
 import re
@@ -31,6 +32,7 @@ class Rolling(Changes):
         self.switch_without(kept, old + 1)
         self.switch_without(kept, old)
         self.roll([*others, kept], is_next=False)
+        self.roll([self.one("voter"), kept], is_next=True)
         for site in list(self.ready_since):
             self.end_calm(site)
 
