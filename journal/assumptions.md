@@ -31,6 +31,21 @@ We count a voter as faulty if it lies, or starts on other data than it last sync
   The page therefore says that an earlier roster keeps its f while a voter may start under it. That is an assumption on restoring, since crashes, cut links and f liars of each roster never lead there.
 - **The hidden pause.** The manual stops counting a restored disk once it is ready, which promises more than a fixed set of f faulty voters would. Only that extra rests on clocks.
 
+## A second reading
+
+A model tester who wrote neither the page nor the code read each row against its test and its entry in `bugs/`, and moved none back.
+
+| Rows | Why they lie outside |
+|---|---|
+| Disk images, and no alert afterwards | The closest. The run has f faults by the new roster's count, so it stands only because each roster keeps its own f, as in any protocol that changes its members. It also takes an operator who restores images |
+| A hot backup, a rollback with memory, lost disks, a site that was not salvaged, spoilt blocks | Over f voters have lost or forgotten what they synced |
+| A hidden pause | Over f in all. A muster misses at most f of the 2f+1 voters for the update, so f+1 of them must forget or lie. That can be several restored disks and one liar, and the page now says so |
+| A wrong word, an edited first roster, a proof of 0.2.0 | The operator gives a false word, or a roster that never held |
+| A thief, a false floor | The site's own key or node is faulty, and other sites' scans stay right |
+| A late update, an opening with `keep` | The update had no answer, so it may take effect at any later point |
+
+One thing is not on the page, since it is no assumption. A fleet that stays at wire version 8 keeps that version's bugs with two copies, as [the upgrade's steps](../docs/upgrades.md#a-rolling-upgrade) say.
+
 ## What did not move
 
 Too early a `--free-from` is an operator's wrong word too. But a pool can be made to need no such word, so it stays a known issue.
