@@ -10,6 +10,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use stillframe_api::cells::{Cell, Cells};
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::{Certificate, Equivocation};
@@ -96,25 +97,27 @@ pub fn encode_record(head: &Head, cells: &[Cell], before: &Cells) -> (Vec<u8>, u
     let level = if has_time { LEVEL_THOROUGH } else { LEVEL_QUICK };
     let mut cells = Vec::from_iter(cells);
     cells.sort_by_key(|cell| page_of(cell.slot()));
-    let (mut zstd, mut pages, mut stored) = (CCtx::create(), Vec::new(), Vec::new());
-    for cells in cells.chunk_by(|a, b| page_of(a.slot()) == page_of(b.slot())) {
+    let pack = |zstd: &mut CCtx, cells: &[&Cell]| {
         let (numbers, plain) = (Vec::from_iter(cells.iter().map(|it| it.number)), encode(&cells));
         let mut packed = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
         zstd.compress_using_dict(&mut packed, &plain, &dictionary(&numbers, before), level)
             .expect("there is room for any outcome");
-        let page = [encode(&numbers), packed].concat();
-        pages.push(Page {
+        let stored = [encode(&numbers), packed].concat();
+        let page = Page {
             number: page_of(cells[0].slot()),
-            stored_bytes: page.len() as u32,
+            stored_bytes: stored.len() as u32,
             plain_bytes: plain.len() as u32,
-            checksum: checksum(&page),
-        });
-        stored.extend(page);
-    }
+            checksum: checksum(&stored),
+        };
+        (page, stored)
+    };
+    let pages = cells.par_chunk_by(|a, b| page_of(a.slot()) == page_of(b.slot()));
+    let (pages, stored): (Vec<_>, Vec<_>) = pages.map_init(CCtx::create, pack).unzip();
     let plain_bytes = pages.iter().map(|it| it.plain_bytes as usize).sum();
     let head = encode(&(head, pages));
     (
-        [&(head.len() as u32).to_le_bytes()[..], &checksum(&head), &head, &stored].concat(),
+        [&(head.len() as u32).to_le_bytes()[..], &checksum(&head), &head, &stored.concat()]
+            .concat(),
         plain_bytes,
     )
 }
