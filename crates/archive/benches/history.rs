@@ -1,9 +1,9 @@
 //! An archive's size and its times to answer, with the load generator's telemetry in 600 slots.
 //!
-//!     cargo bench -p stillframe-archive -- FOLDER VIEWS [UPDATES]
+//!     cargo bench -p stillframe-archive -- FOLDER VIEWS [UPDATES [MS]]
 //!
-//! A new folder is filled with so many views, a second apart. Each slot has 20 updates between two of
-//! them, or UPDATES. Four voters sign, so a certificate is 75 bytes shorter than among 600.
+//! A new folder is filled with so many views, 1,000 ms or MS apart. Each slot has 20 or UPDATES updates
+//! between two of them. Four voters sign, so a certificate is 75 bytes shorter than among 600.
 //! Each question is then asked over HTTP, with no segment in the page cache, and every proof is checked.
 
 use std::fs::{self, File};
@@ -47,12 +47,12 @@ fn roster() -> Result<Roster> {
     Ok(Roster::new(Listing { cluster: [7; 16], number: 0, faults: 1, members, guests }, None)?)
 }
 
-fn fill(dir: &Path, roster: &Arc<Roster>, count: u64, updates: usize) -> Result<()> {
+fn fill(dir: &Path, roster: &Arc<Roster>, count: u64, updates: usize, gap_ms: u64) -> Result<()> {
     let (run, voters) = (fastrand::u64(..), Vec::from_iter((0..VOTERS).map(keys)));
     let mut sites =
         Vec::from_iter((0..SLOTS).map(|it| stillframe_bench::telemetry(run, it.into(), 2048)));
-    let make = move |second: u64| {
-        let round = (second + 1) * ROUNDS_A_VIEW;
+    let make = move |number: u64| {
+        let round = (number + 1) * ROUNDS_A_VIEW;
         let newest = sites.par_iter_mut().map(|site| site.nth(updates - 1).unwrap_or_default());
         let values: Vec<Bytes> = newest.map(Bytes::from).collect();
         let version = |value: &Bytes| Version { seq: seq_of(round - 2), digest: Digest::of(value) };
@@ -61,7 +61,7 @@ fn fill(dir: &Path, roster: &Arc<Roster>, count: u64, updates: usize) -> Result<
         let topic = Statement::Vote(&ballot).topic(roster);
         let shares = Vec::from_iter((0..).zip(&voters).map(|(slot, keys)| keys.share(slot, topic)));
         let certificate = Certificate { ballot, votes: roster.add_up(shares.iter()) };
-        (FIRST_TIME + 1000 * second, Snapshot { certificate, view, values, part: None })
+        (FIRST_TIME + gap_ms * number, Snapshot { certificate, view, values, part: None })
     };
     let (sender, views) = std::sync::mpsc::sync_channel(8);
     let began = Instant::now();
@@ -95,7 +95,7 @@ async fn time_export(
     Ok(())
 }
 
-async fn ask(dir: &Path, roster: &Roster, client: Client) -> Result<()> {
+async fn ask(dir: &Path, roster: &Roster, client: Client, gap_ms: u64) -> Result<()> {
     let archive = Archive::new(client.clone());
     let status = archive.status().await?;
     let index = fs::metadata(dir.join("index.redb"))?.len();
@@ -110,9 +110,9 @@ async fn ask(dir: &Path, roster: &Roster, client: Client) -> Result<()> {
     ] {
         let (archive, mut waits) = (Archive::new(client), Vec::new());
         for question in 0..QUESTIONS {
-            let second = fastrand::u64(..status.views);
-            let round = (second + 1) * ROUNDS_A_VIEW;
-            let time = Time(FIRST_TIME + 1000 * second + 999);
+            let number = fastrand::u64(..status.views);
+            let round = (number + 1) * ROUNDS_A_VIEW;
+            let time = Time(FIRST_TIME + gap_ms * (number + 1) - 1);
             uncache(dir)?;
             let began = Instant::now();
             let past = archive.scan([Moment::Round(round), Moment::At(time)][question % 2]).await?;
@@ -123,12 +123,14 @@ async fn ask(dir: &Path, roster: &Roster, client: Client) -> Result<()> {
         let [median, worst] = [waits[QUESTIONS / 2], waits[QUESTIONS - 1]];
         println!("{what}: median {median:.1?}, worst {worst:.1?}");
     }
-    let hour = Span { until: Some(Time(FIRST_TIME + 3_599_999)), ..Span::default() };
-    let values = async { Ok(archive.values(17, hour, RowFormat::Csv).await?) };
-    time_export("an hour of one slot", dir, values).await?;
-    let (field, sparse) =
-        (TotalQuery::new("/cell_012_mv"), Span { step_ms: status.views * 5, ..Span::default() });
-    for (what, span) in [("an hour of totals", hour), ("totals across it all", sparse)] {
+    let opening = Span { until: Some(Time(FIRST_TIME + 3600 * gap_ms - 1)), ..Span::default() };
+    let values = async { Ok(archive.values(17, opening, RowFormat::Csv).await?) };
+    time_export("one slot in 3,600 views", dir, values).await?;
+    let (field, sparse) = (
+        TotalQuery::new("/cell_012_mv"),
+        Span { step_ms: status.views * gap_ms / 200, ..Span::default() },
+    );
+    for (what, span) in [("totals of 3,600 views", opening), ("totals across it all", sparse)] {
         time_export(what, dir, async { Ok(archive.totals(&field, span, RowFormat::Csv).await?) })
             .await?;
     }
@@ -137,10 +139,11 @@ async fn ask(dir: &Path, roster: &Roster, client: Client) -> Result<()> {
 
 fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| it != "--bench"));
-    let [dir, count, rest @ ..] = &arguments[..] else { bail!("give FOLDER VIEWS [UPDATES]") };
+    let [dir, count, rest @ ..] = &arguments[..] else { bail!("give FOLDER VIEWS [UPDATES [MS]]") };
     let (dir, roster) = (Path::new(dir), Arc::new(roster()?));
+    let gap_ms = rest.get(1).map_or(Ok(1000), |it| it.parse())?;
     if !dir.exists() {
-        fill(dir, &roster, count.parse()?, rest.first().map_or(Ok(20), |it| it.parse())?)?;
+        fill(dir, &roster, count.parse()?, rest.first().map_or(Ok(20), |it| it.parse())?, gap_ms)?;
     }
     let no_node = || bail!("there is no node");
     let routes =
@@ -151,7 +154,7 @@ fn main() -> Result<()> {
         let server = Server::for_routes(listener, routes, Settings::default(), Capacity::MAX)?;
         tokio::select! {
             never = server.run() => match never {},
-            asked = ask(dir, &roster, client) => asked,
+            asked = ask(dir, &roster, client, gap_ms) => asked,
         }
     })
 }

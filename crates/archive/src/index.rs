@@ -104,16 +104,27 @@ impl Index {
         read(&Reading(database.begin_read()?))
     }
 
-    /// It is on disk once this returns `Ok`. Only one thread may call it.
-    pub fn write<T>(&self, write: impl FnOnce(&WriteTransaction) -> Result<T>) -> Result<T> {
-        let attempt = || {
+    /// It is on disk once this returns `Ok`. Only one thread may write.
+    pub fn write(&self, write: impl FnOnce(&WriteTransaction) -> Result<()>) -> Result<()> {
+        self.commit(self.stage(None, write)?)
+    }
+
+    /// Adds to the changes that are `staged`, or begins some. Readers see none before [`Index::commit`].
+    pub fn stage(
+        &self,
+        staged: Option<WriteTransaction>,
+        write: impl FnOnce(&WriteTransaction) -> Result<()>,
+    ) -> Result<WriteTransaction> {
+        let begin = || {
             let database = self.database.read().expect("nothing panics under this lock");
-            let transaction = database.as_ref().context("the index is closed")?.begin_write()?;
-            let outcome = write(&transaction)?;
-            transaction.commit()?;
-            anyhow::Ok(outcome)
+            anyhow::Ok(database.as_ref().context("the index is closed")?.begin_write()?)
         };
-        attempt().or_else(|error| self.reopen().and(Err(error)))
+        let staged = staged.map_or_else(begin, Ok).and_then(|it| write(&it).map(|()| it));
+        staged.or_else(|error| self.reopen().and(Err(error)))
+    }
+
+    pub fn commit(&self, staged: WriteTransaction) -> Result<()> {
+        staged.commit().or_else(|error| self.reopen().and(Err(error.into())))
     }
 }
 

@@ -38,7 +38,7 @@ pub use crate::retention::Retention;
 use crate::store::Store;
 use crate::writer::Writer;
 
-/// So many views may wait for the disk. Beyond that, the node skips some.
+/// So many views may wait for the disk. More wait in the connection, until they are too late.
 const WAITING_MAX: usize = 64;
 
 /// Opens the archive in `dir`, and records for as long as the process runs. It keeps one view in each
@@ -74,5 +74,11 @@ pub fn fill(
     store.save_roster(roster)?;
     let mut writer = Writer::open(store, Retention::default())?;
     let kept = |snapshot| Kept { snapshot: Arc::new(snapshot), evidence: Vec::new() };
-    views.into_iter().try_for_each(|(time, view)| writer.append(time, kept(view), None))
+    for (count, (time, view)) in (1..).zip(views) {
+        writer.append(time, kept(view), None)?;
+        if count % WAITING_MAX == 0 {
+            writer.commit()?;
+        }
+    }
+    writer.commit()
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use stillframe_client::history::Time;
 
+use crate::WAITING_MAX;
 use crate::follow::{Event, Sighting};
 use crate::retention::Retention;
 use crate::segment::Cause;
@@ -54,41 +55,55 @@ impl Recorder {
         loop {
             let wait_ms = (self.interval_ms - Time::now().0 % self.interval_ms).min(TICK_MS);
             match events.recv_timeout(Duration::from_millis(wait_ms)) {
-                Ok(event) => self.handle(Some(event), Time::now().0),
+                Ok(first) => {
+                    let waiting = events.try_iter().take(WAITING_MAX);
+                    self.handle([first].into_iter().chain(waiting), Time::now().0);
+                }
                 Err(RecvTimeoutError::Timeout) => self.handle(None, Time::now().0),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }
     }
 
-    /// With no event, none is waiting.
-    pub fn handle(&mut self, event: Option<Event>, now: u64) {
+    /// All of `events` share one sync, so that a slow disk can keep up. With none, none is waiting.
+    pub fn handle(&mut self, events: impl IntoIterator<Item = Event>, now: u64) {
         if self.writer.as_ref().is_err_and(|failed| failed.elapsed() >= REST) {
             let opened = Writer::open(self.store.clone(), self.retention);
             self.writer = opened.map_err(|_| Instant::now());
         }
-        let handled = match event {
-            Some(Event::View(sighting)) => self.handle_view(sighting),
-            Some(Event::Unchanged(time)) => self.handle_unchanged(time),
-            Some(Event::Lost(cause, why)) => {
-                self.interrupt(cause, why).map(|()| self.newest = None)
-            }
-            None => self.pass_time(now),
-        };
-        let expired = self.writer.as_mut().map_or(Ok(()), Writer::expire);
-        if let Err(error) = handled.and(expired) {
+        let mut events = events.into_iter().peekable();
+        if events.peek().is_none() {
+            self.attempt(|it| it.pass_time(now));
+        }
+        for event in events {
+            self.attempt(|it| match event {
+                Event::View(sighting) => it.handle_view(sighting),
+                Event::Unchanged(time) => it.handle_unchanged(time),
+                Event::Lost(cause, why) => it.lose_node(cause, why),
+            });
+        }
+        self.attempt(|it| it.writer.as_mut().map_or(Ok(()), Writer::commit_and_expire));
+        self.publish();
+    }
+
+    /// Runs a step that fails only if the disk does.
+    fn attempt(&mut self, step: impl FnOnce(&mut Self) -> Result<()>) {
+        if let Err(error) = step(self) {
             (self.writer, self.is_waiting) = (Err(Instant::now()), false);
             self.note_outage(Cause::Disk, format!("{error:#}"));
         }
-        self.publish();
+    }
+
+    fn lose_node(&mut self, cause: Cause, why: String) -> Result<()> {
+        let interrupted = self.interrupt(cause, why);
+        self.newest = None;
+        interrupted
     }
 
     fn handle_view(&mut self, sighting: Sighting) -> Result<()> {
         self.pass_time(sighting.time)?;
         if let Err(refusal) = self.check(&sighting) {
-            return self
-                .interrupt(Cause::Node, format!("{refusal:#}"))
-                .map(|()| self.newest = None);
+            return self.lose_node(Cause::Node, format!("{refusal:#}"));
         }
         let (time, height) = (sighting.time, sighting.view.snapshot.height());
         let Ok(writer) = &self.writer else {

@@ -47,6 +47,9 @@ struct OpenSegment {
     cells: Cells,
     /// How many bytes and records may still follow the last key record.
     room: (usize, usize),
+    /// How many of its bytes are on disk, and what the index is to say of the rest.
+    synced: u64,
+    staged: Option<WriteTransaction>,
 }
 
 impl Writer {
@@ -130,7 +133,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Keeps a view that is at least as high as the last. It ends a gap if that has a `cause`.
+    /// Keeps a view that is at least as high as the last, from the next [`Writer::commit`] on. It ends
+    /// a gap if that has a `cause`.
     pub fn append(&mut self, seen_at: u64, view: Kept, cause: Option<Cause>) -> Result<()> {
         let previous = self.place.map_or(0, |it| it.time);
         let time = seen_at.max(self.known_until + 1);
@@ -138,10 +142,13 @@ impl Writer {
         if cause == Some(Cause::SetBack) {
             tracing::error!("the fleet has lost updates that a kept view shows, with no restart");
         }
-        let has_room = |it: &Place| !self.retention.is_full(it.end, time - it.segment);
+        if self.place.is_some_and(|it| self.retention.is_full(it.end, time - it.segment)) {
+            self.commit()?;
+            self.open = None;
+        }
         let (mut open, segment, mut key, offset) = match self.open.take().zip(self.place) {
-            Some((open, place)) if has_room(&place) => (open, place.segment, place.key, place.end),
-            _ => (self.begin_segment(time)?, time, 0, 0),
+            Some((open, place)) => (open, place.segment, place.key, place.end),
+            None => (self.begin_segment(time)?, time, 0, 0),
         };
         let base =
             self.last.as_ref().map(|(last, _)| last).filter(|_| open.room.0.min(open.room.1) > 0);
@@ -167,16 +174,28 @@ impl Writer {
         };
         cells.into_iter().for_each(|cell| open.cells.set(cell));
 
-        let written = open.file.write_all_at(&record, offset).and_then(|()| open.file.sync_data());
-        // After a failed sync, the cache may show bytes that the disk will never have.
-        let written = written.inspect_err(|_| drop(open.file.set_len(offset)));
         let path = self.store.segment_path(segment);
+        let written = open.file.write_all_at(&record, offset);
         written.with_context(|| format!("cannot write {}", path.display()))?;
         let place = place_of(&head, segment, key, offset + record.len() as u64);
-        self.store.clone().index.write(|tables| self.index(tables, place, &head, view))?;
+        let store = self.store.clone();
+        let index = |tables: &WriteTransaction| self.index(tables, place, &head, view);
+        open.staged = Some(store.index.stage(open.staged.take(), index)?);
         (self.open, self.known_until) = (Some(open), time);
         self.bytes += record.len() as u64;
         Ok(())
+    }
+
+    /// Syncs the views that have been appended, and then shows them.
+    pub fn commit(&mut self) -> Result<()> {
+        let Some((open, place)) = self.open.as_mut().zip(self.place) else { return Ok(()) };
+        let Some(staged) = open.staged.take() else { return Ok(()) };
+        let path = self.store.segment_path(place.segment);
+        // After a failed sync, the cache may show bytes that the disk will never have.
+        let synced = open.file.sync_data().inspect_err(|_| drop(open.file.set_len(open.synced)));
+        synced.with_context(|| format!("cannot write {}", path.display()))?;
+        open.synced = place.end;
+        self.store.index.commit(staged)
     }
 
     fn begin_segment(&self, name: u64) -> Result<OpenSegment> {
@@ -186,7 +205,7 @@ impl Writer {
             File::open(self.store.dir.join("segments"))?.sync_all().map(|()| file)
         };
         let file = create().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(OpenSegment { file, cells: Cells::default(), room: (0, 0) })
+        Ok(OpenSegment { file, cells: Cells::default(), room: (0, 0), synced: 0, staged: None })
     }
 
     fn index(
@@ -223,6 +242,7 @@ impl Writer {
     /// Notes that nothing which would be kept has happened between the last view and `time`.
     pub fn confirm(&mut self, time: u64) -> Result<()> {
         if time > self.known_until && self.place.is_some() {
+            self.commit()?;
             let note = |tables: &WriteTransaction| {
                 Ok(tables.open_table(TIMES)?.insert(KNOWN_UNTIL, time).map(drop)?)
             };
@@ -232,8 +252,9 @@ impl Writer {
         Ok(())
     }
 
-    /// Deletes one segment at most, so that recording need not wait long.
-    pub fn expire(&mut self) -> Result<()> {
+    /// Commits, and deletes one segment at most, so that recording need not wait long.
+    pub fn commit_and_expire(&mut self) -> Result<()> {
+        self.commit()?;
         let Some((_, seen)) = &self.last else { return Ok(()) };
         let freed = self.retention.expire_one(&self.store, self.bytes, self.known_until, seen)?;
         self.bytes -= freed.unwrap_or(0);

@@ -157,6 +157,23 @@ fn a_clock_that_jumps_ahead_deletes_nothing_and_times_never_go_back() {
     assert_eq!(times[13..], [far + 3001, far + 3002, far + 3003]);
 }
 
+#[test]
+fn views_that_wait_are_shown_together_also_across_segments() {
+    let mut rig = Rig::new(Retention { age: Some(Duration::from_secs(16 * 5)), bytes: None });
+    let store = rig.recorder.store.clone();
+    let shown = || store.index.read(|index| index.last_in(..)).unwrap().map(|it| it.time);
+    let sighting = |second: u64| {
+        rig.write([(0, Some("a".into()))]);
+        Sighting { time: 1000 * second, view: rig.view.clone(), roster: rig.roster.clone() }
+    };
+    let (sightings, mut so_far) = (Vec::from_iter((1..=9).map(sighting)), Vec::new());
+    let events = sightings.into_iter().map(Event::View).inspect(|_| so_far.push(shown()));
+    rig.recorder.handle(events, 9000);
+    so_far.dedup();
+    assert_eq!((so_far, shown()), (vec![None, Some(5000)], Some(8000)));
+    assert_eq!(rig.times(), Vec::from_iter((1..=8).map(|it| 1000 * it)));
+}
+
 /// A value, a void, claims alone, or a value that zstd could take for a dictionary.
 fn any_body(random: &mut fastrand::Rng, bytes_max: usize) -> Option<Bytes> {
     let bytes = Vec::from_iter((0..random.usize(..bytes_max)).map(|_| random.u8(..4)));
