@@ -23,8 +23,47 @@ Answers are made by the node's own encoder, so a change to proofs or marks reach
 To a watch, a node that is cut off looks like a quiet fleet for 10 s. So after 750 ms with no view the archive scans one slot, and compares the id. A span with neither for 3 s is a gap.
 It keeps the last view of each second of the clock, and not the first, so that a question about a whole second gets the newest view that was seen by then.
 
+At first a view was dated when it was read. A plot showed a step just after a pause of the archive: a view had waited 4 s in the connection, and stood at the gap's end. A model tester found the worse case, in which syncs of 40 ms made the archive fall 9 s behind with no gap at all.
+The node now says when it sent each view. The archive takes the wait off the date, and connects again once it is 3 s behind. Views that wait for the disk share one sync.
+
 Age leaves gaps out. Otherwise one boot with a clock in 2099 would delete the whole history.
+
+## Size
+
+The aim was 20 GB a day for a view a second, or 385 bytes a value. Between two such views, 88% of a value's 101 readings change.
+A record has pages of 16 slots, each compressed by zstd against the same cells' earlier bodies. A key record, which builds on nothing, comes when its followers hold 16 times its bytes.
+
+These are from 68 views on a busy machine, without the index. Each row changes one thing from level 3, 16 slots and a key in 17.
+
+| Choice | GB a day | Median read, ms | One slot in 68 views, ms |
+|---|---|---|---|
+| **That** | 22.6 | 24 | 12 |
+| A page for each slot | 28.5 | 54 | 6 |
+| 4 slots | 25.0 | 31 | 7 |
+| 64 slots | 24.8 | 25 | 32 |
+| One page | 22.9 | 20 | 373 |
+| Only key records | 24.0 | 6 | 12 |
+| Level 1, 6 or 9 | 23.1, 24.8, 20.3 | 21, 29, 24 | 12 |
+| Level 15 | 13.5 | 14 | 9 |
+
+We had guessed that the earlier body would matter most. At a view a second it saves 6%, since a neighbour's field names serve as well. It pays when views are closer: with three updates between them, it saves 60%.
+What matters is the parser. The quick ones take the longest match, which runs into the digits at a new offset each time, and a higher level can be worse. The optimal one keeps to one offset.
+
+| zstd on a Python copy of the telemetry | Bytes a value, 20 updates apart | 3 apart | Processor ms a view |
+|---|---|---|---|
+| Level 3 | 438 | 171 | 9 |
+| Level 9 | 401 | 157 | 32 |
+| Level 12 | 343 | 138 | 191 |
+| Level 13 | 450 | 170 | 143 |
+| **Level 14** | 289 | 122 | 212 |
+| The best of 16 settings of `dfast`, `greedy` and `lazy` | 422 | 156 | 20 |
+
+So a record gets level 14 if that takes at most a third of the time since the last, and otherwise level 3. With a sale in each of 6.5 rounds a second, 171 bytes a value make 58 GB a day. That is worked out, and not measured.
+A codec that splits digits from text might match level 14 at the speed of level 3. We did not write one, since it would suit only this kind of value.
+
+The index is redb, and holds nothing that the segments lack, but for the ends of quiet spans and what expired views told the ledger. We tried no other store.
 
 ## The ledger
 
-A give-back overwrites a claim's amount, so what was claimed shows only in an earlier view. If the node skipped all of those, nothing can bring it back, and the row says `partial`. A claim that kept its first amount would end that.
+A give-back overwrites a claim's amount, so what was claimed shows only in an earlier view. If the node skipped all of those, nothing can bring it back, and the row says `partial`. In a model tester's run on a loaded machine, where each give-back followed its grant at once, that hit about a third of the rows of seven claims each. With a pause of up to 150 ms between them, it hit none of 450 rows of one claim.
+A claim that kept its first amount would end that.
