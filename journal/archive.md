@@ -24,7 +24,7 @@ To a watch, a node that is cut off looks like a quiet fleet for 10 s. So after 7
 It keeps the last view of each second of the clock, and not the first, so that a question about a whole second gets the newest view that was seen by then.
 
 At first a view was dated when it was read. A plot showed a step just after a pause of the archive: a view had waited 4 s in the connection, and stood at the gap's end. A model tester found the worse case, in which syncs of 40 ms made the archive fall 9 s behind with no gap at all.
-The node now says when it sent each view. The archive takes the wait off the date, and connects again once it is 3 s behind. Views that wait for the disk share one sync.
+The node now says when it sent each view. The archive takes the wait off the date, and connects again once it is 3 s behind. Views that wait for the disk share one sync. In one run of that case, it then kept up, with no gap, and 134 of 134 ledger rows were whole, where 38 of 133 had been.
 
 Age leaves gaps out. Otherwise one boot with a clock in 2099 would delete the whole history.
 
