@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stillframe_cli::say;
-use stillframe_config::hosts::{Host, add_guests, places};
+use stillframe_config::hosts::{Host, add_followers, add_guests, places};
 use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
 use stillframe_node::provision::{self, create_cluster};
 
@@ -19,8 +19,11 @@ pub struct Args {
     #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
     nodes: Option<usize>,
     /// A table of the fleet's hosts, with the columns host, region and nodes
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["light", "observers"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["followers", "light", "observers"])]
     hosts: Option<PathBuf>,
+    /// A table of the same form, with the hosts of followers
+    #[arg(long, value_name = "FILE", requires = "hosts")]
+    follower_hosts: Option<PathBuf>,
     /// A table of the same form, with the hosts of light sites
     #[arg(long, value_name = "FILE", requires = "hosts")]
     light_hosts: Option<PathBuf>,
@@ -40,7 +43,10 @@ pub struct Args {
 
 #[derive(clap::Args, Default)]
 pub struct Guests {
-    /// How many light sites to make after the voters. Each owns a slot, and does not vote
+    /// How many followers to make after the voters. Each serves clients as a voter does, and does not vote
+    #[arg(long, value_name = "COUNT")]
+    pub followers: Option<u16>,
+    /// How many light sites to make after those. Each owns a small slot, and does not vote
     #[arg(long, value_name = "COUNT")]
     pub light: Option<u16>,
     /// How many observers to make after those. They only read
@@ -62,7 +68,12 @@ pub fn run(args: &Args) -> Result<()> {
     let dir = args.dir.display();
     if let Some(path) = &args.hosts {
         let read = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), read_hosts);
-        let hosts = [read_hosts(path)?, read(&args.light_hosts)?, read(&args.observer_hosts)?];
+        let hosts = [
+            read_hosts(path)?,
+            read(&args.follower_hosts)?,
+            read(&args.light_hosts)?,
+            read(&args.observer_hosts)?,
+        ];
         create(&args.dir, &hosts, &args.ports, &args.pools)?;
         advise_on_operator_key(&args.dir.join(OPERATOR_KEY_FILE));
         say!("Copy each folder to the host that {dir}/nodes.csv names, and there run:");
@@ -81,25 +92,27 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 impl Guests {
-    pub fn on_loopback(&self, voters: usize) -> [Vec<Host>; 3] {
-        let [light, observers] = [self.light, self.observers].map(|it| it.unwrap_or(0).into());
-        [voters, light, observers].map(|nodes| vec![Host::loopback(nodes)])
+    pub fn on_loopback(&self, voters: usize) -> [Vec<Host>; 4] {
+        let [followers, light, observers] =
+            [self.followers, self.light, self.observers].map(|it| it.unwrap_or(0).into());
+        [voters, followers, light, observers].map(|nodes| vec![Host::loopback(nodes)])
     }
 }
 
-/// `hosts` are those of the voters, of the light sites and of the observers.
+/// `hosts` are those of the voters, the followers, the light sites and the observers.
 pub fn create(
     dir: &Path,
-    [voters, light, observers]: &[Vec<Host>; 3],
+    [voters, followers, light, observers]: &[Vec<Host>; 4],
     ports: &Ports,
     pools: &FirstPools,
 ) -> Result<()> {
     let mut all = places(voters, ports.peer_port)?;
+    let followers = add_followers(&mut all, followers, ports.peer_port)?;
     let (light, observers) = (add_guests(&mut all, light)?, add_guests(&mut all, observers)?);
     let roster = create_cluster(
         dir,
         &all,
-        provision::Guests { light, observers },
+        provision::Guests { followers, light, observers },
         ports.api_port,
         pools.terms()?,
     )?;

@@ -91,6 +91,10 @@ fn describe(roster: &Roster) -> String {
         (0, 0) => String::new(),
         (light, observers) => format!(", and {light} light site(s) and {observers} observer(s)"),
     };
+    let guests = match roster.followers() {
+        0 => guests,
+        followers => format!(", and {followers} follower(s){guests}"),
+    };
     format!(
         "a cluster of {nodes}, with a quorum of {quorum}, in which {faults} may fail or lie{guests}"
     )

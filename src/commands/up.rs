@@ -84,6 +84,7 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     args.pools.check_against(&roster)?;
     let mut slots: Vec<_> = roster.peers().iter().map(usize::from).collect();
     let (count, light, observers) = (slots.len(), roster.light_sites(), roster.observers());
+    let followers = roster.followers();
     let is_guests = |number: &usize| {
         let keys = keys::read_secret(&Folder::of(&args.dir, *number).secret_key()).ok()?.public();
         Some(roster.guest(roster.guest_id(&keys.signing)?)?.keys.signing == keys.signing)
@@ -91,7 +92,15 @@ fn prepare(args: &Args) -> Result<(Vec<usize>, Vec<String>)> {
     // An observer has no slot, so its folder has only a number.
     let folders =
         (0..).take_while(|it| *it < roster.slots() || Folder::of(&args.dir, *it).0.exists());
-    slots.extend(folders.filter(|it| light + observers > 0 && is_guests(it) == Some(true)));
+    slots.extend(
+        folders.filter(|it| followers + light + observers > 0 && is_guests(it) == Some(true)),
+    );
+    ensure!(
+        args.guests.followers.is_none_or(|asked| usize::from(asked) == followers),
+        "{} already holds a cluster with {followers} follower(s): leave out --followers, or choose \
+         another --dir",
+        args.dir.display()
+    );
     ensure!(
         args.guests.light.is_none_or(|asked| usize::from(asked) == light)
             && args.guests.observers.is_none_or(|asked| usize::from(asked) == observers),

@@ -12,6 +12,7 @@ mod disks;
 mod evidence;
 mod files;
 mod first_logs;
+mod followers;
 mod formats;
 mod guests;
 mod host_lists;

@@ -1,4 +1,4 @@
-//! A light site's or an observer's state in plain words.
+//! A guest's state in plain words.
 
 use stillframe_client::wire::Kind;
 use stillframe_client::{Standing, Status};
@@ -10,6 +10,7 @@ pub(crate) fn summary(report: &Status, roster: &Roster, unlisted_in: Option<u32>
     let name = roster.name(*slot).map(|it| format!(" ({it})")).unwrap_or_default();
     let who = match report.kind {
         Kind::Observer => format!("Observer {slot}{name}"),
+        Kind::Follower => format!("Follower {slot}{name}"),
         _ => format!("Light site {slot}{name}"),
     };
     match (unlisted_in, report.quorum_heard_ago_ms) {

@@ -114,7 +114,7 @@ pub(crate) async fn overview(
     let is_other =
         |slot: &u16| *slot != report.slot && usize::from(*slot) < app.handle.roster().slots();
     let fetched = match report.kind {
-        Kind::Observer => Some(None),
+        Kind::Observer | Kind::Follower => Some(None),
         Kind::Voter => None,
         _ => query.slot.filter(is_other).map(|slot| Some(Arc::new([slot].into_iter().collect()))),
     };

@@ -23,6 +23,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
     let (members, quorum) = (roster.voters().len(), roster.quorum());
     let kind = match roster.guest(slot) {
         None if usize::from(slot) < roster.slots() => Kind::Voter,
+        _ if roster.is_follower(slot) => Kind::Follower,
         Some(guest) if guest.limits.is_some() => Kind::Light,
         _ => Kind::Observer,
     };
@@ -46,6 +47,7 @@ pub(crate) fn report(slot: NodeId, roster: &Roster, condition: &Condition) -> Re
         roster: roster.number(),
         members,
         slots: roster.slots(),
+        followers: roster.followers(),
         light: roster.light_sites(),
         observers: roster.observers(),
         retired: roster.retired_by(roster.number()),

@@ -27,7 +27,7 @@ pub(crate) struct GuestLoad {
     /// Scans a second at each observer
     #[arg(long, value_name = "RATE", default_value_t = 1.0, value_parser = rate)]
     pub observer_rate: f64,
-    /// Voters scan only these slots, such as 0-599
+    /// Voters and followers scan only these slots, such as 0-599
     #[arg(long, value_name = "LIST")]
     pub scan_slots: Option<Choice>,
 }
@@ -36,6 +36,8 @@ pub(crate) struct GuestLoad {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Guests {
     pub load: GuestLoad,
+    /// They have the voters' load.
+    pub followers: BTreeSet<Node>,
     pub light: BTreeSet<Node>,
     /// They are numbered on from the last slot, as their folders and ports are.
     pub observers: BTreeSet<Node>,
@@ -44,6 +46,7 @@ pub(crate) struct Guests {
 impl Guests {
     pub fn kind(&self, node: Node) -> Kind {
         match node {
+            _ if self.followers.contains(&node) => Kind::Follower,
             _ if self.light.contains(&node) => Kind::Light,
             _ if self.observers.contains(&node) => Kind::Observer,
             _ => Kind::Voter,
@@ -54,7 +57,7 @@ impl Guests {
     pub fn choice(&self, node: Node, among: std::ops::Range<Node>) -> Option<Choice> {
         let count = self.load.light_slots.min(among.end - among.start);
         let slots = match self.kind(node) {
-            Kind::Voter => return self.load.scan_slots.clone(),
+            Kind::Voter | Kind::Follower => return self.load.scan_slots.clone(),
             Kind::Observer => return None,
             Kind::Light if self.load.light_scatter => {
                 fastrand::Rng::with_seed(node.into()).choose_multiple(among, count as usize)
@@ -75,7 +78,12 @@ mod tests {
     #[test]
     fn a_light_site_scans_as_many_light_slots_at_the_edges_and_when_they_are_scattered() {
         let load = GuestLoad { light_slots: 20, ..GuestLoad::default() };
-        let mut guests = Guests { load, light: (4..104).collect(), observers: [104].into() };
+        let mut guests = Guests {
+            load,
+            light: (4..104).collect(),
+            observers: [104].into(),
+            ..Guests::default()
+        };
         let choices = [3, 4, 50, 103, 104].map(|node| guests.choice(node, 4..104));
         assert_eq!(choices, ["", "4-23", "40-59", "84-103", ""].map(|text| text.parse().ok()));
         guests.load.light_scatter = true;

@@ -155,6 +155,7 @@ impl Recording {
         self.history.merge(other.history)?;
         ours.end = ours.end.max(theirs.end);
         ours.nodes.extend(theirs.nodes);
+        ours.guests.followers.extend(theirs.guests.followers);
         ours.guests.light.extend(theirs.guests.light);
         ours.guests.observers.extend(theirs.guests.observers);
         ours.samples.extend(theirs.samples);

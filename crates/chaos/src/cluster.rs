@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 use stillframe_client::Client;
 use stillframe_config::Folder;
-use stillframe_config::hosts::{Host, places};
+use stillframe_config::hosts::{Host, add_followers, places};
 use stillframe_core::{NodeId, Roster};
-use stillframe_node::provision::create_cluster;
+use stillframe_node::provision::{Guests, create_cluster};
 use stillframe_rig::Process;
 use tokio::runtime::Runtime;
 
@@ -40,15 +40,18 @@ pub(crate) fn part(name: &str) -> Command {
 
 impl Cluster {
     /// Starts no node.
-    pub fn create(dir: &Path, size: u16) -> Result<Self> {
+    pub fn create(dir: &Path, voters: u16, followers: u16) -> Result<Self> {
+        let size = voters + followers;
         let rig = stillframe_rig::Cluster::new(dir, size.into(), size);
-        let places = places(&[Host::loopback(size.into())], rig.ports.peer(0))?;
+        let [voters, followers] = [voters, followers].map(|it| [Host::loopback(it.into())]);
+        let mut places = places(&voters, rig.ports.peer(0))?;
+        let followers = add_followers(&mut places, &followers, rig.ports.peer(0))?;
         Ok(Self {
             dir: dir.into(),
             roster: Arc::new(create_cluster(
                 dir,
                 &places,
-                Default::default(),
+                Guests { followers, ..Guests::default() },
                 rig.ports.api(0),
                 vec![],
             )?),
@@ -58,8 +61,13 @@ impl Cluster {
         })
     }
 
+    /// The voters, and then the followers.
     pub fn ids(&self) -> std::ops::Range<NodeId> {
         0..self.nodes.len() as NodeId
+    }
+
+    pub fn followers(&self) -> std::ops::Range<NodeId> {
+        self.roster.voters().len() as NodeId..self.ids().end
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Launch {

@@ -59,7 +59,8 @@ impl Nemesis {
         correct: Vec<NodeId>,
         needed_bytes_per_second: f64,
     ) -> Result<Self> {
-        let budget = cluster.roster.faults().saturating_sub(cluster.nodes.len() - correct.len());
+        let budget =
+            cluster.roster.faults().saturating_sub(cluster.roster.voters().len() - correct.len());
         let is_free = |fault: &&Fault| [Fault::Blackout, Fault::ClockStep].contains(fault);
         if let Some(fault) = faults.iter().find(|fault| !is_free(fault)) {
             ensure!(
@@ -136,7 +137,10 @@ impl Nemesis {
         } else {
             self.down.extend(&victims);
         }
-        let correct = victims.iter().copied().filter(|id| self.correct.contains(id));
+        let correct = victims
+            .iter()
+            .copied()
+            .filter(|id| self.correct.contains(id) || cluster.followers().contains(id));
         cluster.await_ready(&correct.collect::<Vec<_>>())?;
         let (count, took) = (victims.len(), back_at.elapsed());
         Ok(format!("{count} of the nodes, all ready {took:.2?} after their return{note}"))
@@ -151,7 +155,7 @@ impl Nemesis {
             Fault::OldDisk => return Ok(vec![self.correct[1]]),
             Fault::KillLead | Fault::PauseLead => 1,
             Fault::KillF | Fault::PauseF => self.budget,
-            Fault::NoQuorum => cluster.nodes.len() + 1 - cluster.roster.quorum(),
+            Fault::NoQuorum => cluster.roster.voters().len() + 1 - cluster.roster.quorum(),
         };
         let mut victims = self.correct.clone();
         if fault != Fault::NoQuorum {
@@ -160,6 +164,9 @@ impl Nemesis {
             victims.insert(0, lead);
         }
         victims.truncate(count);
+        if matches!(fault, Fault::KillF | Fault::PauseF) {
+            victims.extend(cluster.followers().step_by(4));
+        }
         Ok(victims)
     }
 
@@ -214,7 +221,7 @@ fn reroute(cluster: &mut Cluster, slow: NodeId) -> Result<Throttle> {
         |cluster: &Cluster, id: NodeId| ([127, 0, 0, 1], cluster.rig.ports.peer(id.into())).into();
     let throttle = Throttle::new()?;
     let inward = throttle.proxy(address(cluster, slow), true)?;
-    for peer in cluster.ids().filter(|peer| *peer != slow) {
+    for peer in (0..cluster.followers().start).filter(|peer| *peer != slow) {
         let outward = throttle.proxy(address(cluster, peer), false)?;
         cluster.node(peer).arguments.push(format!("--route={slow}={inward}"));
         cluster.node(slow).arguments.push(format!("--route={peer}={outward}"));

@@ -28,6 +28,9 @@ pub struct Options {
     scenarios: Vec<String>,
     #[arg(short, long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=1000))]
     nodes: u16,
+    /// Followers, besides those. A quarter of them share the faults that strike f nodes
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
+    followers: u16,
     /// How many nodes lie [default: f, or half of f in a run with faults]
     #[arg(long)]
     liars: Option<usize>,
@@ -99,7 +102,7 @@ fn run(
     dir: &Path,
     figures: &mut Option<Figures>,
 ) -> Result<()> {
-    let mut cluster = Cluster::create(dir, options.nodes)?;
+    let mut cluster = Cluster::create(dir, options.nodes, options.followers)?;
     let plot = cast(options, scenario, &mut cluster)?;
     let needed = f64::from(options.nodes) * f64::from(options.size) * options.scan_rate;
     let mut nemesis = Nemesis::prepare(&mut cluster, &scenario.faults, plot.dupes(), needed)?;
@@ -215,7 +218,7 @@ fn examine(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
     }
     let equivocates = plot.cast.values().any(|kind| kind.name == "equivocate");
     ensure!(is_named || !equivocates, "no node names an equivocator");
-    cluster.serve(&plot.dupes())
+    cluster.serve(&Vec::from_iter(plot.dupes().into_iter().chain(cluster.followers())))
 }
 
 fn lies_told(cluster: &Cluster, id: NodeId) -> Result<u64> {

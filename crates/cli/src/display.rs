@@ -160,11 +160,14 @@ pub fn status(status: &Status) -> String {
     // Only a voter knows how the others are.
     let voters = match status.kind {
         Kind::Voter => format!("{counted} of {members} count"),
-        Kind::Light | Kind::Observer => format!("{members} vote"),
+        Kind::Follower | Kind::Light | Kind::Observer => format!("{members} vote"),
     };
-    let guests = match (status.light, status.observers) {
-        (0, 0) => String::new(),
-        (light, observers) => format!("light sites {light}, observers {observers}"),
+    let guests = match (status.followers, status.light, status.observers) {
+        (0, 0, 0) => String::new(),
+        (0, light, observers) => format!("light sites {light}, observers {observers}"),
+        (followers, light, observers) => {
+            format!("followers {followers}, light sites {light}, observers {observers}")
+        }
     };
     let rows = [
         ("Nodes", format!("{voters}, quorum {quorum}, up to {faults} faulty")),

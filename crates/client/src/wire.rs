@@ -292,7 +292,9 @@ pub struct NewKey {
 pub enum Kind {
     #[default]
     Voter,
-    /// It owns a slot, and does not vote.
+    /// It serves clients as a voter does, and does not vote.
+    Follower,
+    /// It owns a small slot, and does not vote.
     Light,
     /// It has neither a slot nor a vote.
     Observer,
@@ -334,6 +336,8 @@ pub struct Status {
     /// How many slots a view has, and how many light sites and observers the roster lists.
     #[serde(default)]
     pub slots: usize,
+    #[serde(default)]
+    pub followers: usize,
     #[serde(default)]
     pub light: usize,
     #[serde(default)]

@@ -188,7 +188,20 @@ impl Folder {
         let roster = roster
             .with_context(|| format!("{} has retired this node's key", self.roster().display()))?;
         self.check_proofs_once(&roster)?;
-        Ok(GuestConfig { roster, last_signed, me, keys, api: settings.api, folder: self.clone() })
+        let address = roster.location(me).map(|it| &it.address).filter(|it| !it.is_empty());
+        let address = address.map(|it| it.parse::<Address>()).transpose()?;
+        Ok(GuestConfig {
+            bulk_nice: settings.peers.bulk_nice,
+            is_fed: settings.peers.feed && roster.limits(me).is_none(),
+            feed_listen: address.map(|it| settings.peers.listen.unwrap_or(it.listen())),
+            tuning: settings.tuning(),
+            roster,
+            last_signed,
+            me,
+            keys,
+            api: settings.api,
+            folder: self.clone(),
+        })
     }
 
     fn load_voter(&self, settings: Settings, keys: SecretKeys, listed: Listed) -> Result<Config> {

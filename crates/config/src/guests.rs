@@ -1,15 +1,16 @@
-//! Light sites and observers in `roster.toml`, and what one of them is told at its start.
+//! Guests in `roster.toml`, and what one of them is told at its start.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::roster::{GuestEdit, GuestKeys, Limits};
-use stillframe_core::{NodeId, Roster};
+use stillframe_core::roster::{Follower, GuestEdit, GuestKeys, Limits, Location};
+use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::{ApiSettings, Folder};
 
-/// All that a light site or an observer is told at its start.
+/// All that a guest is told at its start.
 #[derive(Clone)]
 pub struct GuestConfig {
     /// The last that the file proves to be in force, or else the one that brings this guest's key.
@@ -20,6 +21,12 @@ pub struct GuestConfig {
     pub keys: SecretKeys,
     pub api: ApiSettings,
     pub folder: Folder,
+    /// An observer takes the feed.
+    pub is_fed: bool,
+    /// Where a follower listens for others, if the roster gives it an address.
+    pub feed_listen: Option<SocketAddr>,
+    pub tuning: Tuning,
+    pub bulk_nice: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,6 +38,15 @@ pub(crate) enum GuestTable {
     Limit { slots: Vec<NodeId>, limits: LimitsTable },
     Demote { slot: NodeId, limits: LimitsTable },
     Cap { bytes_per_second: u32 },
+    Follow { follower: Vec<FollowerTable> },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FollowerTable {
+    address: String,
+    region: String,
+    key: Key,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +73,13 @@ impl From<GuestTable> for GuestEdit {
             GuestTable::Limit { slots, limits } => Self::Limit(slots, limits_of(limits)),
             GuestTable::Demote { slot, limits } => Self::Demote(slot, limits_of(limits)),
             GuestTable::Cap { bytes_per_second } => Self::Cap(bytes_per_second),
+            GuestTable::Follow { follower } => {
+                let follower_of = |FollowerTable { address, region, key }| Follower {
+                    keys: keys_of(key),
+                    location: Location { address, region },
+                };
+                Self::Follow(follower.into_iter().map(follower_of).collect())
+            }
         }
     }
 }
@@ -76,6 +99,12 @@ impl From<GuestEdit> for GuestTable {
             GuestEdit::Limit(slots, limits) => Self::Limit { slots, limits: table(limits) },
             GuestEdit::Demote(slot, limits) => Self::Demote { slot, limits: table(limits) },
             GuestEdit::Cap(bytes_per_second) => Self::Cap { bytes_per_second },
+            GuestEdit::Follow(all) => {
+                let row = |Follower { keys, location: Location { address, region } }| {
+                    FollowerTable { address, region, key: key(keys) }
+                };
+                Self::Follow { follower: all.into_iter().map(row).collect() }
+            }
         }
     }
 }

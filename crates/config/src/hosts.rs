@@ -117,6 +117,21 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
     Ok(places)
 }
 
+/// Adds places for followers, and says how many. Each takes its host's next free peer port.
+pub fn add_followers(places: &mut Vec<Place>, hosts: &[Host], first_port: u16) -> Result<usize> {
+    let (start, count) = (places.len(), add_guests(places, hosts)?);
+    let mut taken = HashSet::<_>::from_iter(places[..start].iter().map(|it| it.address.clone()));
+    let ports =
+        hosts.iter().flat_map(|it| std::iter::repeat_n(it.port.unwrap_or(first_port), it.nodes));
+    for (Place { address, .. }, port) in places[start..].iter_mut().zip(ports) {
+        address.port = port;
+        while !taken.insert(address.clone()) {
+            address.port = port_after(address.port, 1)?;
+        }
+    }
+    Ok(count)
+}
+
 /// Adds places for members that do not vote, and says how many. They have no peer port.
 pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
     let total = hosts.iter().fold(0, |total, host| host.nodes.saturating_add(total));

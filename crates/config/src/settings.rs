@@ -66,11 +66,15 @@ pub(crate) struct PeerSettings {
     pub datagrams: bool,
     /// How far the threads that carry and save values stand behind those that serve scans.
     pub bulk_nice: u8,
+    /// An observer takes the feed, as a follower does, so that its scans fetch nothing. It is not the default
+    /// because every view then crosses the observer's link, asked for or not, and voters of 0.4.1 have no feed.
+    /// Turn it on where all slots are scanned or watched all the time: see `journal/followers.md`.
+    pub feed: bool,
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
-        Self { listen: None, datagrams: true, bulk_nice: 5 }
+        Self { listen: None, datagrams: true, bulk_nice: 5, feed: false }
     }
 }
 
@@ -78,6 +82,7 @@ impl Default for PeerSettings {
 #[serde(default, deny_unknown_fields)]
 struct TuningSettings {
     wave_bytes_per_second: Option<NonZeroU64>,
+    feed_bytes_per_second: Option<u64>,
     wave_gap_min_ms: Option<u32>,
     code_from_bytes: Option<usize>,
     poll_gap_ms: Option<u32>,
@@ -156,6 +161,7 @@ impl Settings {
         let ms = |ms: u32| Duration::from_millis(ms.into());
         let (given, mut tuning) = (&self.tuning, Tuning::default());
         set(&mut tuning.wave_bytes_per_second, given.wave_bytes_per_second);
+        set(&mut tuning.feed_bytes_per_second, given.feed_bytes_per_second);
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);

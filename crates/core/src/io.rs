@@ -209,6 +209,8 @@ impl Status {
 pub struct Tuning {
     /// Paces waves of values, so that a node receives, and sends, about this much a second.
     pub wave_bytes_per_second: u64,
+    /// A node that sends its followers more than this refers some of them to others. It keeps two in any case.
+    pub feed_bytes_per_second: u64,
     /// Waves begin at least this far apart, three times as far with 600 entries, and 19 times with 2,000.
     /// Updates that come one at a time need only a quarter of it.
     pub wave_gap_min: Duration,
@@ -251,6 +253,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             wave_bytes_per_second: 8_500_000,
+            feed_bytes_per_second: 2_500_000,
             wave_gap_min: Duration::from_millis(30),
             relay_percent: 0,
             rest_percent: 60,

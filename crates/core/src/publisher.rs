@@ -172,11 +172,7 @@ impl Publisher {
         let space = if is_stream { space.max(base.cx.tuning.wave_gap_min) } else { space };
         let spaced_at = base.last_entry().map_or(Time::ZERO, |(_, at)| at + space);
         let spaced_at = spaced_at.max(base.pace.queued_until);
-        // Alone it would cost a message to every node, and be too late for the cut.
-        let is_late =
-            |at: Time| ready_at.max(spaced_at) > at.max(wave.starts_at) + base.pace.linger();
-        let has_missed = wave.cut_at.is_some()
-            || (!base.cx.grid.is_flat() && wave.first_entry_at.is_some_and(is_late));
+        let has_missed = wave.has_left_by(base, ready_at.max(spaced_at));
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.

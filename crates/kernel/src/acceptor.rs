@@ -7,10 +7,11 @@ use bytes::Bytes;
 
 use crate::crypto::Digest;
 use crate::lattice::{
-    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_last, slot_of,
+    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_annex, is_last,
+    slot_of,
 };
 use crate::roster::Edit;
-use crate::{Certified, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
+use crate::{Certified, Filled, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
 /// has been forgotten is fetched, or passed by a higher one.
@@ -40,10 +41,14 @@ impl Contents {
 
     /// `snapshot` joined with `seals`.
     fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
+        Self::join_batches(snapshot, seals.map(|sealed| &**sealed.filled()))
+    }
+
+    fn join_batches<'a>(snapshot: &Snapshot, batches: impl Iterator<Item = &'a Filled>) -> Self {
         // Only the values that stay are cloned, since each clone and each drop is a cache miss.
         let mut values = Vec::from_iter(snapshot.values.iter().map(Some));
         let mut view = snapshot.view.clone();
-        for (entry, held) in seals.flat_map(|sealed| sealed.filled().entries()) {
+        for (entry, held) in batches.flat_map(Filled::entries) {
             let is_listed = view.index(entry.cell()).is_some();
             if view.join(entry)
                 && let Some(at) = view.index(entry.cell())
@@ -54,6 +59,31 @@ impl Contents {
         }
         let values = values.into_iter().map(|value| value.cloned().unwrap_or_default()).collect();
         Self { hash: view.hash(), view, values }
+    }
+
+    /// This view with `items` in place of what their cells hold, whether they are higher or lower. Seq 0 leaves a
+    /// cell unwritten. `None` unless each is listed under its own cell.
+    pub fn with(&self, items: &[Arc<Held>]) -> Option<Self> {
+        let (mut view, mut values) = (self.view.clone(), Vec::from_iter(&self.values));
+        let empty = Bytes::new();
+        for held in items {
+            let entry = Some(held.entry()).filter(|it| it.in_cell() == **it)?;
+            match view.index(entry.slot) {
+                Some(at) if is_annex(entry.slot) => _ = values.remove(at),
+                at => at.into_iter().for_each(|at| values[at] = &empty),
+            }
+            view.clear(entry.slot);
+            match view.join(entry).then(|| view.index(entry.slot)).flatten() {
+                Some(at) if is_annex(entry.slot) => values.insert(at, held.value()),
+                at => at.into_iter().for_each(|at| values[at] = held.value()),
+            }
+        }
+        Some(Self { hash: view.hash(), view, values: values.into_iter().cloned().collect() })
+    }
+
+    /// The cell's value and claims together.
+    pub fn body(&self, cell: NodeId) -> &[u8] {
+        self.view.index(cell).map_or(&[], |at| &self.values[at])
     }
 
     pub fn view(&self) -> &View {
@@ -182,6 +212,12 @@ impl Kernel {
     /// The snapshot joined with the live seals: what it would vote for (R6).
     pub fn joined_view(&self) -> View {
         self.acceptor.joined(self.acceptor.live())
+    }
+
+    /// What it would vote for if `filled` were sealed too.
+    pub fn joined_with(&self, filled: &Filled) -> Contents {
+        let sealed = self.acceptor.live().map(|sealed| &**sealed.filled());
+        Contents::join_batches(self.snapshot(), sealed.chain([filled]))
     }
 
     /// The snapshot joined with the seals that never lapse. Another of those needs values only for

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::{Ballot, Certificate, Height};
+use crate::lattice::{Ballot, Certificate, Height, Round};
 use crate::members::Members;
 use crate::{Contents, Kernel, NodeId, Snapshot};
 
@@ -40,7 +40,7 @@ impl From<Height> for LastVote {
 #[derive(Clone)]
 pub(crate) struct OpenVote {
     pub ballot: Ballot,
-    contents: Arc<Contents>,
+    pub contents: Arc<Contents>,
 }
 
 impl OpenVote {
@@ -69,6 +69,10 @@ impl Named {
             });
             self.0.entry(voted).or_default().insert(voter);
         }
+    }
+
+    pub fn rounds_with(&self, view: Digest) -> impl Iterator<Item = Round> {
+        self.0.keys().filter(move |it| it.view == Some(view)).map(|it| it.height.round)
     }
 
     pub fn voters_for(&self, ballot: Ballot) -> usize {

@@ -1,11 +1,12 @@
 //! Shows that a view is no older than a scan (R10, R13, R18).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand_chacha::rand_core::CryptoRng;
 
-use crate::confirmation::Named;
+use crate::confirmation::{Named, OpenVote};
+use crate::crypto::Digest;
 use crate::dating::is_timely;
 use crate::lattice::{Height, Round};
 use crate::members::Members;
@@ -66,6 +67,14 @@ pub enum Release {
     Confirmed { nonce: Nonce, view: Arc<Snapshot>, scans: Vec<RequestId> },
     /// R17: the snapshot's certificate came too long after the poll, whose scans now need another.
     Undated { nonce: Nonce },
+}
+
+impl Release {
+    pub fn nonce(&self) -> Nonce {
+        let (Self::Served { nonce, .. } | Self::Confirmed { nonce, .. } | Self::Undated { nonce }) =
+            self;
+        *nonce
+    }
 }
 
 /// One member's scans.
@@ -208,7 +217,18 @@ impl Freshness {
     /// R18: settles the newest poll in which a quorum has named this member's open ballot, if a scan
     /// waits for it. `now` must have been read after the last answer came.
     pub fn release_confirmed(&mut self, now: Time) -> Option<Release> {
-        let (open, quorum) = (self.witness.state().open.clone()?, self.witness.roster().quorum());
+        let open = self.witness.state().open.clone()?;
+        self.release_named(now, &open)
+    }
+
+    /// The rounds of the ballots for that view which any voter has named in an open poll.
+    pub(crate) fn rounds_named_with(&self, view: Digest) -> BTreeSet<Round> {
+        self.polls.iter().flat_map(|poll| poll.named.rounds_with(view)).collect()
+    }
+
+    /// R18, F1: the same, for any ballot whose values the member holds.
+    pub(crate) fn release_named(&mut self, now: Time, open: &OpenVote) -> Option<Release> {
+        let quorum = self.witness.roster().quorum();
         let confirms =
             |it: &&Poll| it.named.voters_for(open.ballot) >= quorum && is_timely(it.sent_at, now);
         let &Poll { nonce, scans, .. } =

@@ -14,6 +14,7 @@ use stillframe_api::Clock;
 use stillframe_config::keys::random;
 use stillframe_config::{Config, read_proof};
 use stillframe_core::handover::{Listed, Note};
+use stillframe_core::message::{feed, guest};
 use stillframe_core::nat::Router;
 use stillframe_core::roster::Edit;
 use stillframe_core::{Machine, Reader, Roster, Site, Time};
@@ -30,7 +31,7 @@ use crate::disk::Store;
 use crate::driver::{Arrival, Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
 use crate::files::Shares;
-use crate::guests::{GatewayThread, Meddler};
+use crate::guests::{FeederThread, GatewayThread, Meddler};
 use crate::holder::HolderNote;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
@@ -38,6 +39,7 @@ use crate::reads::{Reads, Sorter};
 use crate::report::Reporter;
 use crate::requests::Requests;
 use crate::roster_file::RosterFile;
+use crate::transport::Tls;
 use crate::transport::Transport;
 use crate::usage::Usage;
 use crate::volatile;
@@ -160,6 +162,9 @@ fn serve<P: Machine + Send>(
         listen_after_move(&mut transport, later.address)?;
     }
     let gateway = GatewayThread::new(&config, &site, files, meddler, &mut registry)?;
+    let (make, tls) =
+        (|waker| site.feeder(waker, random()), Tls::new(&config.roster, &config.keys)?);
+    let feeder = FeederThread::new(make, tls, files.feeds, peers.clone(), &mut registry);
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());
@@ -180,12 +185,10 @@ fn serve<P: Machine + Send>(
     let (clock, (core, reader)) = (Clock::start(), split(site));
     let wakes_reader = if reader.is_some() { &wakes_reads } else { &wakes_rounds };
     let old_guests = gateway.old_guests.clone();
-    let door = gateway.spawn(
-        clock,
-        [wakes_reader.clone(), wakes_rounds.clone()],
-        handle.invitation().clone(),
-    );
-    transport.set_door(door?);
+    let wakers = [wakes_reader.clone(), wakes_rounds.clone()];
+    let door = gateway.spawn(clock, wakers.clone(), handle.invitation().clone())?;
+    transport.add_door(guest::KNOCK, door);
+    transport.add_door(feed::KNOCK, feeder.spawn(clock, wakers)?);
     let (to_driver, from_reads) = crossing(me, wakes_rounds.clone());
     let (to_reads, from_driver) = crossing(me, wakes_reads.clone());
     let scans = reader.map(|reader| {

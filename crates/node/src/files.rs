@@ -18,6 +18,8 @@ pub struct Shares {
     /// Guests that have shown their key, and those that have yet to.
     pub seats: usize,
     pub porch: usize,
+    /// Followers of both kinds.
+    pub feeds: usize,
 }
 
 impl Shares {
@@ -40,8 +42,9 @@ impl Shares {
         let strangers = take((limit / 8).clamp(1, 1024), 2);
         let connections = take(Capacity::MAX.connections, 3);
         let (seats, porch) = (take(1024, 3), take(512, 3));
+        let feeds = take(440, 1);
         let waiting = take(Capacity::MAX.waiting, 5);
-        Self { strangers, clients: Capacity { connections, waiting }, seats, porch }
+        Self { strangers, clients: Capacity { connections, waiting }, seats, porch, feeds }
     }
 }
 
@@ -53,8 +56,9 @@ mod tests {
     fn all_shares_together_leave_room_for_the_members_and_the_disk() {
         for members in [1, 4, 100, 600] {
             for limit in [1024, 2048, 4096, 8192, 65_536].map(|it| it + PER_MEMBER * members) {
-                let Shares { strangers, clients, seats, porch } = Shares::of(limit, members);
-                let shared = strangers + clients.connections + clients.waiting + seats + porch;
+                let Shares { strangers, clients, seats, porch, feeds } = Shares::of(limit, members);
+                let shared =
+                    strangers + clients.connections + clients.waiting + seats + porch + feeds;
                 assert!(shared + PER_MEMBER * members + OWN <= limit, "{members} in {limit}");
             }
         }

@@ -19,7 +19,9 @@ use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::roster::labels::{LABELS_MAX, REGION, is_label};
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, Listing, Member, most_faults};
+use stillframe_core::roster::{
+    Edit, Follower, GuestEdit, GuestKeys, Limits, Listing, Location, Member, most_faults,
+};
 use stillframe_core::{Node, Roster, Salvage};
 use stillframe_kernel::Kernel;
 use stillframe_store::format::Identity;
@@ -207,8 +209,9 @@ fn assemble_as(
 /// How many of a new cluster's places, the last ones, are for members that do not vote.
 #[derive(Clone, Copy, Default)]
 pub struct Guests {
+    pub followers: usize,
+    /// They come after the followers, and before the observers.
     pub light: usize,
-    /// They come after the light sites.
     pub observers: usize,
 }
 
@@ -221,9 +224,11 @@ pub fn create_cluster(
     api_port: u16,
     pools: Vec<Terms>,
 ) -> Result<Roster> {
-    let voters = &places[..places.len() - guests.light - guests.observers];
+    let listening = &places[..places.len() - guests.light - guests.observers];
+    let voters = &listening[..listening.len() - guests.followers];
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;
-    let peers: HashSet<_> = voters.iter().map(|at| (&at.address.host, at.address.port)).collect();
+    let peers: HashSet<_> =
+        listening.iter().map(|at| (&at.address.host, at.address.port)).collect();
     let mut table = String::from("folder,host,peer_port,api\n");
     for (slot, (Place { address, .. }, api)) in places.iter().zip(&apis).enumerate() {
         ensure!(
@@ -232,7 +237,8 @@ pub fn create_cluster(
             api.port(),
             address.host
         );
-        let peer_port = if slot < voters.len() { address.port.to_string() } else { String::new() };
+        let peer_port =
+            if slot < listening.len() { address.port.to_string() } else { String::new() };
         writeln!(table, "node-{slot},{},{peer_port},{api}", address.host)?;
     }
 
@@ -260,7 +266,7 @@ pub fn create_cluster(
                 labels.insert(REGION.into(), region.clone());
             }
         }
-        create_members(dir, voters, guests, &apis, founding(&sites, pools))
+        create_members(dir, listening, guests, &apis, founding(&sites, pools))
     })
 }
 
@@ -286,15 +292,23 @@ fn create_members(
 ) -> Result<Roster> {
     let folders: Vec<_> = (0..apis.len()).map(|slot| Folder::of(dir, slot)).collect();
     let (roster_path, key_path) = (dir.join(ROSTER_FILE), dir.join(OPERATOR_KEY_FILE));
-    let cluster = random();
+    let (cluster, (places, followers)) =
+        (random(), places.split_at(places.len() - guests.followers));
     let keys = folders.iter().zip(apis).map(|(folder, api)| create_in(cluster, folder, *api));
     let members = places.iter().zip(keys).map(|(place, keys)| Ok(place.member(keys?)));
     let members = members.collect::<Result<_>>()?;
     let keys = create_guests(&folders[places.len()..], &apis[places.len()..])?;
-    let (light, observers) = keys.split_at(guests.light);
+    let follower = |(place, keys): (&Place, &GuestKeys)| {
+        let (address, region) = (place.address.to_string(), place.region.clone());
+        Follower { keys: *keys, location: Location { address, region } }
+    };
+    let followers = Vec::from_iter(followers.iter().zip(&keys).map(follower));
+    let (light, observers) = keys[guests.followers..].split_at(guests.light);
     let kinds = [(light, Some(Limits::default())), (observers, None)].into_iter();
     let kinds = kinds.filter(|(keys, _)| !keys.is_empty());
-    let edits = kinds.map(|(keys, limits)| GuestEdit::Admit(keys.into(), limits)).collect();
+    let admitted = kinds.map(|(keys, limits)| GuestEdit::Admit(keys.into(), limits));
+    let follow = (!followers.is_empty()).then_some(GuestEdit::Follow(followers));
+    let edits = follow.into_iter().chain(admitted).collect();
     let operator = create_secret(&key_path)?;
     let roster = assemble_as(cluster, members, edits, &operator)?.founded(founding, &operator)?;
     write_roster(&roster_path, &roster)?;

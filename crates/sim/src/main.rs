@@ -104,6 +104,9 @@ struct Overrides {
     /// Add light sites and observers, with faults and lies of their own
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals"])]
     guests: bool,
+    /// Add followers too, some of which lie to those that they feed
+    #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests", "mutants", "mixed"])]
+    followers: bool,
     /// Mix thin and far links, long outages, hidden voters and guests, mostly in an old fleet
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests"])]
     mixed: bool,
@@ -118,6 +121,7 @@ impl Overrides {
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             Self { mutants: true, .. } => Plan::with_mutants(seed),
             Self { guests: true, .. } => Plan::with_guests(seed),
+            Self { followers: true, .. } => Plan::with_followers(seed),
             Self { mixed: true, .. } => Plan::mixed(seed),
             _ => Plan::new(seed, self.n),
         };

@@ -1,5 +1,6 @@
 //! Turns messages into bytes and back.
 
+use stillframe_kernel::lattice::BODY_BYTES_MAX;
 use stillframe_kernel::roster::LIGHT_VALUE_BYTES_MAX;
 use stillframe_kernel::{Code, Roster, crypto};
 
@@ -30,10 +31,12 @@ impl Message {
     /// The longest message that a correct member of `roster` sends.
     pub fn bytes_max(roster: &Roster) -> usize {
         // A shard of a batch of the largest values is the longest, from about 300 slots up.
-        // Among a few voters, a shard has up to half of each light site's entry.
+        // Among a few voters, a shard has up to half of each guest's entry.
         let needed = Code::new(roster).map_or(usize::MAX, |code| code.needed);
-        let light_share = LIGHT_BODY_BYTES_MAX.div_ceil(needed).saturating_sub(SLOT_BYTES);
-        (1 << 20) + roster.slots() * SLOT_BYTES + roster.light_sites() * light_share
+        let share = |bytes: usize| bytes.div_ceil(needed).saturating_sub(SLOT_BYTES);
+        let guests = roster.light_sites() * share(LIGHT_BODY_BYTES_MAX)
+            + roster.followers() * share(BODY_BYTES_MAX + 64);
+        (1 << 20) + roster.slots() * SLOT_BYTES + guests
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -10,7 +10,7 @@ use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::{FIRST_WIRE_VERSION, SLOTS_MAX, SignedChange};
 use stillframe_kernel::{NodeId, Nonce, Roster, Snapshot};
 
-use crate::Tags;
+use crate::{Tags, feed};
 
 /// A guest sends these before its TLS handshake, so that a voter's port can tell it from a peer. The
 /// last byte is the version of what follows.
@@ -31,6 +31,25 @@ pub enum ToGateway {
     Ask(Box<Ask>) = 0,
     /// The guest has no more use for answers to the ask with this number.
     Cancel(u32) = 1,
+    /// Only after [`feed::KNOCK`], which allows no other.
+    Feed(feed::Up) = 2,
+}
+
+impl ToGateway {
+    /// The guest's own entry, if it has one.
+    pub fn entry(&self) -> Option<&Published> {
+        match self {
+            Self::Ask(ask) => {
+                if let Errand::Publish(it) = &ask.errand {
+                    Some(&it.entry)
+                } else {
+                    None
+                }
+            }
+            Self::Feed(feed::Up::Publish(entry)) => Some(entry),
+            Self::Feed(_) | Self::Cancel(_) => None,
+        }
+    }
 }
 
 /// Asks for a certified view, once the errand allows.
@@ -146,6 +165,14 @@ pub enum ToGuest {
     InForce(Box<Certificate>) = 4,
     /// The gateway is under the roster with this number, which has never listed the guest's key.
     Unlisted(u32) = 5,
+    /// Only after [`feed::KNOCK`]. The last three kinds come there too.
+    Feed(feed::Down) = 6,
+}
+
+impl From<feed::Down> for ToGuest {
+    fn from(message: feed::Down) -> Self {
+        Self::Feed(message)
+    }
 }
 
 impl ToGuest {

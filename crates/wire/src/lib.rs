@@ -11,6 +11,7 @@
 
 mod codec;
 mod envelope;
+pub mod feed;
 mod fetch;
 pub mod guest;
 mod lane;

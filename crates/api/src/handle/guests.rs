@@ -91,8 +91,8 @@ impl Handle {
     }
 
     pub(crate) fn check_length(&self, roster: &Roster, bytes: usize) -> Result<(), Failure> {
-        let most = roster.limits(self.slot()).map(|it| it.value_bytes);
-        let Some(most) = most.filter(|most| bytes > usize::from(*most)) else { return Ok(()) };
+        let most = roster.light_gap(self.slot()).map(|_| roster.value_bytes_max(self.slot()));
+        let Some(most) = most.filter(|most| bytes > *most) else { return Ok(()) };
         let message = format!(
             "the value has {bytes} bytes, and the roster allows this light site {most}: \
              `stillframe roster limit` changes that"
@@ -142,7 +142,7 @@ impl Handle {
 
     /// Refuses what only a voter can do.
     pub(crate) fn check_votes(&self) -> Result<(), Failure> {
-        let message = "this node is a light site or an observer: ask a voter";
+        let message = "this node does not vote: ask a voter";
         let refusal = || Failure::new(StatusCode::FORBIDDEN, "not_a_voter", message);
         if self.is_guest() { Err(refusal()) } else { Ok(()) }
     }

@@ -124,7 +124,7 @@ async fn locate(args: &BenchArgs) -> Result<Vec<(Node, Url)>> {
 }
 
 fn slots_in(status: &Status) -> Node {
-    (status.members + status.light + status.retired.len()) as Node
+    (status.members + status.followers + status.light + status.retired.len()) as Node
 }
 
 /// Waits for the nodes, fixes the start time and notes what the slots hold already.
@@ -230,15 +230,22 @@ async fn identify(args: &BenchArgs, clients: &[(Node, Client)]) -> Result<(Statu
     ensure!(clients.iter().all(|(node, _)| *node < all), "the cluster has only {all} nodes");
 
     // A node that does not say is taken to be where `init` puts it.
-    let if_light = async |(node, client): &(Node, Client)| {
-        let asks = status.light > 0 && args.report.is_live(*node);
+    let kind_of = async |(node, client): &(Node, Client)| {
+        let asks = status.followers + status.light > 0 && args.report.is_live(*node);
         let said = if asks { client.status().await.ok() } else { None };
-        let is_among_last = (listed - status.light as Node..listed).contains(node);
-        said.map_or(is_among_last, |it| it.kind == Kind::Light).then_some(*node)
+        let usual = match listed.saturating_sub(*node) as usize {
+            0 => Kind::Observer,
+            from_end if from_end <= status.light => Kind::Light,
+            from_end if from_end <= status.light + status.followers => Kind::Follower,
+            _ => Kind::Voter,
+        };
+        (*node, said.map_or(usual, |it| it.kind))
     };
-    let light = join_all(clients.iter().map(if_light)).await.into_iter().flatten().collect();
+    let kinds = join_all(clients.iter().map(kind_of)).await;
+    let [followers, light] = [Kind::Follower, Kind::Light]
+        .map(|kind| kinds.iter().filter(|it| it.1 == kind).map(|it| it.0).collect());
     let observers = clients.iter().map(|(node, _)| *node).filter(|node| *node >= slots).collect();
-    Ok((status, Guests { load: args.guests.clone(), light, observers }))
+    Ok((status, Guests { load: args.guests.clone(), followers, light, observers }))
 }
 
 /// Reads metrics and shows progress until the load ends, or a signal ends it. Returns the readings

@@ -90,7 +90,7 @@ impl Site {
     async fn keep_updating(self: Arc<Self>, tasks: TaskTracker) {
         let Run { workload, clock, start, namer, guests, .. } = &*self.run;
         let (rate, size) = match guests.kind(self.node) {
-            Kind::Voter => workload.updates(self.node),
+            Kind::Voter | Kind::Follower => workload.updates(self.node),
             Kind::Light => (guests.load.light_rate, guests.load.light_size as usize),
             Kind::Observer => return,
         };
@@ -106,7 +106,7 @@ impl Site {
     async fn keep_scanning(self: Arc<Self>, tasks: TaskTracker) {
         let Run { workload, clock, start, guests, .. } = &*self.run;
         let rate = match guests.kind(self.node) {
-            Kind::Voter => workload.scan_rate,
+            Kind::Voter | Kind::Follower => workload.scan_rate,
             Kind::Light => guests.load.light_rate,
             Kind::Observer => guests.load.observer_rate,
         };

@@ -100,8 +100,9 @@ impl Report {
         let live = || timings.nodes.iter().copied().filter(|node| args.is_live(*node));
         let mut groups: BTreeMap<String, BTreeSet<Node>> = BTreeMap::new();
         let of_kind = |kind| live().filter(move |node| timings.guests.kind(*node) == kind);
-        groups
-            .insert("hot".into(), of_kind(Kind::Voter).filter(|it| workload.is_hot(*it)).collect());
+        let sites = of_kind(Kind::Voter).chain(of_kind(Kind::Follower));
+        groups.insert("hot".into(), sites.filter(|it| workload.is_hot(*it)).collect());
+        groups.insert("followers".into(), of_kind(Kind::Follower).collect());
         groups.insert("light".into(), of_kind(Kind::Light).collect());
         groups.insert("observers".into(), of_kind(Kind::Observer).collect());
         for group in &args.group {

@@ -153,6 +153,12 @@ pub(crate) struct Foremost {
     cut: Cut,
 }
 
+impl Foremost {
+    pub fn filled_batch(self) -> Option<Digest> {
+        self.is_filled.then_some(self.cut.batch)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Cuts {
     offers: BTreeMap<NodeId, Offer>,

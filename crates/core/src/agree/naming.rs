@@ -36,7 +36,7 @@ pub(super) fn name(roster: &Roster, round: Round, entries: &[Entry]) -> (Places,
 pub(super) fn unpack(roster: &Roster, round: Round, packed: &[u8]) -> Option<Vec<(NodeId, Seq)>> {
     let mut planes = Vec::new();
     if !packed.is_empty() {
-        planes.reserve_exact(roster.light_sites() * ENTRY_BYTES);
+        planes.reserve_exact((roster.light_sites() + roster.followers()) * ENTRY_BYTES);
         zstd_safe::decompress(&mut planes, packed).ok()?;
     }
     let (count, mut slot) = (planes.len() / ENTRY_BYTES, 0 as NodeId);

@@ -20,7 +20,7 @@ const TROUBLED_FOR: Duration = Duration::from_secs(20);
 pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
-/// Among more voters, a wait that is too short costs far more than one that is too long. Early cuts leave most
+/// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most
 /// entries out, their owners sign again, and that work keeps the processors full: see `journal/onset-of-a-load.md`.
 const SMALL_VOTERS_MAX: usize = 100;
 
@@ -58,7 +58,7 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub fn new(cx: &Context) -> Self {
-        let is_large = cx.roster.voters().len() > SMALL_VOTERS_MAX;
+        let is_large = cx.roster.voters().len() + cx.roster.followers() > SMALL_VOTERS_MAX;
         Self {
             trips: RoundTrips::default(),
             lateness: Lateness::default(),

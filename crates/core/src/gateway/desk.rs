@@ -6,8 +6,9 @@ use std::task::Waker;
 
 use stillframe_kernel::Held;
 
+use crate::grid::Grid;
 use crate::lattice::{Certificate, Equivocation, Round};
-use crate::message::{Nonce, Report, Request};
+use crate::message::{Nonce, Report, Request, Tags};
 use crate::{NodeId, Roster};
 
 /// Each list is emptied at its reader's next turn, so this is reached only if that thread hangs.
@@ -30,6 +31,23 @@ pub(crate) struct GuestReport {
     /// Whose poll it was. Several guests can name one nonce, and only the hub itself knows which did.
     pub guest: Option<NodeId>,
     pub report: Report,
+}
+
+impl GuestReport {
+    /// Its parts, with voters named by id. The read path has checked that the hub is of the report's block.
+    pub fn parts_by_id(&self, grid: &Grid) -> Vec<Tags> {
+        let members = grid.block_members(self.report.block.into());
+        let by_id = |part: &Tags| {
+            let ids = part.voters.iter().flat_map(|place| members.get(usize::from(place)).copied());
+            let (ids, mut tags) = (Vec::from_iter(ids), part.tags.clone());
+            // A block that spans regions is not in the order of ids.
+            if tags.len() > 1 {
+                tags = BTreeMap::from_iter(ids.iter().zip(tags)).into_values().collect();
+            }
+            Tags { voted: part.voted, voters: ids.into_iter().collect(), tags }
+        };
+        self.report.parts.iter().map(by_id).collect()
+    }
 }
 
 /// What a light site needs of the rounds.
@@ -68,7 +86,7 @@ fn add<T>(list: &mut Vec<T>, item: T) -> bool {
 
 impl Desk {
     /// Says whether the read path must be woken.
-    pub(super) fn add_poll(&mut self, poll: GuestPoll) -> bool {
+    pub fn add_poll(&mut self, poll: GuestPoll) -> bool {
         add(&mut self.polls, poll)
     }
 
@@ -83,7 +101,7 @@ impl Desk {
     pub fn add_report(&mut self, it: GuestReport) -> bool {
         let sponsored = self.sponsored.get_mut(&it.report.nonce);
         let is_for_node = sponsored.is_some_and(|list| add(list, it.clone()));
-        if add(&mut self.reports, it) {
+        if self.awaits_view && add(&mut self.reports, it) {
             self.ring();
         }
         is_for_node

@@ -16,8 +16,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 pub(crate) use self::desk::{Desk, GuestPoll, GuestReport};
-use self::reply::Stock;
-pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES};
+pub(crate) use self::reply::{SLOT_BYTES, SLOTS_BYTES, Stock};
 pub(crate) use self::sponsor::Sponsor;
 use self::task::{SMALL_BYTES_MAX, Task};
 use self::uptake::Uptake;
@@ -287,6 +286,7 @@ impl Gateway {
                 let place = &mut seat.tasks[ask.errand.lane()];
                 *place = Some(Task::after(place.take(), *ask, bytes));
             }
+            ToGateway::Feed(_) => self.close(id),
             ToGateway::Cancel(number) => {
                 let asked = seat.tasks.iter_mut().take(Errand::LANES);
                 asked.for_each(|it| _ = it.take_if(|it| it.ask.number == number));

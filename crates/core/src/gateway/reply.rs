@@ -15,7 +15,7 @@ pub(crate) const SLOTS_BYTES: usize = 16 << 10;
 pub(crate) const SLOT_BYTES: usize = 15;
 
 /// What the gateway answers from.
-pub(super) struct Stock {
+pub(crate) struct Stock {
     pub roster: Arc<Roster>,
     pub snapshot: Arc<Snapshot>,
     pub marks: Marks,
@@ -77,7 +77,7 @@ impl Stock {
     }
 
     /// `None` if no correct light site in `slot` asks for this.
-    pub fn check_work(&self, slot: NodeId, errand: Errand) -> Option<Work> {
+    pub(super) fn check_work(&self, slot: NodeId, errand: Errand) -> Option<Work> {
         self.roster.limits(slot)?;
         let Errand::Publish(Padded { entry, .. }) = errand else {
             return Some(Work::Round(self.snapshot.round() + 1));

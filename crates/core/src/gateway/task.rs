@@ -140,23 +140,14 @@ impl Task {
     }
 
     /// Takes the report, if that can be on the poll that was sent for `asker`. Anyone who has learnt a nonce
-    /// can name it. The read path has checked that the hub is of the report's block.
+    /// can name it.
     pub fn offer_report(&mut self, grid: &Grid, asker: NodeId, offer: &GuestReport) {
         let GuestReport { hub, guest, ref report } = *offer;
         if self.polled != Some(report.nonce) || guest.is_some_and(|it| it != asker) {
             return;
         }
         let members = grid.block_members(report.block.into());
-        let by_id = |part: &Tags| {
-            let ids = part.voters.iter().flat_map(|place| members.get(usize::from(place)).copied());
-            let (ids, mut tags) = (Vec::from_iter(ids), part.tags.clone());
-            // A block that spans regions is not in the order of ids.
-            if tags.len() > 1 {
-                tags = BTreeMap::from_iter(ids.iter().zip(tags)).into_values().collect();
-            }
-            Tags { voted: part.voted, voters: ids.into_iter().collect(), tags }
-        };
-        let parts = Vec::from_iter(report.parts.iter().map(by_id));
+        let parts = offer.parts_by_id(grid);
         for part in &parts {
             self.claimed.entry(part.voted.height).or_default().extend(part.voters.iter());
         }

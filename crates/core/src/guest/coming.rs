@@ -20,16 +20,16 @@ pub(super) type Items = BTreeMap<NodeId, Arc<Held>>;
 pub(super) const UNPROVEN_BYTES_MAX: usize = 8 << 20;
 
 /// Whether any roster so far can have allowed `body` in `cell`. A value outlasts the limits that it was written under.
-fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
+pub(crate) fn can_hold(roster: &Roster, cell: NodeId, body: &[u8]) -> bool {
     let slot = slot_of(cell);
     let Some(member) = roster.listing().members.get(usize::from(slot)) else { return false };
     if is_take_cell(cell) {
         return body.is_empty() || Body::fits_take(body);
     }
-    let has_voted = !member.is_vacant();
-    let value_max = if has_voted { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
+    let is_large = !member.is_vacant() || roster.has_followed(slot);
+    let value_max = if is_large { VALUE_BYTES_MAX } else { LIGHT_VALUE_BYTES_MAX.into() };
     Body::fits(body, if cell == slot { value_max } else { 0 })
-        && (has_voted || Body::of(body).claims.len() <= roster.claims_bytes(slot))
+        && (is_large || Body::of(body).claims.len() <= roster.claims_bytes(slot))
 }
 
 /// Returns their values' bytes, or `None` if no view can have these slots after `items`.

@@ -36,6 +36,18 @@ pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
     hash_of("gateway", &(guest, voter))
 }
 
+/// A follower tries the voters of its own region first. Every third is another, in case that region is down.
+fn near_first(roster: &Roster, me: NodeId, order: Vec<NodeId>) -> VecDeque<NodeId> {
+    let region = |voter: &NodeId| Some(&roster.listing().members[usize::from(*voter)].region);
+    let is_near = |voter: &NodeId| region(voter) == roster.location(me).map(|it| &it.region);
+    let (mut near, mut far): (VecDeque<_>, VecDeque<_>) = order.into_iter().partition(is_near);
+    let next = |turn: usize| match turn % 3 {
+        2 => far.pop_front().or_else(|| near.pop_front()),
+        _ => near.pop_front().or_else(|| far.pop_front()),
+    };
+    (0..).map_while(next).collect()
+}
+
 struct Link {
     id: LinkId,
     voter: NodeId,
@@ -79,7 +91,7 @@ impl Links {
     pub fn move_to(&mut self, roster: &Roster, me: NodeId, kept: Option<LinkId>) {
         let mut order = Vec::from_iter(roster.voters().iter());
         order.sort_by_cached_key(|voter| distance(me, *voter));
-        self.order = order.into();
+        self.order = near_first(roster, me, order);
         self.reached.retain(|voter| roster.voters().contains(*voter));
         let is_to_voter = |id: &LinkId| {
             self.open.iter().any(|it| it.id == *id && roster.voters().contains(it.voter))
@@ -100,6 +112,15 @@ impl Links {
 
     pub fn gateway(&self) -> Option<NodeId> {
         self.open.first().map(|link| link.voter)
+    }
+
+    pub fn voter(&self, id: LinkId) -> Option<NodeId> {
+        self.open.iter().find(|link| link.id == id).map(|link| link.voter)
+    }
+
+    pub fn next_id(&mut self) -> LinkId {
+        self.last_id += 1;
+        self.last_id
     }
 
     pub fn next_number(&mut self) -> u32 {
@@ -123,7 +144,7 @@ impl Links {
 
     pub fn note_answered(&mut self, id: LinkId) {
         self.vain_dials = 0;
-        if let Some(voter) = self.open.iter().find(|link| link.id == id).map(|link| link.voter) {
+        if let Some(voter) = self.voter(id) {
             self.reached.retain(|it| *it != voter);
             self.reached.push_back(voter);
         }
@@ -212,8 +233,7 @@ impl Links {
     }
 
     fn open_link(&mut self, now: Time, voter: NodeId) {
-        self.last_id += 1;
-        let id = self.last_id;
+        let id = self.next_id();
         self.dials.spend(now, self.dial_gap());
         self.vain_dials = self.vain_dials.saturating_add(1);
         self.open.push(Link { id, voter, heard_at: now, is_answered: false, ahead: None });

@@ -3,6 +3,7 @@
 //! The [`GuestKernel`] checks all that comes back. ARCHITECTURE.md says what is trusted here.
 
 mod coming;
+mod follower;
 mod job;
 mod links;
 mod pace;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, GuestKernel, Held, Nonce, Taken};
+use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, Filled, GuestKernel, Held, Nonce, Taken};
 
 use self::coming::Ended;
-pub(crate) use self::coming::add_shown;
+pub(crate) use self::coming::{add_shown, can_hold};
+use self::follower::Follower;
 use self::job::Job;
 use self::links::Links;
 pub(crate) use self::links::distance;
@@ -52,7 +54,7 @@ const ENTRIES_SAVED: u32 = 3;
 
 #[derive(Debug)]
 pub enum GuestOutput {
-    /// Connect to this voter. Call [`Guest::handle_opened`] if that works, and [`Guest::handle_closed`] at its end.
+    /// Connect to this voter, or to this follower. Call [`Guest::handle_opened`] if that works, and [`Guest::handle_closed`] at its end.
     Dial {
         link: LinkId,
         voter: NodeId,
@@ -75,6 +77,8 @@ pub enum GuestOutput {
     },
     /// The next view for watches.
     Advanced(Arc<Snapshot>),
+    /// As [`Output::Expected`](crate::Output::Expected): values that the next view will probably have.
+    Expected(Arc<Filled>),
     /// It has a view of this round, which is above all that it showed before it started.
     Rejoined(Round),
     /// The view of this round has another folder's value, and the values that waited are dropped (R24).
@@ -91,6 +95,8 @@ pub struct Guest {
     kernel: GuestKernel,
     me: NodeId,
     links: Links,
+    /// One that is fed has this in place of jobs.
+    follower: Option<Box<Follower>>,
     jobs: [Option<Job>; Errand::LANES],
     paces: [Pace; Errand::LANES],
     /// The last entry that it has seen certified in each slot, which no gateway need send again.
@@ -124,6 +130,7 @@ impl Guest {
         let mut rng = ChaCha20Rng::from_seed(entropy);
         Self {
             links: Links::new(&roster, me),
+            follower: roster.is_follower(me).then(|| Follower::new(roster.clone()).into()),
             kernel: GuestKernel::new(roster, me, keys, Nonce::draw(&mut rng)),
             me,
             jobs: Default::default(),
@@ -205,6 +212,7 @@ impl Guest {
 
     pub fn handle_closed(&mut self, link: LinkId) {
         self.links.close(link);
+        self.follower.iter_mut().for_each(|it| it.note_closed(link));
     }
 
     /// More of a message has come. On a thin link one value can take many seconds.
@@ -221,7 +229,9 @@ impl Guest {
     /// `now` must have been read after the message came.
     pub fn handle_message(&mut self, now: Time, link: LinkId, message: ToGuest) {
         self.links.note_heard(now, link);
-        if self.links.is_open(link) && self.take(now, link, message).is_none() {
+        if let ToGuest::Feed(message) = message {
+            self.take_fed(now, link, message);
+        } else if self.links.is_open(link) && self.take(now, link, message).is_none() {
             self.links.close(link);
         }
         self.take_effects();
@@ -238,6 +248,7 @@ impl Guest {
                 self.links.unlisted_in = Some(*number);
                 return None;
             }
+            ToGuest::Feed(_) => return None,
             ToGuest::Tags { number, .. }
             | ToGuest::View { number, .. }
             | ToGuest::Slots { number, .. } => *number,
@@ -368,6 +379,7 @@ impl Guest {
         }
         (self.jobs, self.watched, self.entries) = Default::default();
         self.wants_poll = true;
+        self.follower.iter_mut().for_each(|it| it.move_to(later.clone(), &mut self.links));
         self.links.move_to(&later, self.me, Some(link).filter(|_| !self.is_retired));
         self.give_marks();
         self.outputs.push_back(GuestOutput::Roster(later, certificate.clone().into()));
@@ -399,6 +411,9 @@ impl Guest {
             return;
         }
         self.stall = (self.wait_by(now), now);
+        if self.is_fed() {
+            return self.advance_fed(now);
+        }
         self.give_up_poll(now);
         self.plan_poll(now);
         self.plan_update(now);
@@ -498,12 +513,18 @@ impl Guest {
             && self.is_due(now, self.entries.ready_at(gap * saved))
     }
 
+    fn note_rejoined(&mut self) {
+        let is_owner = self.roster().limits(self.me).is_some();
+        let is_past = is_owner && self.kernel.is_past_earlier_lives();
+        if is_past && !std::mem::replace(&mut self.has_rejoined, true) {
+            self.outputs.push_back(GuestOutput::Rejoined(self.kernel.height().round));
+        }
+    }
+
     fn plan_update(&mut self, now: Time) {
         let Some(gap) = self.kernel.floor().and(self.roster().light_gap(self.me)) else { return };
         let round = self.kernel.height().round;
-        if self.kernel.is_past_earlier_lives() && !std::mem::replace(&mut self.has_rejoined, true) {
-            self.outputs.push_back(GuestOutput::Rejoined(round));
-        }
+        self.note_rejoined();
         if self.has_rejoined && (!self.kernel.has_updates() || self.is_convicted()) {
             self.finish(now, UPDATES, None);
         } else if !(self.has_rejoined && self.kernel.awaits_poll()) && self.is_entry_due(now) {

@@ -17,12 +17,17 @@ impl Guest {
     /// Has a poll begin unless one was served just now. Returns until when [`Guest::status`] is worth
     /// waiting for, which is sooner once that poll has been served.
     pub fn refresh_status(&mut self, now: Time) -> Time {
-        let open_since = self.jobs[SCANS].as_ref().map(|job| job.began_at);
+        let open_since = self.polling_since();
         if self.is_retired || self.served_at.is_some_and(|at| now < at + RECENT) {
             return now;
         }
         self.wants_poll |= open_since.is_none();
         open_since.unwrap_or(now) + RECENT
+    }
+
+    fn polling_since(&self) -> Option<Time> {
+        let asked_at = self.jobs[SCANS].as_ref().map(|job| job.began_at);
+        self.follower.as_ref().map_or(asked_at, |it| it.polling_since())
     }
 
     /// How long it is until the roster's rate allows this light site another entry.
@@ -38,19 +43,19 @@ impl Guest {
 
     /// Between an idle guest's polls, the last one stands.
     fn has_quorum(&self, now: Time) -> bool {
-        let is_late = self.jobs[SCANS].as_ref().is_some_and(|job| now >= job.began_at + RECENT);
+        let is_late = self.polling_since().is_some_and(|at| now >= at + RECENT);
         self.served_at.is_some_and(|at| now < at + DATE_HOLDS_FOR || !is_late)
     }
 
     /// The waits of all its updates add up, since each client may give up before the site counts as stalled.
     pub(super) fn wait_by(&self, now: Time) -> Wait {
         let ((mut wait, since), is_waiting) = (self.stall.clone(), self.jobs[UPDATES].is_some());
-        let work = (is_waiting, self.errands_met);
+        let work = self.follower.as_ref().map_or((is_waiting, self.errands_met), |it| it.work());
         wait.note(now, now.saturating_sub(since), self.has_quorum(now), work);
         wait
     }
 
-    /// A guest does not know how the voters are. Its `lead` is its gateway.
+    /// A guest does not know how the voters are. Its `lead` is its upstream, or else its gateway.
     pub fn status(&self, now: Time) -> Status {
         let quorum_heard_ago = self.served_at.map(|at| now.saturating_sub(at));
         let (has_quorum, stalled) = (self.has_quorum(now), self.wait_by(now).is_stalled());
@@ -64,7 +69,7 @@ impl Guest {
             round: self.kernel.height().round,
             snapshot: self.kernel.shown().cloned().unwrap_or_else(empty),
             salvage: Salvage::default(),
-            lead: self.links.gateway().unwrap_or_default(),
+            lead: self.upstream().or(self.links.gateway()).unwrap_or_default(),
             quorum_heard_ago,
             ready: has_caught_up && has_quorum && !stalled && !self.is_retired,
             stalled,

@@ -68,6 +68,7 @@ impl Node {
         next.board.notices().wants_first_scan = next.base.kernel.awaits_first_poll();
         self.board.successor.get_or_init(|| next.board.clone());
         self.board.desk().ring();
+        self.board.tray.lock().ring();
         next
     }
 }

@@ -141,6 +141,12 @@ impl Site {
         self.node.base.kernel.set_note(note);
     }
 
+    /// What serves followers for this site. `entropy` must be fresh.
+    pub fn feeder(&self, waker: std::task::Waker, entropy: [u8; 32]) -> crate::Feeder {
+        let tuning = self.node.base.cx.tuning.clone();
+        crate::Feeder::at_voter(self.node.board.clone(), tuning, waker, entropy)
+    }
+
     /// The round of its last vote.
     pub fn voted_round(&self) -> crate::lattice::Round {
         self.node.base.kernel.voted().round

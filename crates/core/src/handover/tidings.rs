@@ -119,6 +119,7 @@ impl Site {
             let last = desk.later.replace((retirement.roster.clone(), certificate.clone()));
             if last.is_none_or(|(_, it)| it != *certificate) {
                 desk.ring();
+                self.node.board.tray.lock().ring();
             }
         }
         if retirement.certificate.is_none() && self.node.base.cx.is_due(self.news.gossip_at) {

@@ -24,6 +24,7 @@ impl Node {
         if desk.marks.len() != proofs.len() {
             desk.marks = Arc::new(proofs.clone());
             desk.note_view();
+            self.board.tray.lock().ring();
         }
     }
 }

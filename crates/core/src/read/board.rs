@@ -8,6 +8,7 @@ use stillframe_kernel::{Dated, Witness};
 use super::{Carried, RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
+use crate::feed::SharedTray;
 use crate::gateway::Desk;
 use crate::lattice::{Round, Seq};
 use crate::members::Members;
@@ -28,6 +29,7 @@ pub(crate) struct Board {
     pub successor: OnceLock<Arc<Board>>,
     notices: Mutex<Notices>,
     desk: Mutex<Desk>,
+    pub tray: SharedTray,
 }
 
 #[derive(Default)]
@@ -142,7 +144,9 @@ impl Board {
             abstains: true,
             ..Notices::default()
         });
-        Arc::new(Self { witness, successor: OnceLock::new(), notices, desk: Mutex::default() })
+        let (tray, (successor, desk)) =
+            (SharedTray::at_voter(witness.roster().clone()), Default::default());
+        Arc::new(Self { witness, successor, notices, desk, tray })
     }
 
     pub fn desk(&self) -> MutexGuard<'_, Desk> {

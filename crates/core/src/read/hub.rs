@@ -63,6 +63,10 @@ struct Question {
     held: Option<Height>,
 }
 
+fn places(cx: &Context) -> usize {
+    cx.cap(OPEN_MAX, 2)
+}
+
 /// This node as a hub of one block. For any but its own, it is its only scanner.
 pub(super) struct Hub {
     block: usize,
@@ -72,6 +76,11 @@ pub(super) struct Hub {
 impl Hub {
     pub fn new(block: usize) -> Self {
         Self { block, open: VecDeque::new() }
+    }
+
+    /// Whether a further question would push out none that scanners still wait for.
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.open.len() < places(cx) || self.open.iter().any(|it| it.is_served)
     }
 
     pub fn handle_stated(
@@ -123,7 +132,7 @@ impl Hub {
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
         let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
-        if self.open.len() >= cx.cap(OPEN_MAX, 2) {
+        if self.open.len() >= places(cx) {
             // The older ones have had the most time, if the voters are only slow.
             let served = self.open.iter().position(|it| it.is_served);
             self.open.remove(served.unwrap_or(self.open.len() / 2));
@@ -208,8 +217,10 @@ impl Question {
         let is_for_all = !self.is_served && (self.is_met || self.reports < SHORT_REPORTS_MAX);
         self.reports += usize::from(has_more);
         for (index, &(scanner, request)) in self.scanners.iter().enumerate() {
+            // R18, F1: other guests wait for a certificate.
+            let may_confirm = request.guest.is_none_or(|it| cx.roster.is_follower(it));
             let is_due = (has_more && (request.thorough || is_for_all))
-                || (has_moved && !request.idle && request.guest.is_none());
+                || (has_moved && !request.idle && may_confirm);
             if if scanner == cx.me { self.has_news } else { is_due } {
                 let (report, guest) = (self.report(block, index, request, beat), request.guest);
                 match scanner == cx.me && guest.is_some() {

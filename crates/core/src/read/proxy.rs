@@ -72,12 +72,14 @@ fn own_turns(cx: &Context) -> BTreeMap<usize, (NodeId, Tick)> {
 }
 
 impl Proxy {
-    /// Sends the polls that wait on the desk. Returns the questions that this node is to put itself, by block.
+    /// Sends the polls that wait on the desk. Returns the questions that this node is to put itself, by block,
+    /// if it `has_room` for them as a hub.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         board: &Board,
         (rota, trips): (&Rota, RoundTrips),
+        has_room: bool,
     ) -> Vec<(usize, Gathered)> {
         let (mut desk, me) = (board.desk(), cx.me);
         let question = |polls| Gathered { polls, ..Gathered::default() };
@@ -85,7 +87,9 @@ impl Proxy {
         if desk.polls.is_empty() || !cx.is_due(self.asked_at + tick_length(cx) * 4) {
             return Vec::new();
         }
-        if cx.grid.is_flat() {
+        if cx.grid.is_flat() && !has_room {
+            return Vec::new();
+        } else if cx.grid.is_flat() {
             let count = desk.polls.len().min(GUESTS_PER_QUESTION_MAX);
             let polls = desk.polls.drain(..count).map(|poll| (me, poll.request)).collect();
             self.asked_at = cx.now;
@@ -102,6 +106,7 @@ impl Proxy {
         for GuestPoll { request, effort, .. } in desk.polls.drain(..) {
             let voters = cx.roster.voters().len();
             if usize::from(effort) > voters / VOTERS_PER_EFFORT
+                && has_room
                 && self.direct.try_spend(cx.now, direct_cost(cx), Budget::SAVED)
             {
                 direct.extend((0..cx.grid.blocks()).map(|it| (it, question(vec![(me, request)]))));
@@ -132,9 +137,9 @@ impl Proxy {
         let sizes = report.parts.iter().map(|part| part.voters.len().max(part.tags.len()).max(1));
         if (hub == cx.me || cx.grid.block_of(hub) == block)
             && sizes.sum::<usize>() <= cx.grid.block_members(block).len() * ANSWERS_EACH_MAX
-            && board.desk().add_report(it)
         {
-            cx.outputs.push_back(Output::Wake);
+            board.tray.lock().add_report(&it);
+            cx.outputs.extend(board.desk().add_report(it).then_some(Output::Wake));
         }
     }
 }

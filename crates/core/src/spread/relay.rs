@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
-use super::delta::whole;
 use super::intake::{entries_max, may_push};
 use super::outbox::Outbox;
 use super::wave::window;
@@ -32,7 +31,9 @@ pub(crate) struct Relay {
     defaults: Members,
     /// What each peer last asked for, and until when that holds.
     wishes: BTreeMap<NodeId, (bool, Time)>,
-    /// Each row mate's newest entry that has yet to be passed on.
+    /// What has yet to leave for the row.
+    unsent: Vec<Pushed>,
+    /// The newest entry of each row mate, and of each of their followers, that has yet to be passed on.
     pending: BTreeMap<NodeId, (Pushed, Arc<Held>)>,
     pending_since: Option<Time>,
     outbox: Outbox,
@@ -115,15 +116,32 @@ impl Relay {
 
     /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
     pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
-        let pushed =
-            if again { whole(&held) } else { pool.packer.pack(&held, base.kernel.snapshot()) };
-        base.cx.send_all(self.listeners(base), Message::Bundle(vec![pushed.clone()]));
+        let pushed = pool.packer.pack(&held, base.kernel.snapshot(), again);
         if pushed.seq == seq_of(base.round()) {
             base.stopwatch.end(Stage::Sign, base.cx.now);
         }
-        pool.insert(base, held.clone(), None);
-        self.pending.insert(base.cx.me, (pushed, held));
-        self.published_at = base.cx.now;
+        self.add(base, pool, held, pushed);
+        self.send_to_row(base);
+    }
+
+    /// Adds this node's entry, or a follower's, to those that leave in this turn.
+    pub(super) fn add(
+        &mut self,
+        base: &mut Base,
+        pool: &mut Pool,
+        held: Arc<Held>,
+        pushed: Pushed,
+    ) {
+        pool.insert_pushed(base, held.clone(), &pushed, None);
+        self.unsent.push(pushed.clone());
+        self.pending.insert(pushed.slot, (pushed, held));
+    }
+
+    fn send_to_row(&mut self, base: &mut Base) {
+        for bundle in bundles(std::mem::take(&mut self.unsent)) {
+            base.cx.send_all(self.listeners(base), bundle);
+            self.published_at = base.cx.now;
+        }
     }
 
     pub(super) fn has_just_published(&self, now: Time) -> bool {
@@ -153,18 +171,28 @@ impl Relay {
         bundle: Vec<Pushed>,
     ) {
         let is_mate = base.cx.grid.row_of(from) == base.cx.row();
-        let mut taken = Vec::new();
+        let mut all = Vec::new();
         for pushed in bundle.into_iter().take(entries_max(base, from)) {
+            if may_push(base, wave, from, &pushed) {
+                all.extend(pool.take_pushed(base, from, &pushed).map(|held| (pushed, held)));
+            }
+        }
+        // G6: every voter checks a guest's signature, and the cut should not have to wait for that.
+        let guests = all.iter().filter(|(it, _)| base.cx.roster.is_follower(it.slot));
+        let guests = Vec::from_iter(guests.map(|(_, held)| held.clone()));
+        pool.check(base, &guests);
+        let mut taken = Vec::new();
+        for (pushed, held) in all {
             let Pushed { slot, seq, .. } = pushed;
-            if may_push(base, wave, from, &pushed)
-                && let Some(held) = pool.take_pushed(base, from, &pushed)
-            {
-                wave.note_entry(base, slot, seq);
-                if !is_mate {
-                    taken.push(held);
-                } else if self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
-                    self.pending.insert(slot, (pushed, held));
-                }
+            let is_followers = base.cx.roster.is_follower(slot);
+            if is_followers && held.verdict() == Some(false) {
+                continue;
+            }
+            wave.note_entry(base, slot, seq);
+            if !is_mate {
+                taken.extend((!is_followers).then_some(held));
+            } else if self.pending.get(&slot).is_none_or(|(older, _)| older.seq <= seq) {
+                self.pending.insert(slot, (pushed, held));
             }
         }
         if let Some(first) = taken.first() {
@@ -185,6 +213,7 @@ impl Relay {
     }
 
     pub fn advance(&mut self, base: &mut Base, pool: &mut Pool, wave: &Wave) {
+        self.send_to_row(base);
         self.outbox.advance(&mut base.cx);
         pool.ripen(base);
         let (round, view) = (base.round(), &base.kernel.snapshot().view);
@@ -256,7 +285,7 @@ impl Relay {
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
-        let (mut bundle, mut bytes) = (Vec::new(), 0);
+        let mut signed = Vec::new();
         self.schedule = (to.clone(), window);
         for (pushed, held) in entries {
             if held.verdict() != Some(true) {
@@ -265,17 +294,26 @@ impl Relay {
             }
             let (seq, at, count) = self.relayed.entry(pushed.slot).or_default();
             (*seq, *count, *at) = (pushed.seq, if *at == round { *count + 1 } else { 1 }, round);
-            bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
             self.uncovered.insert(pushed.slot, pushed.clone());
-            bundle.push(pushed);
-            if bytes >= BUNDLE_BYTES_MAX {
-                let message = Message::Bundle(std::mem::take(&mut bundle));
-                self.outbox.push(&mut base.cx, to.clone(), message, window);
-                bytes = 0;
-            }
+            signed.push(pushed);
         }
-        if !bundle.is_empty() {
-            self.outbox.push(&mut base.cx, to, Message::Bundle(bundle), window);
+        for bundle in bundles(signed) {
+            self.outbox.push(&mut base.cx, to.clone(), bundle, window);
         }
     }
+}
+
+/// Each ends with the entry that takes it past [`BUNDLE_BYTES_MAX`].
+fn bundles(entries: Vec<Pushed>) -> Vec<Message> {
+    let (mut all, mut bundle, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for pushed in entries {
+        bytes += pushed.bytes.len() + ENTRY_OVERHEAD_BYTES;
+        bundle.push(pushed);
+        if bytes >= BUNDLE_BYTES_MAX {
+            all.push(Message::Bundle(std::mem::take(&mut bundle)));
+            bytes = 0;
+        }
+    }
+    all.extend((!bundle.is_empty()).then_some(Message::Bundle(bundle)));
+    all
 }

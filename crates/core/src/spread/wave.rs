@@ -149,6 +149,13 @@ impl Wave {
         }
     }
 
+    /// Whether an entry that is ready `at` has missed this round's wave. Alone it would cost a message to every node, and be
+    /// too late for the cut.
+    pub fn has_left_by(&self, base: &Base, at: Time) -> bool {
+        let is_late = |first_at: Time| at > first_at.max(self.starts_at) + base.pace.linger();
+        self.cut_at.is_some() || !base.cx.grid.is_flat() && self.first_entry_at.is_some_and(is_late)
+    }
+
     pub fn note_cut(&mut self, now: Time, wave_in: Duration) {
         self.cut_at.get_or_insert(now);
         self.next_at.get_or_insert(now + wave_in);
@@ -222,7 +229,7 @@ impl Wave {
             _ if std::mem::take(&mut self.is_crowded) => QUIET_AFTER_WAVES,
             0 => self.quiet_in,
             // Light sites keep no beat, so their entries would come one to a round.
-            1 if changed().all(|(slot, ..)| base.cx.roster.voters().contains(slot)) => {
+            1 if changed().all(|(slot, ..)| base.cx.roster.keeps_beat(slot)) => {
                 self.quiet_in.saturating_sub(1)
             }
             _ => QUIET_AFTER_WAVES,

@@ -203,6 +203,18 @@ impl View {
         self.version(entry.cell()).raised_by(entry)
     }
 
+    /// Makes the cell unwritten.
+    pub(crate) fn clear(&mut self, cell: NodeId) {
+        match is_annex(cell) {
+            true => self.find_annex(cell).into_iter().for_each(|at| _ = self.1.remove(at)),
+            false => self
+                .0
+                .get_mut(usize::from(cell))
+                .into_iter()
+                .for_each(|it| *it = Version::default()),
+        }
+    }
+
     /// Joins one entry in, and says whether that changed the view.
     pub fn join(&mut self, entry: &Entry) -> bool {
         let (cell, Some(version)) = (entry.cell(), self.raised_by(entry)) else { return false };

@@ -122,12 +122,7 @@ impl Owner {
     }
 
     /// Whether its next entry would do more than the last.
-    pub(super) fn has_unsigned_update(
-        &self,
-        roster: &Roster,
-        slot: NodeId,
-        snapshot: &Snapshot,
-    ) -> bool {
+    pub fn has_unsigned_update(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> bool {
         let is_signed = |kind| {
             self.uncovered
                 .last()

@@ -182,6 +182,9 @@ impl Edition {
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
         self.count_owners();
         self.note_tenures();
+        if !self.guests.followers.is_empty() && self.wire_version < super::FOLLOWERS_FROM_VERSION {
+            return Err(RosterError::TooOldForFollowers);
+        }
         self.digest = change.digest();
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());

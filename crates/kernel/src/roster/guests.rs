@@ -8,10 +8,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::change::Edition;
+use super::followers::{FOLLOWER_LIMITS, Follower, Location};
 use super::pools::Cause;
 use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
 use crate::crypto::PublicKeys;
 use crate::lattice::{Body, CLAIMS_BYTES_MAX, Seq};
+use crate::members::Members;
 
 /// The first observer's id. A light site's id is its slot, and every slot lies below this.
 pub const FIRST_OBSERVER: NodeId = SLOTS_MAX as NodeId;
@@ -77,6 +79,8 @@ pub enum GuestEdit {
     Demote(NodeId, Limits) = 4,
     /// The bytes a second that all light sites together may write.
     Cap(u32) = 5,
+    /// Each gets the next slot.
+    Follow(Vec<Follower>) = 6,
 }
 
 /// One roster's guests.
@@ -91,6 +95,9 @@ pub(super) struct Guests {
     wave_bytes: u64,
     /// The light sites' limits again, by slot, since a voter looks them up for every entry.
     limits: Vec<Option<Limits>>,
+    /// Every follower that there has been, and the slots of those that are not retired.
+    pub locations: BTreeMap<NodeId, Location>,
+    pub followers: Members,
 }
 
 impl Default for Guests {
@@ -102,6 +109,8 @@ impl Default for Guests {
             bytes_per_second: LIGHT_BYTES_PER_SECOND,
             wave_bytes: 0,
             limits: Vec::new(),
+            locations: BTreeMap::new(),
+            followers: Members::default(),
         }
     }
 }
@@ -148,6 +157,13 @@ impl Edition {
                     list_new(self, id, *keys, limits)?;
                 }
             }
+            GuestEdit::Follow(followers) => {
+                for Follower { keys, location } in followers {
+                    let slot = self.new_slot()?;
+                    list_new(self, slot, *keys, Some(FOLLOWER_LIMITS))?;
+                    self.guests.locations.insert(slot, location.clone());
+                }
+            }
             GuestEdit::Rekey(id, keys) => list_new(self, *id, *keys, self.guest(*id)?.limits)?,
             GuestEdit::Retire(ids) => {
                 for id in ids {
@@ -158,6 +174,7 @@ impl Edition {
             GuestEdit::Limit(slots, limits) => {
                 for slot in slots {
                     let site = self.guest(*slot).ok().filter(|it| it.limits.is_some());
+                    let site = site.filter(|_| !self.guests.locations.contains_key(slot));
                     let site = site.ok_or(RosterError::NoLightSite(*slot))?;
                     self.list_guest(*slot, Some(Guest { limits: Some(checked(*limits)?), ..site }));
                 }
@@ -213,7 +230,10 @@ impl Edition {
         let largest = |(slot, it): (NodeId, Limits)| {
             usize::from(it.value_bytes) + self.claims_bytes(slot) + LIGHT_ENTRY_BYTES
         };
-        self.guests.wave_bytes = light().map(largest).sum::<usize>() as u64;
+        let counted = light().filter(|(slot, _)| !self.guests.locations.contains_key(slot));
+        self.guests.wave_bytes = counted.map(largest).sum::<usize>() as u64;
+        let followers = self.guests.locations.keys().filter(|it| self.owners.contains(**it));
+        self.guests.followers = followers.copied().collect();
         let mut limits = Vec::new();
         for (slot, its) in light() {
             limits.resize(slot.into(), None);
@@ -227,6 +247,7 @@ impl Edition {
         match self.listing.members.get(usize::from(slot)) {
             _ if self.pools.of(slot).next().is_none() => 0,
             Some(member) if !member.is_vacant() => CLAIMS_BYTES_MAX,
+            _ if self.guests.locations.contains_key(&slot) => CLAIMS_BYTES_MAX,
             _ => LIGHT_CLAIMS_BYTES_MAX,
         }
     }
@@ -252,6 +273,7 @@ impl Roster {
         *self.edition.guests.limits.get(usize::from(slot))?
     }
 
+    /// Whether the slot's owner is a guest: a light site, or a follower.
     pub fn is_light(&self, slot: NodeId) -> bool {
         self.limits(slot).is_some()
     }
@@ -263,8 +285,8 @@ impl Roster {
             return self.has_takes() && Body::fits_take(body);
         }
         Body::unwrapped(body).is_none()
-            && self.limits(slot).is_none_or(|limits| {
-                Body::fits(body, limits.value_bytes.into())
+            && self.limits(slot).is_none_or(|_| {
+                Body::fits(body, self.value_bytes_max(slot))
                     && Body::of(body).claims.len() <= self.claims_bytes(slot)
             })
     }
@@ -275,11 +297,11 @@ impl Roster {
     }
 
     pub fn light_sites(&self) -> usize {
-        self.owners().len() - self.voters().len()
+        self.owners().len() - self.voters().len() - self.followers()
     }
 
     pub fn observers(&self) -> usize {
-        self.edition.guests.listed.len() - self.light_sites()
+        self.edition.guests.listed.len() - self.light_sites() - self.followers()
     }
 
     /// The id that the next observer to be admitted gets.
@@ -293,11 +315,12 @@ impl Roster {
     }
 
     /// The least time between a light site's entries. It is the site's own limit, or longer if all
-    /// light sites together would otherwise pass theirs.
+    /// light sites together would otherwise pass theirs. A follower has none.
     pub fn light_gap(&self, slot: NodeId) -> Option<Duration> {
         let Guests { wave_bytes, bytes_per_second, .. } = self.edition.guests;
         let shared_ms = wave_bytes * 1000 / u64::from(bytes_per_second);
-        Some(Duration::from_millis(shared_ms.max(self.limits(slot)?.gap_ms.into())))
+        let limits = self.limits(slot).filter(|_| !self.is_follower(slot))?;
+        Some(Duration::from_millis(shared_ms.max(limits.gap_ms.into())))
     }
 
     /// The keys by which a voter or a guest is known, unless it is retired.

@@ -2,6 +2,7 @@
 
 mod change;
 mod commons;
+mod followers;
 mod founding;
 mod guests;
 pub mod labels;
@@ -23,6 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
 pub use self::change::{Change, Edit, OperatorKey, SignedChange};
+pub use self::followers::{FOLLOWERS_FROM_VERSION, Follower, Location};
 pub use self::founding::Founding;
 pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
 pub use self::guests::{LIGHT_BYTES_PER_SECOND, LIGHT_ENTRY_BYTES, LIGHT_VALUE_BYTES_MAX};
@@ -114,6 +116,10 @@ pub enum RosterError {
         "a light site's values take {LIGHT_VALUE_BYTES_MAX} bytes at most, and no rate is zero"
     )]
     BadLimits,
+    #[error(
+        "followers need wire version {FOLLOWERS_FROM_VERSION}: `stillframe roster version` changes that"
+    )]
+    TooOldForFollowers,
     #[error("a cluster can admit only {} observers in its life", NodeId::MAX - FIRST_OBSERVER)]
     TooManyObservers,
     #[error("the key for slot {0} has been in the roster before: make a new one")]

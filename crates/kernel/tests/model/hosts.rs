@@ -69,7 +69,7 @@ pub struct Hosts {
     pub chain: Vec<Arc<Snapshot>>,
 }
 
-fn sync(kernel: &mut Kernel) {
+pub fn sync(kernel: &mut Kernel) {
     kernel.advance_recovery();
     while let Some(effect) = kernel.poll_effect() {
         if let Effect::Write(write) = effect {

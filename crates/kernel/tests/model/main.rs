@@ -12,6 +12,7 @@ mod convictions;
 mod copies;
 mod dates;
 mod doubts;
+mod feeds;
 mod gateways;
 mod guests;
 mod hosts;

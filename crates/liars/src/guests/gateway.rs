@@ -1,4 +1,4 @@
-//! What a lying voter tells the light sites and observers that dial it.
+//! What a lying voter, or a lying follower, tells the guests that dial it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
+use stillframe_core::message::feed::{CellBody, Down, Up};
 use stillframe_core::message::guest::{Errand, Runs, ToGateway, ToGuest};
 
 use crate::Mutator;
@@ -16,7 +17,7 @@ pub enum GatewayLie {
     Silent,
     /// Sends each message late.
     Dawdle,
-    /// Shows today's tags with the first view that it ever made of those slots.
+    /// Shows today's tags with the first view that it ever made of those slots. It feeds drafts, and no certificate.
     Stale,
     SpoilTags,
     AlterValue,
@@ -46,6 +47,14 @@ impl GatewayLie {
         Self::Disown,
         Self::Garble,
     ];
+}
+
+fn slander() -> Equivocation {
+    let [first, second] = [1, 2].map(|byte| SignedEntry {
+        entry: Entry { slot: 0, seq: 4, digest: Digest([byte; 32]) },
+        signature: [byte; 64],
+    });
+    Equivocation(first, second)
 }
 
 /// A guest, and the number that it gave an ask.
@@ -78,6 +87,9 @@ impl LyingGateway {
 
     /// What the correct gateway inside it is given in place of `message`.
     pub fn hear(&mut self, guest: NodeId, mut message: ToGateway) -> Option<ToGateway> {
+        if let ToGateway::Feed(Up::Publish(_) | Up::CallRound | Up::Subscribe { .. }) = message {
+            return Some(message).filter(|_| self.lie != GatewayLie::OnlyPolls);
+        }
         if let ToGateway::Ask(ask) = &mut message {
             match self.lie {
                 GatewayLie::OnlyPolls if !matches!(ask.errand, Errand::Poll { .. }) => return None,
@@ -101,19 +113,24 @@ impl LyingGateway {
             (GatewayLie::Stale, ToGuest::View { number, .. } | ToGuest::Slots { number, .. }) => {
                 return self.replay((guest, *number), message);
             }
-            (GatewayLie::SpoilTags, ToGuest::Tags { parts, .. }) => {
+            (GatewayLie::Stale, ToGuest::Feed(Down::Certified(..))) => return Vec::new(),
+            (
+                GatewayLie::SpoilTags,
+                ToGuest::Tags { parts, .. } | ToGuest::Feed(Down::Tags { parts, .. }),
+            ) => {
                 parts.iter_mut().flat_map(|part| &mut part.tags).for_each(|tag| *tag ^= 1);
             }
             (GatewayLie::AlterValue, ToGuest::Slots { slots, .. }) => {
                 slots.iter_mut().take(1).for_each(|slot| slot.value = Some("false".into()));
             }
             (GatewayLie::HideChange, ToGuest::Slots { slots, .. }) => _ = slots.pop(),
-            (GatewayLie::Slander, ToGuest::View { marks, .. }) => {
-                let [first, second] = [1, 2].map(|byte| SignedEntry {
-                    entry: Entry { slot: 0, seq: 4, digest: Digest([byte; 32]) },
-                    signature: [byte; 64],
-                });
-                marks.push(Equivocation(first, second));
+            (GatewayLie::AlterValue, ToGuest::Feed(Down::Cells { cells, .. })) => {
+                cells.iter_mut().take(1).for_each(|it| it.body = CellBody::Whole("false".into()));
+            }
+            (GatewayLie::HideChange, ToGuest::Feed(Down::Cells { cells, .. })) => _ = cells.pop(),
+            (GatewayLie::Slander, ToGuest::View { marks, .. }) => marks.push(slander()),
+            (GatewayLie::Slander, ToGuest::Feed(Down::Pong(_))) => {
+                return vec![message, Down::Marks(vec![slander()]).into()];
             }
             _ => {}
         }

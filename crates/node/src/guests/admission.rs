@@ -154,6 +154,7 @@ async fn ask(
 ) -> Option<(Roster, Certificate)> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let dialler = Dialler {
+        knock: stillframe_core::message::guest::KNOCK,
         tls: tls.clone(),
         arrivals,
         metrics: PeerMetrics::new(&mut Default::default()),

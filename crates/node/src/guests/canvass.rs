@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use stillframe_config::keys::random;
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::members::Members;
-use stillframe_core::message::guest::{Ask, Errand, MARKS_MAX, Runs, ToGateway, ToGuest};
+use stillframe_core::message::guest::{Ask, Errand, KNOCK, MARKS_MAX, Runs, ToGateway, ToGuest};
 use stillframe_core::{GuestOutput, NodeId, RequestId, Roster};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -186,7 +186,7 @@ async fn proofs_beyond(
 ) -> Option<Vec<Equivocation>> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let member = roster.listing().members[usize::from(voter)].clone();
-    let link = Rc::new(Dialler { arrivals, ..dialler.clone() }).dial(0, member);
+    let link = Rc::new(Dialler { knock: KNOCK, arrivals, ..dialler.clone() }).dial(0, member);
     let (number, any_height, slots, held) = Default::default();
     let (errand, marked) = (Errand::Watch(any_height), marked.clone());
     let ask = Ask { number, roster: roster.number(), errand, slots, held, marked };

@@ -19,7 +19,7 @@ use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Invitation};
 use stillframe_config::Config;
 use stillframe_core::lattice::Certificate;
-use stillframe_core::message::guest::{ToGateway, ToGuest};
+use stillframe_core::message::guest::{KNOCK, ToGateway, ToGuest};
 use stillframe_core::{Gateway, GatewayOutput, Roster, SeatId, Site};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -27,8 +27,9 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use self::budgets::processor_time;
+pub(super) use self::hall::SILENCE_MAX;
 use self::hall::{Event, Hall, Payer, Seat};
-use self::porch::Porch;
+pub(super) use self::porch::Porch;
 use super::frames::PIECE_BYTES;
 use super::old::{self, OldGuests};
 use crate::daemon::lower_priority;
@@ -48,7 +49,13 @@ pub trait Meddler: Send {
 }
 
 #[derive(Default)]
-struct Bell(Notify);
+pub(super) struct Bell(Notify);
+
+impl Bell {
+    pub async fn rung(&self) {
+        self.0.notified().await
+    }
+}
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
@@ -131,7 +138,8 @@ impl GatewayThread {
         let sockets_max = self.files.seats + self.files.porch - self.door_sockets();
         let Self { mut gateway, bell, tls, metrics, mut meddler, files, old_guests, .. } = self;
         let (events, mut arrivals) = mpsc::unbounded_channel();
-        let hall = Rc::new(Hall::new(Porch::new(tls, files.porch), events, metrics, old_guests));
+        let porch = Porch::new(tls, KNOCK, files.porch);
+        let hall = Rc::new(Hall::new(porch, events, metrics, old_guests));
         // A task holds its socket for a moment longer than its seat, or its place in the porch.
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut invited, mut news) = (0, None, Vec::new());
@@ -140,7 +148,7 @@ impl GatewayThread {
                 hall.effort.next_turn().await;
                 tokio::select! {
                     _ = arrivals.recv_many(&mut news, 1024) => {}
-                    () = bell.0.notified() => {}
+                    () = bell.rung() => {}
                     () = sleep(gateway.deadline().saturating_sub(clock.now())) => {}
                 }
             };

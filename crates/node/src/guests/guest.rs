@@ -1,9 +1,10 @@
-//! Runs a light site or an observer. It has two threads, no peer port and no log.
+//! Runs a guest. It has two threads and no log. A follower also has a port and a thread for those that it feeds.
 
 use std::collections::HashMap;
 use std::fs::{File, TryLockError};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,20 +15,21 @@ use stillframe_config::keys::random;
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
-use stillframe_core::message::guest::{Ask, Errand, ToGateway};
-use stillframe_core::roster::Member;
+use stillframe_core::message::feed;
+use stillframe_core::message::guest::{Ask, Errand, KNOCK, ToGateway};
 use stillframe_core::{DIALLED_MAX, Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use tokio::net::lookup_host;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
 use super::canvass::{Canvass, WAITING};
+use super::feeder::{FeederThread, accept};
 use super::last_seq::LastSeq;
-use super::link::{Arrival, Dialler, Link};
+use super::link::{Arrival, Callee, Dialler, Link};
 use super::marks::Marks;
 use super::routes::Routes;
 use super::start::Start;
-use crate::daemon::{PARTING, listen};
+use crate::daemon::{PARTING, listen, lower_priority};
 use crate::evidence;
 use crate::files::Shares;
 use crate::holder::HolderNote;
@@ -68,28 +70,47 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     let (peers, _) = (PeerMetrics::new(&mut registry), DiskMetrics::new(&mut registry));
     let requests = RequestMetrics::new(&mut registry);
     let reporter = Reporter::start(StatusMetrics::of_guest(&mut registry, &roster));
+    let (core, clock) = (Guest::new(roster.clone(), me, keys.clone(), random()), Clock::start());
+    let mut core = if config.is_fed { core.fed() } else { core };
+    let mut feeding = None;
+    if let Some(address) = config.feed_listen {
+        let make = |waker| core.feeder(&config.tuning, waker).expect("only a follower has a port");
+        let feeder = FeederThread::new(
+            make,
+            Tls::new(&roster, &keys)?,
+            files.feeds,
+            peers.clone(),
+            &mut registry,
+        );
+        let wakers = [(); 2].map(|()| Waker::noop().clone());
+        feeding = Some(accept(listen(address, "followers")?, feeder.spawn(clock, wakers)?));
+    }
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(keys.clone());
     let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
     let mut tls = Arc::unwrap_or_clone(Tls::new(&roster, &keys)?.client);
     tls.alpn_protocols = vec![super::old::PROTOCOL.into()];
     let dialler = Dialler {
+        knock: if core.is_fed() { feed::KNOCK } else { KNOCK },
         tls: Arc::new(tls).into(),
         arrivals,
         metrics: peers,
         routes: Routes::new(config.folder.addresses()).into(),
     };
-    let role = if roster.limits(me).is_some() { "light site" } else { "observer" };
+    let role = match roster.limits(me) {
+        _ if roster.is_follower(me) => "follower",
+        Some(_) => "light site",
+        None => "observer",
+    };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
     let (last_seq, noted) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
     let holder = roster.limits(me).map(|_| HolderNote::open(&config.folder));
-    let mut core = Guest::new(roster, me, keys, random());
     core.set_note(holder.as_ref().and_then(HolderNote::get));
     let mut driver = Driver {
         core,
         holder,
-        clock: Clock::start(),
+        clock,
         dialler: dialler.into(),
         links: HashMap::new(),
         mischief,
@@ -112,7 +133,12 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
     };
     let server = std::thread::Builder::new().name("clients".into()).spawn(serve)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = LocalSet::new().block_on(&runtime, driver.run(arrived));
+    // Views are bulk work, which must not go before the rounds of a voter on the same cores.
+    driver.core.is_fed().then(|| lower_priority(driver.config.bulk_nice));
+    let tasks = LocalSet::new();
+    feeding.map(|it| tasks.spawn_local(it));
+    let outcome = tasks.block_on(&runtime, driver.run(arrived));
+    drop(tasks);
     // The lookup of a name may hang.
     runtime.shutdown_background();
     if let Err(cause) = &outcome {
@@ -287,9 +313,8 @@ impl Driver {
         let mut took = |request| self.asked.remove(&request).map(|at| (now - at).as_secs_f64());
         match output {
             GuestOutput::Dial { link, voter } => {
-                let voter = self.later_voter().unwrap_or_else(|| {
-                    self.core.roster().listing().members[usize::from(voter)].clone()
-                });
+                let later = self.later_voter().filter(|_| !self.core.roster().is_follower(voter));
+                let voter = later.unwrap_or_else(|| Callee::of(self.core.roster(), voter));
                 self.links.insert(link, self.dialler.clone().dial(link, voter));
             }
             GuestOutput::Send { link, message } => {
@@ -317,6 +342,7 @@ impl Driver {
                 self.inbox.updated(request, seq, superseded, snapshot);
             }
             GuestOutput::Advanced(snapshot) => self.inbox.advanced(snapshot),
+            GuestOutput::Expected(values) => self.inbox.expect(values),
             GuestOutput::Rejoined(round) => self.inbox.rejoined(round),
             GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate),
             GuestOutput::Marks(proofs) => self.show_marks(proofs),
@@ -328,12 +354,12 @@ impl Driver {
 
     /// The file may go on with changes that it does not prove, and those may have moved or replaced every voter.
     /// Half of the dials then go to any voter of its last roster. No gateway is believed, so any will do.
-    fn later_voter(&self) -> Option<Member> {
+    fn later_voter(&self) -> Option<Callee> {
         let (last, draw) =
             (&self.config.last_signed, u16::from_le_bytes(stillframe_config::keys::random()));
         let voter = last.voters().iter().nth(usize::from(draw) % (2 * last.voters().len()))?;
         let is_later = last.number() > self.core.roster().number();
-        is_later.then(|| last.listing().members[usize::from(voter)].clone())
+        is_later.then(|| Callee::of(last, voter))
     }
 
     fn learn_addresses(&self) {

@@ -5,9 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 
 use socket2::SockRef;
-use stillframe_core::LinkId;
-use stillframe_core::message::guest::{KNOCK, TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
-use stillframe_core::roster::Member;
+use stillframe_core::message::feed;
+use stillframe_core::message::guest::{TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
+use stillframe_core::roster::{Member, SigningKey};
+use stillframe_core::{LinkId, NodeId, Roster};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::mpsc;
@@ -34,9 +35,34 @@ pub enum Arrival {
     Closed,
 }
 
+/// Whom a guest dials: a voter, or a follower that is to feed it.
+#[derive(Clone)]
+pub struct Callee {
+    address: String,
+    key: SigningKey,
+}
+
+impl Callee {
+    pub fn of(roster: &Roster, id: NodeId) -> Self {
+        match roster.location(id).zip(roster.guest(id)) {
+            Some((location, guest)) => {
+                Self { address: location.address.clone(), key: guest.keys.signing }
+            }
+            None => roster.listing().members[usize::from(id)].clone().into(),
+        }
+    }
+}
+
+impl From<Member> for Callee {
+    fn from(voter: Member) -> Self {
+        Self { address: voter.address, key: voter.keys.signing }
+    }
+}
+
 /// What all of a guest's links share.
 #[derive(Clone)]
 pub struct Dialler {
+    pub knock: [u8; 2],
     pub tls: TlsConnector,
     pub arrivals: mpsc::Sender<(LinkId, Arrival)>,
     pub metrics: PeerMetrics,
@@ -63,7 +89,8 @@ impl Link {
 }
 
 impl Dialler {
-    pub fn dial(self: Rc<Self>, id: LinkId, voter: Member) -> Link {
+    pub fn dial(self: Rc<Self>, id: LinkId, voter: impl Into<Callee>) -> Link {
+        let voter = voter.into();
         let (outbox, mut unsent) = mpsc::channel(UNSENT_MAX);
         let task = tokio::task::spawn_local(async move {
             if let Err(error) = self.converse(id, &voter, &mut unsent).await {
@@ -74,13 +101,13 @@ impl Dialler {
         Link { outbox, task: task.abort_handle() }
     }
 
-    async fn greet(&self, address: SocketAddr, voter: &Member) -> Result<TlsStream<TcpStream>> {
+    async fn greet(&self, address: SocketAddr, voter: &Callee) -> Result<TlsStream<TcpStream>> {
         let mut socket = self.routes.connect(address).await?;
         frames::prepare(&socket)?;
-        socket.write_all(&KNOCK).await?;
+        socket.write_all(&self.knock).await?;
         // Keys identify voters, not names.
         let stream = self.tls.connect(Ipv4Addr::UNSPECIFIED.into(), socket).await?;
-        if Tls::key(stream.get_ref().1) != Some(voter.keys.signing) {
+        if Tls::key(stream.get_ref().1) != Some(voter.key) {
             return Err(Error::other("it does not hold the key that the roster gives it"));
         }
         Ok(stream)
@@ -89,7 +116,7 @@ impl Dialler {
     async fn converse(
         &self,
         id: LinkId,
-        voter: &Member,
+        voter: &Callee,
         unsent: &mut mpsc::Receiver<ToGateway>,
     ) -> Result<()> {
         let greet = async |address| self.greet(address, voter).await;
@@ -101,7 +128,7 @@ impl Dialler {
         let note_piece = async |body: &[u8], bytes| {
             if ToGuest::begins_change(body) {
                 self.arrivals.send((id, Arrival::PartOfChange(bytes))).await.ok();
-            } else if bytes == PIECE_BYTES {
+            } else if bytes == PIECE_BYTES && self.knock != feed::KNOCK {
                 self.arrivals.try_send((id, Arrival::Part)).ok();
             }
         };

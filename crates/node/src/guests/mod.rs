@@ -2,10 +2,12 @@
 //!
 //! A guest dials a voter's peer port, and knocks before its TLS handshake. The transport then hands the
 //! socket to the voter's `gateway` thread, so no guest's byte is read where rounds or scans are served.
+//! A follower has another knock, which leads to the `feeder` thread.
 
 mod admission;
 mod canvass;
 mod doors;
+mod feeder;
 mod frames;
 mod gateway;
 mod guest;
@@ -17,6 +19,7 @@ mod routes;
 mod start;
 
 pub use self::admission::await_admission;
+pub use feeder::FeederThread;
 pub use gateway::{Door, GatewayThread, Meddler};
 pub use guest::{run_guest, run_guest_with};
 pub use old::OldGuests;

@@ -154,7 +154,7 @@ pub struct Transport {
     listener: TcpListener,
     spare_listener: Option<TcpListener>,
     listener_is_ready: bool,
-    door: Option<crate::guests::Door>,
+    doors: std::collections::HashMap<u8, crate::guests::Door>,
     resolver: Resolver,
     /// Whether any connection has had packets of 1,500 bytes or a little less.
     has_ordinary_links: bool,
@@ -226,7 +226,7 @@ impl Transport {
             listener,
             spare_listener: None,
             listener_is_ready: true,
-            door: None,
+            doors: Default::default(),
             connections: Slab::new(),
             links: Links::new(config.roster.peer_slots()),
             strangers: HashMap::new(),

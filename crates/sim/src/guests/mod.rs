@@ -1,24 +1,31 @@
-//! Light sites and observers in a simulated cluster: their links, their clients and their faults.
+//! Followers, light sites and observers in a simulated cluster: their links, their clients and their faults.
 //!
 //! They and the voters' gateways take a turn every [`TICK`]. A link keeps order, as TCP does.
 
+mod line;
 mod plans;
 mod promises;
+mod servers;
 mod visitor;
 
+use std::array::from_fn;
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
 use fastrand::Rng;
+use stillframe_core::lattice::Height;
 use stillframe_core::message::guest::{ToGateway, ToGuest};
-use stillframe_core::{Gateway, GatewayOutput, LinkId, NodeId, SeatId, Site, Time};
+use stillframe_core::{GatewayOutput, LinkId, NodeId, SeatId, Site, Time, Tuning};
 use stillframe_liars::guests::LyingGateway;
 
+pub use self::line::Line;
 pub use self::plans::Crowd;
+use self::servers::{Port, Server};
 use self::visitor::Request;
 pub use self::visitor::{Visitor, Wish};
 use crate::chaos::RECOVERY_MAX;
+use crate::load::Values;
 use crate::process::Pid;
 use crate::{Violation, World, ms};
 
@@ -29,8 +36,9 @@ struct Wire {
     visitor: usize,
     /// A hostile guest's further connections have none, and it reads nothing from them.
     link: Option<LinkId>,
-    voter: Pid,
-    /// The life of the voter's process that has taken it.
+    port: Port,
+    one_way: Duration,
+    /// The life of the process that has taken it.
     life: Option<u32>,
     up: VecDeque<(Time, ToGateway)>,
     /// `None` is the end of the connection.
@@ -42,7 +50,11 @@ pub struct Guests {
     pub visitors: Vec<Visitor>,
     /// How many messages lying gateways have changed or kept back.
     pub lies_told: usize,
-    gateways: BTreeMap<Pid, (Gateway, Option<LyingGateway>)>,
+    /// How many scans have got a view that had no certificate yet (F1), and the highest such view.
+    pub confirmed: (usize, Height),
+    servers: BTreeMap<Port, (Server, Option<LyingGateway>)>,
+    uplinks: BTreeMap<Pid, Line>,
+    values: Values,
     wires: BTreeMap<SeatId, Wire>,
     last_seat: SeatId,
     tick_at: Time,
@@ -51,9 +63,23 @@ pub struct Guests {
 
 impl Guests {
     pub(crate) fn open_gateway(&mut self, pid: Pid, site: &Site, lies: bool) {
-        let lie = self.rng.choice(&self.crowd.gateway_lies).filter(|_| lies);
-        let gateway = site.gateway(Waker::noop().clone());
-        self.gateways.insert(pid, (gateway, lie.copied().map(LyingGateway::new)));
+        let lie = self.rng.choice(&self.crowd.gateway_lies).filter(|_| lies).copied();
+        let gateway = Server::Gateway(site.gateway(Waker::noop().clone()).into());
+        self.servers.insert(Port::Gateway(pid), (gateway, lie.map(LyingGateway::new)));
+        if self.visitors.iter().any(|it| it.machine.is_fed()) {
+            let feeder = site.feeder(Waker::noop().clone(), from_fn(|_| self.rng.u8(..)));
+            let feeder = Server::Feeder(feeder.into());
+            self.servers.insert(Port::Feeder(pid), (feeder, lie.map(LyingGateway::new)));
+        }
+    }
+
+    /// The visitor's process has started. A dishonest follower lies to those that it feeds.
+    fn open_feeder(&mut self, at: usize, tuning: &Tuning) {
+        let visitor = &mut self.visitors[at];
+        if let Some(feeder) = visitor.machine.feeder(tuning, Waker::noop().clone()) {
+            let liar = visitor.feed_lie.map(LyingGateway::new);
+            self.servers.insert(Port::Follower(at), (Server::Feeder(feeder.into()), liar));
+        }
     }
 
     /// Starts a second process with that visitor's key.
@@ -63,40 +89,65 @@ impl Guests {
         self.visitors.push(copy);
     }
 
-    fn connect(&mut self, visitor: usize, link: Option<LinkId>, voter: NodeId) -> SeatId {
+    /// What the voter has sent to guests, in messages and in bytes.
+    pub fn sent_by(&self, pid: Pid) -> (usize, usize) {
+        self.uplinks.get(&pid).map(|it| it.carried).unwrap_or_default()
+    }
+
+    fn connect(
+        &mut self,
+        world: &World,
+        visitor: usize,
+        link: Option<LinkId>,
+        to: NodeId,
+    ) -> SeatId {
+        let Visitor { roster, id, machine, one_way, .. } = &self.visitors[visitor];
+        let (port, further) = match self.visitors.iter().position(|it| it.id == to) {
+            Some(at) => (Port::Follower(at), self.visitors[at].one_way),
+            None if machine.is_fed() => (Port::Feeder(to.into()), Duration::ZERO),
+            None => (Port::Gateway(to.into()), Duration::ZERO),
+        };
+        let region = |id: NodeId| match roster.location(id) {
+            Some(location) => &location.region,
+            None => &roster.listing().members[usize::from(id)].region,
+        };
+        let is_far = roster.is_follower(*id) && region(*id) != region(to);
+        let one_way = *one_way + further + world.setup.geography.round_trip_far * is_far.into() / 2;
         let (life, up, down) = Default::default();
         self.last_seat += 1;
-        self.wires
-            .insert(self.last_seat, Wire { visitor, link, voter: voter.into(), life, up, down });
+        self.wires.insert(self.last_seat, Wire { visitor, link, port, one_way, life, up, down });
         self.last_seat
     }
 
     fn disconnect(&mut self, is_it: impl Fn(&Wire) -> bool) {
         for (seat, wire) in self.wires.extract_if(.., |_, wire| is_it(wire)) {
-            self.gateways.entry(wire.voter).and_modify(|(gateway, _)| gateway.handle_closed(seat));
+            self.servers.entry(wire.port).and_modify(|(server, _)| server.handle_closed(seat));
         }
     }
 
     fn deliver_to_gateways(&mut self, world: &World) {
-        for (seat, wire) in &mut self.wires {
-            let (process, visitor) =
-                (&world.processes[wire.voter], &mut self.visitors[wire.visitor]);
-            if self.crowd.hidden.contains(process.id) {
+        for (seat, wire) in self.wires.iter_mut().filter(|(_, it)| !it.up.is_empty()) {
+            let host = wire.port.host(world, &self.visitors);
+            let visitor = &mut self.visitors[wire.visitor];
+            if wire
+                .port
+                .voter()
+                .is_some_and(|pid| self.crowd.hidden.contains(world.processes[pid].id))
+            {
                 continue;
             }
-            let is_alive = process.is_up() && wire.life.is_none_or(|life| life == process.life);
-            let Some((gateway, liar)) = self.gateways.get_mut(&wire.voter).filter(|_| is_alive)
-            else {
+            let is_alive = host.is_up && wire.life.is_none_or(|life| life == host.life);
+            let Some((server, liar)) = self.servers.get_mut(&wire.port).filter(|_| is_alive) else {
                 // A machine that has lost power says nothing until it is back.
-                if process.is_up() && wire.up.pop_front().is_some() {
-                    wire.down.push_back((world.now + visitor.one_way, None));
+                if host.is_up && wire.up.pop_front().is_some() {
+                    wire.down.push_back((world.now + wire.one_way, None));
                 }
                 continue;
             };
-            let is_due = |(at, _): &mut (Time, _)| *at <= world.now && !process.paused;
+            let is_due = |(at, _): &mut (Time, _)| *at <= world.now && !host.is_paused;
             while let Some((_, message)) = wire.up.pop_front_if(is_due) {
-                if wire.life.replace(process.life).is_none() {
-                    gateway.handle_seat(process.clock.read(world.now), *seat, visitor.key());
+                if wire.life.replace(host.life).is_none() {
+                    server.handle_seat(host.now, *seat, visitor.key());
                     wire.link.inspect(|link| visitor.machine.handle_opened(*link));
                     visitor.has_news = true;
                 }
@@ -106,34 +157,38 @@ impl Guests {
                     None => Some(message),
                 };
                 self.lies_told += usize::from(heard.is_none());
-                heard.into_iter().for_each(|it| gateway.handle_message(*seat, it, bytes));
+                heard.into_iter().for_each(|it| server.handle_message(host.now, *seat, it, bytes));
             }
         }
     }
 
     fn turn_gateways(&mut self, world: &mut World) {
-        for (pid, (gateway, liar)) in &mut self.gateways {
-            let process = &world.processes[*pid];
-            if !process.is_up() || process.paused {
+        for (port, (server, liar)) in &mut self.servers {
+            let host = port.host(world, &self.visitors);
+            if !host.is_up || host.is_paused {
                 continue;
             }
-            let now = process.clock.read(world.now);
-            gateway.advance(now);
-            while let Some(output) = gateway.poll_output() {
+            for output in server.turn(host.now) {
                 let (seat, message) = match output {
                     GatewayOutput::WakeReader | GatewayOutput::WakeSite => {
-                        world.wake(*pid, world.now);
+                        port.voter().inspect(|pid| world.wake(*pid, world.now));
                         continue;
                     }
-                    GatewayOutput::Send { seat, message, bytes } => {
-                        gateway.handle_sent(now, seat, bytes);
-                        (seat, Some(message))
-                    }
+                    GatewayOutput::Send { seat, message, .. } => (seat, Some(message)),
                     GatewayOutput::Close(seat) => (seat, None),
                 };
                 let Some(wire) = self.wires.get_mut(&seat) else { continue };
-                let visitor = &self.visitors[wire.visitor];
-                let at = world.now + visitor.one_way;
+                let bytes = message.as_ref().map_or(0, length_of);
+                let uplink = match *port {
+                    Port::Follower(at) => &mut self.visitors[at].uplink,
+                    Port::Gateway(pid) | Port::Feeder(pid) => {
+                        self.uplinks.entry(pid).or_insert(self.crowd.voters_line)
+                    }
+                };
+                let at = uplink.send(world.now, bytes) + wire.one_way;
+                let visitor = &mut self.visitors[wire.visitor];
+                let repair = visitor.downlink.repair(&mut self.rng, bytes, wire.one_way * 2);
+                let at = visitor.downlink.carry(at, bytes) + repair;
                 match (&mut *liar, message) {
                     (Some(liar), Some(truth)) => {
                         let told = liar.tell(visitor.id, truth.clone());

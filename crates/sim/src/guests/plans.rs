@@ -3,13 +3,16 @@
 use fastrand::Rng;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::members::Members;
-use stillframe_core::roster::{FIRST_OBSERVER, GuestEdit, GuestKeys, Limits};
+use stillframe_core::roster::{
+    FIRST_OBSERVER, FOLLOWERS_FROM_VERSION, Follower, GuestEdit, GuestKeys, Limits, Location,
+};
 use stillframe_core::{NodeId, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 
-use super::{Guests, Visitor};
+use super::{Guests, Line, Visitor};
 use crate::changes::Step;
 use crate::chaos::Plan;
+use crate::load::{Load, ValueKind, Values};
 use crate::{World, any_magnitude};
 
 /// The guests of a run, and what they do.
@@ -17,6 +20,15 @@ use crate::{World, any_magnitude};
 pub struct Crowd {
     pub light: NodeId,
     pub observers: NodeId,
+    /// They have the slots after the light sites', and are spread over the regions in turn.
+    pub followers: NodeId,
+    /// Their scans and updates, while `per_second` is not zero.
+    pub followers_load: Load,
+    /// The first of them tell one of these each to those that they feed.
+    pub feed_lies: Vec<GatewayLie>,
+    pub are_observers_fed: bool,
+    /// What each voter has for sending to guests.
+    pub voters_line: Line,
     /// Each guest's scans, and each light site's updates.
     pub per_second: f64,
     /// The length of a light site's values, if that is over 8 bytes.
@@ -57,30 +69,67 @@ impl Plan {
             observers: rng.u16(..3),
             per_second: any_magnitude(rng, 0.3, 10.0),
             value_bytes: rng.usize(..=256),
-            total_bytes_per_second: None,
-            adjacent: None,
-            are_scattered: false,
             faults_per_second: any_magnitude(rng, 0.05, 2.0),
             guest_lies: (0..hostile).flat_map(|_| rng.choice(GuestLie::ALL)).collect(),
             gateway_lies: GatewayLie::ALL.into(),
-            hidden: Members::default(),
+            ..Crowd::default()
         };
         Self { guests: Some(guests), ..plan }
+    }
+
+    /// The same with followers and fed observers too, and so small a budget that followers often feed each other.
+    pub fn with_followers(seed: u64) -> Self {
+        let (rng, mut plan) =
+            (&mut Rng::with_seed(seed ^ 0x666f_6c6c_6f77), Self::with_guests(seed));
+        let values =
+            [ValueKind::Tiny, ValueKind::Telemetry, ValueKind::Random(rng.usize(..20_000))];
+        let followers = rng.u16(1..=16);
+        plan.setup.tuning.feed_bytes_per_second = any_magnitude(rng, 1e3, 1e7) as u64;
+        plan.guests = plan.guests.map(|crowd| Crowd {
+            followers,
+            followers_load: Load {
+                updates_per_second: any_magnitude(rng, 0.3, 20.0),
+                scans_per_second: any_magnitude(rng, 0.3, 10.0),
+                values: values[rng.usize(..values.len())],
+                ..Load::default()
+            },
+            feed_lies: (0..rng.u16(..=followers / 2))
+                .flat_map(|_| rng.choice(GatewayLie::ALL))
+                .collect(),
+            are_observers_fed: true,
+            ..crowd
+        });
+        plan
     }
 }
 
 impl World {
     /// Lists the crowd in the first roster. Call it before anything has started.
     pub fn admit_guests(&mut self, crowd: Crowd) {
-        let voters = self.roster.slots();
+        let (voters, regions) = (self.roster.slots(), self.setup.geography.regions);
         let light = voters as NodeId..voters as NodeId + crowd.light;
+        let followers = light.end..light.end + crowd.followers;
         let observers = FIRST_OBSERVER..FIRST_OBSERVER + crowd.observers;
         let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id, 0).public());
         let mut edits = vec![
             GuestEdit::Admit(light.clone().map(keys).collect(), Some(Limits::default())),
             GuestEdit::Admit(observers.clone().map(keys).collect(), None),
         ];
+        let follower = |id: NodeId| {
+            let region = format!("region-{}", usize::from(id) % regions);
+            Follower {
+                keys: keys(id),
+                location: Location { address: format!("member-{id}:1"), region },
+            }
+        };
+        edits.extend(
+            (!followers.is_empty())
+                .then(|| GuestEdit::Follow(followers.clone().map(follower).collect())),
+        );
         edits.extend(crowd.total_bytes_per_second.map(GuestEdit::Cap));
+        if crowd.followers > 0 {
+            self.setup.wire_version = self.setup.wire_version.max(FOLLOWERS_FROM_VERSION);
+        }
         self.roster = self.setup.roster(edits);
         self.watch.roster = self.roster.clone();
         for process in &mut self.processes {
@@ -89,13 +138,31 @@ impl World {
         self.watch.dishonest_guests = light.clone().take(crowd.guest_lies.len()).collect();
         let mut rng = Rng::with_seed(!self.setup.seed);
         let visitor = |(at, id)| {
-            Visitor::new(self.roster.clone(), id, crowd.guest_lies.get(at).copied(), &mut rng)
+            let mut visitor =
+                Visitor::new(self.roster.clone(), id, crowd.guest_lies.get(at).copied(), &mut rng);
+            let rank = followers.contains(&id).then(|| usize::from(id - followers.start));
+            visitor.feed_lie = rank.and_then(|it| crowd.feed_lies.get(it)).copied();
+            visitor.fed_if(crowd.are_observers_fed && id >= FIRST_OBSERVER)
         };
-        let visitors = light.chain(observers).enumerate().map(visitor).collect();
-        let (lies_told, gateways, wires, last_seat) = Default::default();
-        let tick_at = Time::ZERO;
-        self.guests =
-            Some(Guests { crowd, visitors, lies_told, gateways, wires, last_seat, tick_at, rng });
+        let ids = light.chain(observers).chain(followers.clone());
+        let visitors = ids.enumerate().map(visitor).collect();
+        let (lies_told, confirmed, servers, uplinks, wires, last_seat) = Default::default();
+        let (tick_at, values) = (Time::ZERO, Values::new(Rng::with_seed(self.setup.seed)));
+        let mut guests = Guests {
+            crowd,
+            visitors,
+            lies_told,
+            confirmed,
+            servers,
+            uplinks,
+            values,
+            wires,
+            last_seat,
+            tick_at,
+            rng,
+        };
+        (0..guests.visitors.len()).for_each(|at| guests.open_feeder(at, &self.setup.tuning));
+        self.guests = Some(guests);
         self.visit(self.now);
     }
 }

@@ -38,7 +38,7 @@ impl Visitor {
             GuestOutput::Advanced(snapshot) => {
                 let last = std::mem::replace(&mut self.shown, snapshot.height());
                 ensure(last <= self.shown, "a watch went back")?;
-                self.check_view(world, snapshot)?;
+                self.check_view(world, Wish::Watch, snapshot)?;
                 let mut watches = self.open.iter().filter(|(_, it)| it.wish == Wish::Watch);
                 let ended = watches.clone().filter(|(_, it)| it.floor <= self.shown);
                 let ended = Vec::from_iter(ended.map(|(request, _)| *request));
@@ -71,11 +71,15 @@ impl Visitor {
         self.waits.push((wish, began_at, world.now - began_at));
         ensure(snapshot.height() >= floor, "the view is stale")?;
         ensure(snapshot.has(chosen.as_ref()), "the view lacks slots that were asked for")?;
-        self.check_view(world, snapshot)
+        self.check_view(world, wish, snapshot)
     }
 
-    fn check_view(&self, world: &mut World, snapshot: &Snapshot) -> Verdict {
+    fn check_view(&self, world: &mut World, wish: Wish, snapshot: &Snapshot) -> Verdict {
         let roster = &self.roster;
+        if wish == Wish::Scan && self.machine.is_fed() && snapshot.is_confirmed_only() {
+            world.watch.confirmed_at_guest(roster, self.id, snapshot);
+            return Ok(());
+        }
         ensure(snapshot.certificate.is_valid(roster), "the view has no certificate")?;
         // Only a liar may hold the whole view as yet.
         let Some(whole) = world.watch.certified_view(roster, &snapshot.certificate) else {

@@ -12,9 +12,9 @@ use stillframe_core::lattice::Height;
 use stillframe_core::message::guest::{Errand, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
-use stillframe_liars::guests::GuestLie;
+use stillframe_liars::guests::{GatewayLie, GuestLie};
 
-use super::{Guests, TICK, length_of};
+use super::{Guests, Line, Port, TICK, length_of};
 use crate::{World, any_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct Visitor {
     pub id: NodeId,
     /// The time that a message takes to or from any voter.
     pub one_way: Duration,
+    pub uplink: Line,
+    pub downlink: Line,
     /// What its clients ask at its next turn.
     pub wishes: Vec<Wish>,
     /// Each answered request's kind, start and wait.
@@ -51,7 +53,10 @@ pub struct Visitor {
     pub dials: usize,
     pub paused_until: Time,
     pub(super) lie: Option<GuestLie>,
+    /// What it tells the followers that it feeds.
+    pub(super) feed_lie: Option<GatewayLie>,
     pub(super) machine: Guest,
+    pub(super) life: u32,
     /// The last roster among its outputs.
     pub roster: Arc<Roster>,
     pub(super) open: BTreeMap<RequestId, Request>,
@@ -73,12 +78,16 @@ impl Visitor {
         Self {
             id,
             one_way: any_ms(rng, 0.5, 150.0),
+            uplink: Line::default(),
+            downlink: Line::default(),
             wishes: Vec::new(),
             waits: Vec::new(),
             traffic: (0, 0),
             dials: 0,
             paused_until: Time::ZERO,
             lie,
+            feed_lie: None,
+            life: 0,
             roster: roster.clone(),
             machine: Guest::new(roster, id, keys.clone(), std::array::from_fn(|_| rng.u8(..))),
             open: BTreeMap::new(),
@@ -87,6 +96,20 @@ impl Visitor {
             last_request: 0,
             has_news: true,
         }
+    }
+
+    pub fn upstream(&self) -> Option<NodeId> {
+        self.machine.upstream()
+    }
+
+    /// Has an observer take the feed.
+    pub(super) fn fed_if(self, is_fed: bool) -> Self {
+        if is_fed { Self { machine: self.machine.fed(), ..self } } else { self }
+    }
+
+    /// When each request of that kind began that is still open.
+    pub fn open_since(&self, wish: Wish) -> impl Iterator<Item = Time> {
+        self.open.values().filter(move |it| it.wish == wish).map(|it| it.began_at)
     }
 
     pub(super) fn key(&self) -> SigningKey {
@@ -117,22 +140,27 @@ impl Visitor {
         self.machine.handle_message(now, link, message);
     }
 
-    /// An update's value begins with its request's number.
-    fn ask(&mut self, world: &mut World, wish: Wish, chosen: Chosen, value_bytes: usize) {
+    /// An update's value is its request's number, and then `rest`.
+    fn ask(
+        &mut self,
+        world: &mut World,
+        (wish, chosen): (Wish, Chosen),
+        floor: Height,
+        rest: &[u8],
+    ) {
         let request = self.last_request + 1;
         match wish {
             Wish::Scan => self.machine.handle_scan(request, chosen.clone()),
             Wish::Watch => self.machine.handle_watch(request, chosen.clone()),
             Wish::Update if world.roster.limits(self.id).is_none() => return,
             Wish::Update => {
-                let mut value = request.to_le_bytes().to_vec();
-                value.resize(value_bytes.max(value.len()), 0);
+                let value = [&request.to_le_bytes(), rest].concat();
                 world.watch.updated(self.id, Digest::of(&value));
                 self.machine.handle_update(request, Bytes::from(value), chosen.clone());
             }
         }
         (self.last_request, self.has_news) = (request, true);
-        let (began_at, floor) = (world.now, world.watch.height());
+        let (began_at, floor) = (world.now, world.watch.height().max(floor));
         self.open.insert(request, Request { wish, chosen, began_at, floor });
     }
 }
@@ -160,13 +188,19 @@ impl Guests {
             match output {
                 GuestOutput::Dial { link, voter } => {
                     visitor.dials += 1;
-                    self.connect(at, Some(link), voter);
+                    self.connect(world, at, Some(link), voter);
                 }
                 GuestOutput::Close(link) => {
                     self.disconnect(|wire| (wire.visitor, wire.link) == (at, Some(link)));
                 }
                 GuestOutput::Send { link, message } => self.send(world, at, link, message),
                 answer => {
+                    if let GuestOutput::Scanned { snapshot, .. } = &answer
+                        && snapshot.is_confirmed_only()
+                    {
+                        let (count, highest) = self.confirmed;
+                        self.confirmed = (count + 1, highest.max(snapshot.height()));
+                    }
                     visitor.judge(world, answer);
                     visitor.has_news = true;
                 }
@@ -178,10 +212,22 @@ impl Guests {
         let (rate, is_wild) = (self.crowd.per_second, self.crowd.adjacent.is_none());
         let mut wishes = std::mem::take(&mut self.visitors[at].wishes);
         let kinds = Wish::ALL.into_iter().filter(|wish| is_wild || *wish != Wish::Watch);
-        wishes.extend(kinds.filter(|_| self.happens(rate)));
+        let (id, load) = (self.visitors[at].id, self.crowd.followers_load);
+        let is_follower = world.roster.has_followed(id);
+        let rate_of = |wish: Wish| match wish {
+            Wish::Scan if is_follower && rate > 0.0 => load.scans_per_second,
+            Wish::Update if is_follower && rate > 0.0 => load.updates_per_second,
+            _ => rate,
+        };
+        wishes.extend(kinds.filter(|wish| self.happens(rate_of(*wish))));
         for wish in wishes {
-            let chosen = self.choose(world, at as NodeId, wish);
-            self.visitors[at].ask(world, wish, chosen, self.crowd.value_bytes);
+            let chosen =
+                if is_follower && !is_wild { None } else { self.choose(world, at as NodeId, wish) };
+            let rest = match wish {
+                Wish::Update if is_follower => self.values.next(id.into(), 0, load.values),
+                _ => vec![0; self.crowd.value_bytes.saturating_sub(size_of::<RequestId>())].into(),
+            };
+            self.visitors[at].ask(world, (wish, chosen), self.confirmed.1, &rest);
         }
         if self.happens(self.crowd.faults_per_second)
             && let Some((request, _)) = self.visitors[at].open.pop_last()
@@ -215,12 +261,14 @@ impl Guests {
                 world.note(&[visitor.id], "fault", format_args!("STARTS"));
                 let roster = if self.rng.bool() { visitor.machine.roster() } else { &world.roster };
                 let note = visitor.machine.note();
-                visitor.machine =
-                    Visitor::new(roster.clone(), visitor.id, None, &mut self.rng).machine;
+                let new = Visitor::new(roster.clone(), visitor.id, None, &mut self.rng);
+                visitor.machine = new.fed_if(visitor.machine.is_fed()).machine;
                 visitor.machine.set_note(note);
+                visitor.life += 1;
                 visitor.roster = visitor.machine.roster().clone();
                 visitor.open.clear();
                 self.disconnect(|wire| wire.visitor == at);
+                self.open_feeder(at, &world.setup.tuning);
             }
         }
     }
@@ -229,20 +277,17 @@ impl Guests {
         let visitor = &mut self.visitors[at];
         let (arrives_at, roster) = (world.now + visitor.one_way, visitor.machine.roster().clone());
         visitor.traffic = (visitor.traffic.0 + 1, visitor.traffic.1 + length_of(&message));
+        message.entry().inspect(|entry| world.watch.signed(&roster, entry));
         if let ToGateway::Ask(ask) = &message {
-            if let Errand::Publish(padded) = &ask.errand {
-                world.watch.signed(&roster, &padded.entry);
-            }
             for (lie, voter) in visitor.lie.into_iter().cycle().zip(roster.voters().iter()) {
                 let twisted = lie.twist(ask, &roster, &self.visitors[at].keys, &mut self.rng);
-                let ends = (at, None, usize::from(voter));
-                let open =
-                    self.wires.iter().find(|(_, it)| (it.visitor, it.link, it.voter) == ends);
+                let ends = (at, None, Port::Gateway(voter.into()));
+                let open = self.wires.iter().find(|(_, it)| (it.visitor, it.link, it.port) == ends);
                 let seat = match open.map(|(seat, _)| *seat).filter(|_| self.rng.u8(..8) > 0) {
                     Some(seat) => seat,
                     None => {
-                        self.disconnect(|it| (it.visitor, it.link, it.voter) == ends);
-                        self.connect(at, None, voter)
+                        self.disconnect(|it| (it.visitor, it.link, it.port) == ends);
+                        self.connect(world, at, None, voter)
                     }
                 };
                 let twisted = (arrives_at, ToGateway::Ask(twisted.into()));
@@ -256,6 +301,10 @@ impl Guests {
             return;
         }
         let wire = self.wires.values_mut().find(|it| (it.visitor, it.link) == (at, Some(link)));
-        wire.into_iter().zip([message]).for_each(|(wire, it)| wire.up.push_back((arrives_at, it)));
+        if let Some(wire) = wire {
+            let (uplink, bytes) = (&mut self.visitors[at].uplink, length_of(&message));
+            let repair = uplink.repair(&mut self.rng, bytes, wire.one_way * 2);
+            wire.up.push_back((uplink.send(world.now, bytes) + wire.one_way + repair, message));
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Latency and cost under a steady load. Computing takes simulated time only with `--work`.
 
+mod followers;
 mod options;
 mod report;
 mod timeline;
@@ -66,7 +67,7 @@ pub(crate) fn run_with_waits(
     world.processes.iter_mut().for_each(|it| it.effort = options.real_work.then(Effort::new));
     let (first, span) = (world.clients.operations.len(), world.now()..world.now() + options.span);
     let mut samples = vec![Sample::take(&world, &live)];
-    let mut killed = Vec::new();
+    let (mut killed, sent_before) = (Vec::new(), followers::sent(&world));
     if let Some(kill_at) = options.kill_at {
         options.run_to(span.start + kill_at, &mut world, &live, &mut samples)?;
         killed = options.strike(&mut world, live[0]);
@@ -74,12 +75,14 @@ pub(crate) fn run_with_waits(
     }
     options.run_to(span.end, &mut world, &live, &mut samples)?;
     let (meter, last) = (world.meter.clone(), world.clients.operations.len());
+    let sent = followers::sent(&world);
     live.retain(|pid| !killed.contains(pid));
     let spent = Vec::from_iter(live.iter().flat_map(|pid| world.processes[*pid].effort.take()));
     let is_live = |op: &&Operation| live.binary_search(&op.pid).is_ok();
     world.run_until(options.drain, |world| {
         let oldest = world.clients.pending().find(|(_, op)| is_live(op));
         oldest.is_none_or(|(request, _)| request as usize >= last)
+            && followers::are_served(world, span.end)
     })?;
 
     let mut operations =
@@ -97,7 +100,9 @@ pub(crate) fn run_with_waits(
         let _ = writeln!(report, "{name} members\n{waits}\n\n{stages}\n");
         ungrouped.retain(|pid| !pids.contains(pid));
     }
-    if let Some(guests) = &world.guests {
+    if let Some(guests) = world.guests.as_ref().filter(|_| options.followers > 0) {
+        report += &followers::report(guests, span.clone(), [sent_before, sent]);
+    } else if let Some(guests) = &world.guests {
         let _ = writeln!(report, "light sites\n{}\n", light_latencies(guests, span.clone()));
     }
     let (seconds, start, end) =
@@ -135,6 +140,7 @@ impl Options {
         let (regions, round_trip_near) = (self.regions, self.round_trip_near);
         let mut tuning = Tuning::default();
         tuning.wave_bytes_per_second = self.wave_budget.unwrap_or(tuning.wave_bytes_per_second);
+        tuning.feed_bytes_per_second = self.feed_budget.unwrap_or(tuning.feed_bytes_per_second);
         tuning.poll_gap = self.poll_gap.unwrap_or(tuning.poll_gap);
         tuning.poll_block = self.poll_block.unwrap_or(tuning.poll_block);
         tuning.cutter_rounds = self.cutter_rounds.unwrap_or(tuning.cutter_rounds);
@@ -160,6 +166,7 @@ impl Options {
             let visitors = world.guests.iter_mut().flat_map(|guests| &mut guests.visitors);
             visitors.for_each(|visitor| visitor.one_way = self.round_trip / 2);
         }
+        (self.followers > 0).then(|| self.admit_followers(&mut world));
         world.processes.iter_mut().for_each(|process| process.disk.forgetful = !self.blackout);
         world.clients.timeout = self.timeout;
         world.network.noise.jitter = self.jitter;
@@ -201,7 +208,8 @@ impl Options {
         let kinds = [("cellular", self.cellular, CELLULAR), ("thin", self.thin, THIN)];
         let mut groups = [0, 1].map(|kind| {
             let (name, portion, (lag, loss, mbit)) = kinds[kind];
-            let picked = machines.by_ref().take(portion.of(self.n).div_ceil(nodes));
+            let count = portion.of(self.n) * usize::from(self.followers == 0);
+            let picked = machines.by_ref().take(count.div_ceil(nodes));
             let pids = Vec::from_iter(picked.flat_map(|first| *first..self.n.min(first + nodes)));
             for &pid in &pids {
                 if self.slow_uplinks {
@@ -257,6 +265,7 @@ impl Options {
         world.run_for(self.settle)?;
         world.clients.loads = self.loads(self.surge);
         live.iter().for_each(|pid| world.begin_load(*pid));
+        self.load_followers(world);
         if self.slow_link_mbit.is_some() {
             self.set_link(world, 1, self.slow_link_mbit);
         }

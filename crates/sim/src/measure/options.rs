@@ -136,6 +136,13 @@ pub struct Options {
     /// Light sites, each of which publishes 256 bytes and scans 20 slots every 5 s. Their gateways' work is free
     #[arg(long, default_value_t = 0, conflicts_with = "real_work")]
     pub(super) light: u16,
+    /// Followers, which have the members' load. Their own work, and their feeders', is free. --cellular and --thin
+    /// then pick among them, with shares counted of all sites
+    #[arg(long, default_value_t = 0, conflicts_with_all = ["real_work", "light"])]
+    pub(super) followers: u16,
+    /// What a site sends its followers before it refers some to others, in bytes a second [default: the node's]
+    #[arg(long)]
+    pub(super) feed_budget: Option<u64>,
     /// With --work: machines are this much faster until every member votes. The model charges each
     /// message of a start in full, where real ones go in batches
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]

@@ -240,6 +240,19 @@ impl Watch {
         }
     }
 
+    /// F1: the same for a guest that is fed.
+    pub(crate) fn confirmed_at_guest(
+        &mut self,
+        roster: &Arc<Roster>,
+        id: NodeId,
+        snapshot: &Snapshot,
+    ) {
+        self.roster = roster.clone();
+        // A member that is a quorum by itself sends its vote to no one.
+        let has_quorum = roster.quorum() == 1 || self.has_sent_quorum(snapshot.certificate.ballot);
+        self.enabled.then(|| self.check(id, snapshot, has_quorum));
+    }
+
     fn check(&mut self, id: NodeId, snapshot: &Snapshot, has_quorum: bool) {
         let Snapshot { certificate, view, values, .. } = snapshot;
         let ballot = certificate.ballot;
@@ -278,8 +291,8 @@ impl Watch {
                 continue;
             }
             let body = Body::of(value);
-            if let Some(limits) = self.roster.limits(entry.slot)
-                && (body.value.unwrap_or_default().len() > limits.value_bytes.into()
+            if self.roster.is_light(entry.slot)
+                && (body.value.unwrap_or_default().len() > self.roster.value_bytes_max(entry.slot)
                     || body.claims.len() > self.roster.claims_bytes(entry.slot))
             {
                 return self.fail("limit", format!("{entry:?} is certified, and is too long"));

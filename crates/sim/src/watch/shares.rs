@@ -48,11 +48,14 @@ impl Watch {
 
     /// R18: whether liars and those who have synced an ordinary vote for the ballot are a quorum.
     pub(super) fn has_synced_quorum(&self, scanner: &Process, ballot: Ballot) -> bool {
-        let mut voters = self.shares.synced.get(&ballot.into()).cloned().unwrap_or_default();
-        voters.extend(self.dishonest.iter().filter(|id| self.roster.voters().contains(*id)));
         // A member that is a quorum by itself sends its vote to no one.
         let is_alone = self.roster.quorum() == 1 && scanner.disk.voted() == Some(ballot.height());
-        voters.extend(is_alone.then_some(scanner.id));
+        is_alone && ballot.successor.is_none() || self.has_sent_quorum(ballot)
+    }
+
+    pub(super) fn has_sent_quorum(&self, ballot: Ballot) -> bool {
+        let mut voters = self.shares.synced.get(&ballot.into()).cloned().unwrap_or_default();
+        voters.extend(self.dishonest.iter().filter(|id| self.roster.voters().contains(*id)));
         ballot.successor.is_none() && voters.len() >= self.roster.quorum()
     }
 

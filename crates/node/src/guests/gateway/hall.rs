@@ -26,7 +26,7 @@ const RETIRED_DIVIDED_BY: u32 = 20;
 /// The tags, the certificate and the slots of one answer.
 const MESSAGES_PER_WRITE_MAX: usize = 3;
 /// A connection ends after this long with no message either way. An idle guest polls once a minute.
-const SILENCE_MAX: Duration = Duration::from_secs(150);
+pub const SILENCE_MAX: Duration = Duration::from_secs(150);
 
 /// Whose turns a connection is read in.
 #[derive(Clone, Copy, PartialEq, Eq)]

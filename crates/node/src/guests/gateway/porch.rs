@@ -12,7 +12,6 @@ use std::net::IpAddr;
 
 use stillframe_api::source_of;
 use stillframe_core::SeatId;
-use stillframe_core::message::guest::KNOCK;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -97,6 +96,7 @@ impl Room {
 
 pub struct Porch {
     tls: TlsAcceptor,
+    knock: [u8; 2],
     silent: Room,
     line: Room,
     turns: Turns,
@@ -105,14 +105,14 @@ pub struct Porch {
 
 impl Porch {
     /// It holds up to seven eighths of `sockets`, which leaves the rest for the door.
-    pub fn new(tls: TlsAcceptor, sockets: usize) -> Self {
+    pub fn new(tls: TlsAcceptor, knock: [u8; 2], sockets: usize) -> Self {
         let shaking = Room::new(sockets / 2, Loses::Oldest);
         // The turns need about two seconds to fill that room, so only a handshake that has stalled gives way.
         // The line moves up in half of that, long before a guest gives its dial up.
         let places = shaking.places as u32;
         let turns = Turns::new(places.div_ceil(4), PATIENCE / 4 / places);
         let silent = Room::new(sockets / 8, Loses::Oldest);
-        Self { tls, silent, line: Room::new(sockets / 4, Loses::Newest), turns, shaking }
+        Self { tls, knock, silent, line: Room::new(sockets / 4, Loses::Newest), turns, shaking }
     }
 
     pub async fn greet(
@@ -122,12 +122,12 @@ impl Porch {
     ) -> Result<TlsStream<TcpStream>> {
         let caller = (source_of(socket.peer_addr()?.ip()), id);
         // Most have sent their greeting with the knock, and so cannot be displaced by those who stay silent.
-        let has_spoken = socket.peek(&mut [0; KNOCK.len() + 1]).is_ok_and(|it| it > KNOCK.len());
+        let has_spoken = socket.peek(&mut [0; 3]).is_ok_and(|it| it > self.knock.len());
         let handshake = async {
             let mut socket = TcpStream::from_std(socket)?;
             match has_spoken {
-                true => hear_knock(&mut socket).await?,
-                false => self.silent.stay(caller, hear_knock(&mut socket)).await??,
+                true => hear_knock(&mut socket, self.knock).await?,
+                false => self.silent.stay(caller, hear_knock(&mut socket, self.knock)).await??,
             }
             self.line.stay(caller, self.turns.take()).await?;
             frames::prepare(&socket)?;
@@ -138,8 +138,8 @@ impl Porch {
 }
 
 /// Reads the knock, and waits for what follows it.
-async fn hear_knock(socket: &mut TcpStream) -> Result<()> {
-    if socket.read_u16().await?.to_be_bytes() != KNOCK {
+async fn hear_knock(socket: &mut TcpStream, knock: [u8; 2]) -> Result<()> {
+    if socket.read_u16().await?.to_be_bytes() != knock {
         return Err(Error::other("it speaks another version"));
     }
     match socket.peek(&mut [0]).await? {

@@ -1,0 +1,90 @@
+//! A view as the cells in which it differs from another.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::fields;
+use super::tray::Offer;
+use crate::crypto::Digest;
+use crate::lattice::Version;
+use crate::message::feed::{Cell, CellBody};
+use crate::spread::{Packer, decompress};
+use crate::{NodeId, Snapshot};
+
+/// A feeder packs a whole view for each subscriber that skips, so this is far below an owner's effort.
+const ZSTD_LEVEL: i32 = 3;
+/// Subscribers that keep up all need the same one. Each of the rest needs its own.
+const CACHED_MAX: usize = 4;
+
+pub(crate) struct Difference {
+    /// The hashes of the two views. The empty view has none.
+    pub from: Option<Digest>,
+    pub to: Digest,
+    pub cells: Vec<Cell>,
+}
+
+pub(super) fn hash_of(view: &Snapshot) -> Digest {
+    view.certificate.ballot.view
+}
+
+/// The last few that a feeder has made, newest first.
+#[derive(Default)]
+pub(super) struct Differences {
+    cached: VecDeque<Arc<Difference>>,
+    packers: BTreeMap<NodeId, Packer>,
+}
+
+impl Differences {
+    pub fn between(
+        &mut self,
+        offer: &Offer,
+        old: Option<&Snapshot>,
+        new: &Snapshot,
+    ) -> Arc<Difference> {
+        let (from, to) = (old.map(hash_of), hash_of(new));
+        let mut known = offer.received.iter().chain(&self.cached);
+        if let Some(known) = known.find(|it| (it.from, it.to) == (from, to)) {
+            return known.clone();
+        }
+        let all = old.into_iter().chain([new]).flat_map(|it| it.view.entries());
+        let is_changed = |cell: &NodeId| {
+            old.map(|it| it.view.version(*cell)).unwrap_or_default() != new.view.version(*cell)
+        };
+        let changed = BTreeSet::from_iter(all.map(|entry| entry.slot).filter(is_changed));
+        let cells = changed.into_iter().map(|cell| self.cell(offer, cell, old, new)).collect();
+        self.cached.truncate(CACHED_MAX - 1);
+        self.cached.push_front(Arc::new(Difference { from, to, cells }));
+        self.cached[0].clone()
+    }
+
+    fn cell(
+        &mut self,
+        offer: &Offer,
+        cell: NodeId,
+        old: Option<&Snapshot>,
+        new: &Snapshot,
+    ) -> Cell {
+        let (Version { seq, .. }, body) = (new.view.version(cell), new.body(cell));
+        if seq == 0 || new.is_void(cell) {
+            return Cell { cell, seq, body: CellBody::None };
+        }
+        let dictionary = old.map_or(&[][..], |it| it.body(cell));
+        if let Some(edits) = fields::pack(body, dictionary) {
+            return Cell { cell, seq, body: CellBody::Fields(edits.into()) };
+        }
+        // To unpack is ten times as quick as to pack, and the owner has packed harder.
+        let fits = |it: &&Bytes| {
+            it.len() < body.len() && decompress(it, dictionary).as_ref() == Some(body)
+        };
+        let by_owner = offer.packed.get(&cell).filter(fits).cloned();
+        let pack = || self.packers.entry(cell).or_default().compress(body, dictionary, ZSTD_LEVEL);
+        let packed = by_owner.or_else(pack);
+        Cell {
+            cell,
+            seq,
+            body: packed.map_or_else(|| CellBody::Whole(body.clone()), CellBody::Packed),
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! Serves the followers that have dialled a voter, or another follower.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+
+use super::difference::Differences;
+use super::gateway::{Client, Gateway};
+use super::referrals::{Referrals, Share, Subscriber};
+use super::subscription::Subscription;
+use super::tray::{Offer, SharedTray};
+use super::window::Window;
+use crate::context::Budget;
+use crate::crypto::Digest;
+use crate::message::feed::{Beat, Cell, Down, Up};
+use crate::message::guest::{ToGateway, ToGuest};
+use crate::read::Board;
+use crate::roster::SigningKey;
+use crate::{GatewayOutput, NodeId, Roster, SeatId, Time, Tuning};
+
+/// A follower's last connection may be dead without either end's knowing.
+const SEATS_EACH_MAX: usize = 2;
+/// A correct follower sends under 200 messages a second, and one that sends this many is closed.
+const MESSAGE_COSTS: Duration = Duration::from_millis(2);
+/// A paused feeder reads all that came meanwhile at once.
+const MESSAGES_SAVED: u32 = 2000;
+/// A subscription can begin with the packing of every value.
+const SUBSCRIPTION_COSTS: Duration = Duration::from_millis(500);
+/// The follower unpacks each message while the next is on its way.
+const PIECE_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+enum Feed {
+    #[default]
+    None,
+    Asked {
+        number: u32,
+        base: Option<Digest>,
+    },
+    Running(Subscription),
+}
+
+#[derive(Default)]
+struct Seat {
+    key: SigningKey,
+    guest: NodeId,
+    /// The roster that its messages are under, and the newest that it has been shown.
+    roster: Option<u32>,
+    shown_roster: u32,
+    messages: Budget,
+    subscriptions: Budget,
+    feed: Feed,
+    window: Window,
+    share: Share,
+    client: Client,
+}
+
+impl Seat {
+    fn is_listed_in(&self, roster: &Roster) -> bool {
+        roster.guest(self.guest).is_some_and(|it| it.keys.signing == self.key)
+    }
+
+    fn is_served_under(&self, offer: &Offer) -> bool {
+        self.roster == Some(offer.roster.number()) && self.is_listed_in(&offer.roster)
+    }
+}
+
+/// It is driven like a [`Gateway`](crate::Gateway), and also whenever its waker is woken. Its driver need not
+/// say what has been sent, but must close a seat that leaves hundreds of turns' messages unread.
+pub struct Feeder {
+    tray: SharedTray,
+    /// What the tray had at the last look.
+    offer: Offer,
+    /// Only a voter has one.
+    gateway: Option<Gateway>,
+    bytes_per_second: u64,
+    waker: Waker,
+    seats: BTreeMap<SeatId, Seat>,
+    seats_max: usize,
+    differences: Differences,
+    referrals: Referrals,
+    rng: ChaCha20Rng,
+    outputs: VecDeque<GatewayOutput>,
+    deadline: Time,
+}
+
+impl Feeder {
+    pub(crate) fn at_voter(
+        board: Arc<Board>,
+        tuning: Tuning,
+        waker: Waker,
+        entropy: [u8; 32],
+    ) -> Self {
+        let feeder = Self::at_follower(board.tray.clone(), &tuning, waker, entropy);
+        Self { gateway: Some(Gateway::new(board, tuning)), ..feeder }
+    }
+
+    pub(crate) fn at_follower(
+        tray: SharedTray,
+        tuning: &Tuning,
+        waker: Waker,
+        entropy: [u8; 32],
+    ) -> Self {
+        let offer = Offer::empty(tray.lock().offer.roster.clone());
+        Self {
+            tray,
+            offer,
+            gateway: None,
+            bytes_per_second: tuning.feed_bytes_per_second,
+            waker,
+            seats: BTreeMap::new(),
+            seats_max: usize::MAX,
+            differences: Differences::default(),
+            referrals: Referrals::default(),
+            rng: ChaCha20Rng::from_seed(entropy),
+            outputs: VecDeque::new(),
+            deadline: Time::MAX,
+        }
+    }
+
+    /// Keeps it to as many connections as its driver can hold.
+    pub fn with_seats(self, seats_max: usize) -> Self {
+        Self { seats_max, ..self }
+    }
+
+    pub fn seats(&self) -> usize {
+        self.seats.len()
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.seats.values().filter(|it| matches!(it.feed, Feed::Running(_))).count()
+    }
+
+    /// Follows the site to its present roster, and takes what it offers there.
+    fn look(&mut self) {
+        while let Some(next) = self.gateway.as_ref().and_then(Gateway::successor) {
+            (self.tray, self.gateway) = (next.board.tray.clone(), Some(next));
+        }
+        let mut tray = self.tray.lock();
+        tray.waker = (!self.seats.is_empty()).then(|| self.waker.clone());
+        let old = std::mem::replace(&mut self.offer, tray.offer.clone());
+        drop(tray);
+        if old.roster.digest() != self.offer.roster.digest() {
+            self.differences = Differences::default();
+            let is_running = |seat: &&mut Seat| matches!(seat.feed, Feed::Running(_));
+            self.seats.values_mut().filter(is_running).for_each(|seat| seat.feed = Feed::None);
+        }
+    }
+
+    /// The holder of `key` has connected. A full feeder closes the newest seat that is no follower's, or else this one.
+    pub fn handle_seat(&mut self, id: SeatId, key: SigningKey) {
+        self.look();
+        let roster = &self.offer.roster;
+        let Some(guest) = roster.guest_id(&key) else {
+            self.send(id, ToGuest::Unlisted(roster.number()));
+            return self.outputs.push_back(GatewayOutput::Close(id));
+        };
+        // There may be thousands of light sites, and the roster allows none of them every view.
+        if roster.is_light(guest) && !roster.is_follower(guest) {
+            return self.outputs.push_back(GatewayOutput::Close(id));
+        }
+        self.seats.insert(id, Seat { key, guest, ..Seat::default() });
+        let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
+        let is_followers = |it: &Seat| roster.is_follower(it.guest) && it.is_listed_in(roster);
+        let least_needed = || self.seats.iter().max_by_key(|(_, it)| !is_followers(it));
+        let surplus = own.or_else(|| least_needed().filter(|_| self.seats.len() > self.seats_max));
+        if let Some((&surplus, _)) = surplus {
+            self.close(surplus);
+        }
+    }
+
+    pub fn handle_closed(&mut self, id: SeatId) {
+        self.seats.remove(&id);
+    }
+
+    fn close(&mut self, id: SeatId) {
+        self.outputs.extend(self.seats.remove(&id).map(|_| GatewayOutput::Close(id)));
+    }
+
+    fn send(&mut self, seat: SeatId, message: impl Into<ToGuest>) {
+        self.outputs.push_back(GatewayOutput::Send { seat, message: message.into(), bytes: 0 });
+    }
+
+    pub fn handle_message(&mut self, now: Time, id: SeatId, message: ToGateway) {
+        self.look();
+        let ToGateway::Feed(message) = message else { return self.close(id) };
+        let Some(seat) = self.seats.get_mut(&id) else { return };
+        if !seat.messages.try_spend(now, MESSAGE_COSTS, MESSAGE_COSTS * MESSAGES_SAVED) {
+            return self.close(id);
+        }
+        match message {
+            Up::Ping { roster } => {
+                if seat.roster < Some(roster) {
+                    (seat.roster, (seat.feed, seat.client)) = (Some(roster), Default::default());
+                }
+                let height = self.offer.recent.front().map(|it| it.height());
+                self.send(id, Down::Pong(height.unwrap_or_default()));
+            }
+            Up::Subscribe { number, base } => seat.feed = Feed::Asked { number, base },
+            Up::Unsubscribe => seat.feed = Feed::None,
+            Up::Received(receipt) => seat.window.note_received(now, receipt),
+            Up::Poll { .. } | Up::Publish(_) | Up::CallRound => {
+                let gateway = self.gateway.as_ref().filter(|_| seat.is_served_under(&self.offer));
+                match gateway.map(|it| it.handle(now, (seat.guest, &mut seat.client), message)) {
+                    Some(Ok(wake)) => self.outputs.extend(wake),
+                    Some(Err(())) => self.close(id),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    /// Does all the work that events, time and the site have made due.
+    pub fn advance(&mut self, now: Time) {
+        self.look();
+        self.deadline = Time::MAX;
+        let mut seats = std::mem::take(&mut self.seats);
+        // Scans wait for these, and no view must be packed first.
+        self.answer(&mut seats);
+        for (id, seat) in &mut seats {
+            if seat.is_served_under(&self.offer) && !self.offer.recent.is_empty() {
+                self.feed(now, *id, seat);
+            }
+        }
+        let fed = seats.iter_mut().filter(|(_, it)| matches!(it.feed, Feed::Running(_)));
+        let subscribers = fed.map(|(seat, it)| {
+            let has_address =
+                self.offer.roster.location(it.guest).is_some_and(|it| !it.address.is_empty());
+            let can_feed = has_address && it.window.is_quick();
+            Subscriber { seat: *seat, id: it.guest, can_feed, share: &mut it.share }
+        });
+        for (seat, other) in self.referrals.review(now, self.bytes_per_second, subscribers) {
+            self.send(seat, Down::Refer(other));
+        }
+        self.seats = seats;
+    }
+
+    fn answer(&mut self, seats: &mut BTreeMap<SeatId, Seat>) {
+        let Some(gateway) = self.gateway.take() else { return };
+        let reports = std::mem::take(&mut self.tray.lock().reports);
+        for (id, seat) in seats {
+            let known = seat.roster.map(|it| it.max(seat.shown_roster));
+            if let Some((news, newest)) = known.and_then(|it| gateway.news_since(it)) {
+                seat.shown_roster = newest;
+                news.into_iter().for_each(|it| self.send(*id, it));
+            } else if seat.is_served_under(&self.offer) {
+                let answers = gateway.answer(seat.guest, &mut seat.client, &reports);
+                answers.into_iter().for_each(|it| self.send(*id, it));
+            }
+        }
+        self.gateway = Some(gateway);
+    }
+
+    fn is_due(&mut self, now: Time, at: Time) -> bool {
+        self.deadline = self.deadline.min(if at > now { at } else { Time::MAX });
+        at <= now
+    }
+
+    fn feed(&mut self, now: Time, id: SeatId, seat: &mut Seat) {
+        if let Feed::Asked { number, base } = seat.feed {
+            let paid_at = seat.subscriptions.ready_at(SUBSCRIPTION_COSTS * 4);
+            if !self.is_due(now, paid_at.max(seat.window.opens_at())) {
+                return;
+            }
+            seat.subscriptions.spend(now, SUBSCRIPTION_COSTS);
+            let (new, receipt) = (Subscription::from_base(&self.offer, base), self.rng.next_u32());
+            self.send(id, Down::Begin { number, has_base: new.last().is_some(), receipt });
+            seat.window.note_sent(now, receipt, 0);
+            seat.feed = Feed::Running(new);
+        }
+        let Feed::Running(subscription) = &mut seat.feed else { return };
+        loop {
+            if let Some(certificate) = subscription.next_certificate(&self.offer) {
+                let (wave_at, period) = self.offer.beat;
+                let [wave_in_micros, period_micros] =
+                    [wave_at.saturating_sub(now + seat.window.one_way()), period]
+                        .map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
+                let beat = Beat { wave_in_micros, period_micros };
+                self.send(id, Down::Certified(certificate.into(), beat));
+            }
+            let view = subscription.next_view(&self.offer);
+            let Some(view) = view.filter(|_| self.is_due(now, seat.window.opens_at())) else {
+                return;
+            };
+            let difference = self.differences.between(&self.offer, subscription.last(), &view);
+            let (receipt, bytes) = self.send_cells(id, &difference.cells);
+            seat.window.note_sent(now, receipt, bytes);
+            seat.share.has_skipped |= subscription.is_behind(&self.offer);
+            seat.share.bytes += bytes * usize::from(difference.from.is_some());
+            subscription.note_sent(&self.offer, view);
+        }
+    }
+
+    /// Returns the view's receipt, and its bytes.
+    fn send_cells(&mut self, id: SeatId, all: &[Cell]) -> (u32, usize) {
+        let (mut cells, mut bytes, receipt) = (Vec::new(), 0, self.rng.next_u32());
+        for cell in all {
+            if (bytes + cell.bytes()) / PIECE_BYTES > bytes / PIECE_BYTES && !cells.is_empty() {
+                self.send(id, Down::Cells { cells: std::mem::take(&mut cells), receipt: None });
+            }
+            bytes += cell.bytes();
+            cells.push(cell.clone());
+        }
+        self.send(id, Down::Cells { cells, receipt: Some(receipt) });
+        (receipt, bytes)
+    }
+
+    pub fn poll_output(&mut self) -> Option<GatewayOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// When to call [`Feeder::advance`] if nothing happens first.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+}
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+    use crate::crypto::SecretKeys;
+    use crate::roster::{FIRST_OBSERVER, Follower, GuestEdit, GuestKeys, Limits};
+
+    const LIGHT: NodeId = 6;
+
+    fn keys(id: NodeId) -> GuestKeys {
+        (&SecretKeys::stand_in(id, 0).public()).into()
+    }
+
+    /// Slots 4 and 5 are followers'.
+    fn feeder(seats: usize) -> Feeder {
+        let follower = |id| Follower { keys: keys(id), location: Default::default() };
+        let edits = vec![
+            GuestEdit::Follow([4, 5].map(follower).into()),
+            GuestEdit::Admit(vec![keys(LIGHT)], Some(Limits::default())),
+            GuestEdit::Admit(vec![keys(FIRST_OBSERVER)], None),
+        ];
+        let tray = SharedTray::at_follower(Roster::stand_in_with(4, 1, edits).0.into());
+        Feeder::at_follower(tray, &Tuning::default(), Waker::noop().clone(), [0; 32])
+            .with_seats(seats)
+    }
+
+    fn closed(feeder: &mut Feeder) -> Vec<SeatId> {
+        let outputs = std::iter::from_fn(|| feeder.poll_output());
+        outputs
+            .flat_map(|it| if let GatewayOutput::Close(seat) = it { Some(seat) } else { None })
+            .collect()
+    }
+
+    #[test]
+    fn no_other_guest_keeps_a_follower_out_and_no_follower_has_three_seats() {
+        let mut feeder = feeder(3);
+        for (seat, id) in (0..).zip([LIGHT, FIRST_OBSERVER, 4, 4, 4, 5, 5]) {
+            feeder.handle_seat(seat, keys(id).signing);
+        }
+        assert_eq!(closed(&mut feeder), [0, 2, 1, 6]);
+    }
+
+    #[test]
+    fn a_follower_that_sends_without_pause_is_closed() {
+        let mut feeder = feeder(3);
+        for (seat, gap) in [(4, MESSAGE_COSTS), (5, MESSAGE_COSTS / 4)] {
+            feeder.handle_seat(seat.into(), keys(seat).signing);
+            for count in 0..MESSAGES_SAVED * 2 {
+                feeder.handle_message(gap * count, seat.into(), ToGateway::Feed(Up::Unsubscribe));
+            }
+        }
+        assert_eq!(closed(&mut feeder), [5]);
+    }
+}

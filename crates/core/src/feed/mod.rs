@@ -1,0 +1,29 @@
+//! The feed: how a voter, or a follower, pushes views to followers. `journal/followers.md` has the design.
+//!
+//! A **subscription** is one stream of views, each as its difference from the last. A view usually leaves as a
+//! **draft**, when its cut arrives, and its certificate follows. So a follower already holds the view that
+//! the voters name in its polls (F1). A view for which a link has no room is skipped, and never queued.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `tray` | what the node or the follower leaves for its feeder, and takes from it |
+//! | `difference`, `stream` | a view as changed cells, and those cells as views again |
+//! | `fields` | a text as the fields that have changed in it |
+//! | `subscription`, `window` | which view a subscriber gets next, and when its link has room |
+//! | `referrals` | which subscribers are asked to move below others |
+//! | `gateway` | the polls, entries and news of the roster, for which a follower needs a voter |
+//! | `feeder` | the wiring, and the budgets |
+
+mod difference;
+mod feeder;
+mod fields;
+mod gateway;
+mod referrals;
+mod stream;
+mod subscription;
+mod tray;
+mod window;
+
+pub use feeder::Feeder;
+pub(crate) use stream::{Received, Stream};
+pub(crate) use tray::{SharedTray, draft_of};

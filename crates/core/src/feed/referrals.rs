@@ -1,0 +1,95 @@
+//! Keeps a feeder's upload within its budget, by asking subscribers to move below each other.
+//!
+//! Only followers that have proved quick are offered, so slow ones end up as leaves. A subscriber that will not
+//! move is still fed, since its last upstreams may have been liars. One that skips views is not asked: its link has no
+//! room for a second stream, and a follower would have forgotten its base.
+
+use std::time::Duration;
+
+use crate::gateway::SeatId;
+use crate::{NodeId, Time};
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// With fewer for each feeder, the followers would form a line.
+const KEPT_MIN: usize = 2;
+/// A subscriber is given this long to move.
+const REFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// One subscriber's part of the upload.
+#[derive(Default)]
+pub(super) struct Share {
+    /// What it has been sent since the last review, leaving out its first view.
+    pub bytes: usize,
+    /// Whether it has skipped several views on end in that time.
+    pub has_skipped: bool,
+    referred_at: Option<Time>,
+}
+
+pub(super) struct Subscriber<'a> {
+    pub seat: SeatId,
+    pub id: NodeId,
+    pub can_feed: bool,
+    pub share: &'a mut Share,
+}
+
+#[derive(Default)]
+pub(super) struct Referrals {
+    reviewed_at: Time,
+    /// The kept subscribers get newcomers in turn.
+    count: usize,
+}
+
+impl Referrals {
+    /// Which seats to refer to whom. `all` are in order of arrival.
+    pub fn review<'a>(
+        &mut self,
+        now: Time,
+        bytes_per_second: u64,
+        all: impl Iterator<Item = Subscriber<'a>>,
+    ) -> Vec<(SeatId, NodeId)> {
+        if now < self.reviewed_at + REVIEW_EVERY {
+            return Vec::new();
+        }
+        let span = now - std::mem::replace(&mut self.reviewed_at, now);
+        let mut left = span.as_secs_f64() * bytes_per_second as f64;
+        let mut all = Vec::from_iter(all);
+        // Those that cannot move come off the budget first.
+        for it in all.extract_if(.., |it| it.share.has_skipped) {
+            left -= it.share.bytes as f64;
+            (it.share.bytes, it.share.has_skipped) = (0, false);
+        }
+        all.sort_by_key(|it| !it.can_feed);
+        let (mut kept, mut feeders, mut referred) = (0, Vec::new(), Vec::new());
+        for Subscriber { seat, id, can_feed, share } in all {
+            let bytes = std::mem::take(&mut share.bytes);
+            if share.referred_at.is_some_and(|at| now < at + REFER_AGAIN_AFTER) {
+                continue;
+            }
+            left -= bytes as f64;
+            if kept < KEPT_MIN || left >= 0.0 || feeders.is_empty() {
+                kept += 1;
+                feeders.extend(can_feed.then_some(id));
+            } else {
+                (share.referred_at, self.count) = (Some(now), self.count + 1);
+                referred.push((seat, feeders[self.count % feeders.len()]));
+            }
+        }
+        referred
+    }
+}
+
+#[test]
+fn those_beyond_the_budget_are_spread_over_the_quick_ones_that_stay() {
+    let mut shares = [(); 6].map(|()| Share::default());
+    let mut referrals = Referrals::default();
+    let mut review = |second, budget| {
+        let all = (0..).zip(&mut shares).map(|(id, share)| {
+            (share.bytes, share.has_skipped) = (100, id == 0);
+            Subscriber { seat: id.into(), id, can_feed: id == 2 || id == 4, share }
+        });
+        referrals.review(Time::from_secs(second), budget, all)
+    };
+    assert_eq!(review(1, 600), []);
+    assert_eq!(review(2, 400), [(3, 4), (5, 2)]);
+    assert_eq!(review(3, 400), [], "they are given time to move");
+}

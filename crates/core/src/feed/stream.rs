@@ -1,0 +1,89 @@
+//! Makes views of the cells that an upstream sends. Nothing here is proven yet.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use stillframe_kernel::{Contents, Filled, Held};
+
+use super::difference::Difference;
+use super::fields;
+use crate::Roster;
+use crate::guest::can_hold;
+use crate::lattice::{Ballot, Published, View, is_annex};
+use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
+use crate::spread::decompress;
+
+/// A view that has come whole.
+pub(crate) struct Received {
+    pub contents: Arc<Contents>,
+    /// The way in which it came, and the values that are new in it.
+    pub difference: Difference,
+    pub values: Filled,
+}
+
+#[derive(Default)]
+pub(crate) struct Stream {
+    /// The last few whole views, newest first.
+    views: VecDeque<Arc<Contents>>,
+    uncertified: usize,
+    /// What has come of the next, and the same unpacked.
+    cells: Vec<Cell>,
+    items: Vec<Arc<Held>>,
+}
+
+impl Stream {
+    pub fn from_base(base: Option<Arc<Contents>>) -> Self {
+        Self { views: base.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &Arc<Contents>> {
+        self.views.iter()
+    }
+
+    /// `None` if no view can have these cells next.
+    pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>) -> Option<()> {
+        for change in cells {
+            let Cell { cell, seq, .. } = change;
+            let old = self.views.front().map_or(&[][..], |it| it.body(cell));
+            let value = match &change.body {
+                CellBody::None => None,
+                CellBody::Whole(body) => Some(body.clone()),
+                CellBody::Packed(packed) => {
+                    Some(decompress(packed, old).filter(|it| packed.len() < it.len())?)
+                }
+                CellBody::Fields(edits) => {
+                    Some(fields::unpack(edits, old).filter(|it| edits.len() < it.len())?.into())
+                }
+            };
+            let is_next = self.cells.last().is_none_or(|last| last.cell < cell);
+            (is_next && can_hold(roster, cell, value.as_deref().unwrap_or_default()))
+                .then_some(())?;
+            self.items.push(match value {
+                Some(value) => Held::new(Published { slot: cell, seq, signature: [0; 64], value })?,
+                None => Held::void(cell, seq),
+            });
+            self.cells.push(change);
+        }
+        Some(())
+    }
+
+    /// `None` if the upstream has lied.
+    pub fn end_view(&mut self, roster: &Roster) -> Option<Received> {
+        self.uncertified = Some(self.uncertified + 1).filter(|it| *it <= UNCERTIFIED_MAX)?;
+        let (cells, mut items) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.items));
+        let (last, empty) =
+            (self.views.front(), || Contents::gather(View::empty(roster.slots()), |_| None).ok());
+        let contents = Arc::new(last.cloned().or_else(empty)?.with(&items)?);
+        let difference = Difference { from: last.map(|it| it.hash()), to: contents.hash(), cells };
+        self.views.truncate(VIEWS_KEPT - 1);
+        self.views.push_front(contents.clone());
+        items.retain(|it| !is_annex(it.entry().slot));
+        Some(Received { contents, difference, values: Filled::new(items)? })
+    }
+
+    /// The view of a ballot that the upstream has shown to be certified. `None` if it has not sent that.
+    pub fn certify(&mut self, ballot: &Ballot) -> Option<Arc<Contents>> {
+        self.uncertified = 0;
+        self.views.iter().find(|it| it.is_view_of(ballot)).cloned()
+    }
+}

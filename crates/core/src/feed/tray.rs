@@ -1,0 +1,133 @@
+//! What a node or a follower and its feeder leave for each other. No answer rests on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stillframe_kernel::{Contents, Held};
+
+use super::difference::Difference;
+use crate::crypto::MultiSignature;
+use crate::gateway::GuestReport;
+use crate::lattice::{Ballot, Certificate};
+use crate::{NodeId, Roster, Snapshot, Time};
+
+/// A follower that moves is a few views behind, and gets all values again if its base has been forgotten. One that is
+/// referred to another follower is not behind.
+const RECENT_AT_VOTER: usize = 12;
+const RECENT_AT_FOLLOWER: usize = 3;
+const RECENT_BYTES_MAX: usize = 16 << 20;
+/// The feeder takes them at its next turn, so this is reached only if its thread hangs.
+const REPORTS_MAX: usize = 1024;
+
+/// The views that there are to feed.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    pub roster: Arc<Roster>,
+    /// The last few certified views, newest first. There is none until this roster has a certificate.
+    pub recent: VecDeque<Arc<Snapshot>>,
+    /// The view that the next certificate will probably be for.
+    pub draft: Option<Arc<Snapshot>>,
+    /// At a voter: what owners have made of the draft's new values. Each may be from another base.
+    pub packed: Arc<BTreeMap<NodeId, Bytes>>,
+    /// At a follower: how the last view came. Its subscribers mostly need the same.
+    pub received: Option<Arc<Difference>>,
+    /// When the next wave begins, and how far apart waves are.
+    pub beat: (Time, Duration),
+}
+
+pub(crate) struct Tray {
+    pub offer: Offer,
+    /// It is set while the feeder has a seat.
+    pub(super) waker: Option<Waker>,
+    /// From the read path: hubs' reports on guests' polls.
+    pub(super) reports: Vec<GuestReport>,
+    /// For the node: each follower's newest entry, whose signature has been checked.
+    pub entries: BTreeMap<NodeId, Arc<Held>>,
+    recent_max: usize,
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedTray(Arc<Mutex<Tray>>);
+
+impl SharedTray {
+    pub fn at_voter(roster: Arc<Roster>) -> Self {
+        // In a fleet with no follower, old views would be kept for nothing.
+        let recent_max = if roster.followers() > 0 { RECENT_AT_VOTER } else { 1 };
+        Self::new(roster, recent_max)
+    }
+
+    pub fn at_follower(roster: Arc<Roster>) -> Self {
+        Self::new(roster, RECENT_AT_FOLLOWER)
+    }
+
+    fn new(roster: Arc<Roster>, recent_max: usize) -> Self {
+        let (waker, reports, entries) = Default::default();
+        let tray = Tray { offer: Offer::empty(roster), waker, reports, entries, recent_max };
+        Self(Arc::new(tray.into()))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Tray> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Offer {
+    pub fn empty(roster: Arc<Roster>) -> Self {
+        let (recent, draft, packed, received, beat) = Default::default();
+        Self { roster, recent, draft, packed, received, beat }
+    }
+}
+
+impl Tray {
+    pub fn is_wanted(&self) -> bool {
+        self.waker.is_some()
+    }
+
+    pub fn ring(&self) {
+        self.waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// A follower has entered that roster.
+    pub fn move_to(&mut self, roster: Arc<Roster>) {
+        self.offer = Offer::empty(roster);
+    }
+
+    /// `snapshot` must be higher than the last.
+    pub fn offer_snapshot(&mut self, snapshot: Arc<Snapshot>, beat: (Time, Duration)) {
+        let Offer { roster, recent, draft, .. } = &mut self.offer;
+        if snapshot.round() > roster.first_round() {
+            let bytes = snapshot.values.iter().map(Bytes::len).sum::<usize>().max(1);
+            recent.truncate((self.recent_max - 1).min(RECENT_BYTES_MAX / bytes));
+            recent.push_front(snapshot);
+            (*draft, self.offer.beat) = (None, beat);
+            self.ring();
+        }
+    }
+
+    pub fn offer_draft(&mut self, draft: Snapshot) {
+        self.offer.draft = Some(draft.into());
+        self.ring();
+    }
+
+    pub fn add_report(&mut self, report: &GuestReport) {
+        if self.is_wanted() && self.reports.len() < REPORTS_MAX {
+            self.reports.push(report.clone());
+            self.ring();
+        }
+    }
+}
+
+/// Only the hash in its certificate means anything.
+pub(crate) fn draft_of(contents: &Contents) -> Snapshot {
+    let ballot = Ballot::new(0, contents.hash(), 0, None);
+    let (view, values) = (contents.view().clone(), contents.values().to_vec());
+    Snapshot {
+        certificate: Certificate { ballot, votes: MultiSignature::none() },
+        view,
+        values,
+        part: None,
+    }
+}

@@ -1,0 +1,141 @@
+//! When a follower signs, and what it does while its entry is left out.
+//!
+//! It signs once for each view, as late as still reaches its gateway before the next wave. So the entry has the
+//! newest update that the wave can take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stillframe_kernel::Held;
+
+use super::gateways::{Gateways, STRIKES_MAX};
+use super::{Context, LinkId};
+use crate::Time;
+use crate::context::doubled;
+use crate::guest::pace::WAIT_MAX;
+use crate::lattice::{Round, Seq, has_seq, may_cut};
+use crate::message::feed::Up;
+use crate::samples::Samples;
+
+/// For the work at both ends. To miss a wave costs a whole period, so a tenth of one is added for jitter.
+const MARGIN: Duration = Duration::from_millis(3);
+/// An upstream can put an entry off by no more than this.
+const WAVE_IN_MAX: Duration = Duration::from_millis(500);
+const SLACK: Duration = Duration::from_millis(150);
+const FIRST_GUESS: Duration = Duration::from_millis(300);
+/// If this many views come without its entry, the fault is the gateway's, and not the fleet's or the link's.
+const PASSED_OVER_AFTER: u32 = 4;
+
+/// A wait for the slot to rise, or else for the round to end.
+#[derive(Clone, Copy)]
+struct Wait {
+    /// The slot's seq and the round when it began.
+    seq: Seq,
+    round: Round,
+    began_at: Time,
+    /// How many views have come since.
+    views: u32,
+    repeated_at: Time,
+    repeats: u32,
+    link: LinkId,
+}
+
+#[derive(Default)]
+pub(super) struct Entries {
+    sign_at: Time,
+    /// Its last entry, until a view covers that.
+    uncovered: Option<Arc<Held>>,
+    wait: Option<Wait>,
+    to_end: Samples<9>,
+    ended: u64,
+}
+
+impl Entries {
+    pub fn work(&self) -> (bool, u64) {
+        (self.wait.is_some(), self.ended)
+    }
+
+    /// A certificate has come, with word of the next wave. A follower that is too far to reach that aims at the one after.
+    pub fn note_beat(
+        &mut self,
+        now: Time,
+        (wave_in, period): (Duration, Duration),
+        trip: Duration,
+    ) {
+        let wave_in = if wave_in >= trip / 2 { wave_in } else { wave_in + period };
+        let at = now + wave_in.min(WAVE_IN_MAX).saturating_sub(trip / 2 + MARGIN + period / 10);
+        self.wait.iter_mut().for_each(|it| it.views += 1);
+        // Rounds that come sooner than was said must not put it off for ever.
+        self.sign_at = if self.sign_at > now { self.sign_at.min(at) } else { at };
+    }
+
+    /// Says whether it is time for a poll, which shows whether the upstream lags.
+    pub fn advance(&mut self, cx: &mut Context, gateways: &mut Gateways, link: LinkId) -> bool {
+        let me = cx.kernel.id();
+        let is_owner = cx.kernel.roster().is_follower(me) && cx.kernel.floor().is_some();
+        let Some(view) = cx.kernel.highest().filter(|_| is_owner) else { return false };
+        let (seq, round) = (view.view.seq(me), view.round());
+        let had_entry = self.uncovered.is_some();
+        self.uncovered.take_if(|it| it.entry().seq <= seq || !may_cut(it.entry().seq, round + 1));
+        let has_ended =
+            |it: &mut Wait| seq > it.seq || self.uncovered.is_none() && round > it.round;
+        if let Some(wait) = self.wait.take_if(has_ended) {
+            had_entry.then(|| self.to_end.add(cx.now - wait.began_at));
+            self.ended += 1;
+        }
+        let has_rejoined = cx.kernel.is_past_earlier_lives();
+        if has_rejoined && !cx.kernel.has_updates() || !has_seq(round + 1) {
+            self.wait = None;
+            return false;
+        }
+        // R17: an overdue entry needs a poll, and no round.
+        let awaits_poll = cx.kernel.overdue().is_some();
+        let has_reason = cx.kernel.has_unsigned_update() || self.uncovered.is_none();
+        let is_time = cx.is_due(self.sign_at);
+        if has_reason && is_time && self.sign(cx) {
+            self.send(cx, link);
+        }
+        if self.wait.is_none() && (self.uncovered.is_some() || is_time && !awaits_poll) {
+            self.uncovered.is_none().then(|| self.send(cx, link));
+            let (began_at, repeated_at) = (cx.now, cx.now);
+            self.wait =
+                Some(Wait { seq, round, began_at, views: 0, repeated_at, repeats: 0, link });
+        }
+        self.repeat(cx, gateways, link)
+    }
+
+    fn sign(&mut self, cx: &mut Context) -> bool {
+        cx.kernel.sign_update(cx.now).map(|held| self.uncovered = Some(held)).is_some()
+    }
+
+    /// With no entry to send, it needs a later round in which to sign one.
+    fn send(&self, cx: &mut Context, link: LinkId) {
+        let entry = self.uncovered.as_ref().map(|it| it.published().into());
+        cx.send(link, entry.map_or(Up::CallRound, Up::Publish));
+    }
+
+    /// Sends it to both voters. Says whether it was late.
+    fn repeat(&mut self, cx: &mut Context, gateways: &mut Gateways, gateway: LinkId) -> bool {
+        let usual = if self.to_end.is_empty() { FIRST_GUESS } else { self.to_end.usual() };
+        let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
+        let Some(wait) = &mut self.wait else { return false };
+        let is_lost = !cx.links.is_open(wait.link);
+        if !is_lost && !cx.is_due(late_at(wait)) {
+            return false;
+        }
+        let is_passed_over = wait.views >= PASSED_OVER_AFTER;
+        if is_passed_over || wait.repeats >= STRIKES_MAX {
+            gateways.strike(wait.link, STRIKES_MAX);
+        }
+        let (views, repeats) = (if is_passed_over { 0 } else { wait.views }, wait.repeats + 1);
+        *wait = Wait { views, repeated_at: cx.now, repeats, link: gateway, ..*wait };
+        cx.is_due(late_at(wait));
+        // A relay passes each seq on only once. But each new take would put the first write off (R23).
+        (is_passed_over && self.uncovered.is_some()).then(|| self.sign(cx));
+        for link in gateways.links() {
+            self.send(cx, *link);
+            self.uncovered.is_some().then(|| cx.send(*link, Up::CallRound));
+        }
+        true
+    }
+}

@@ -1,0 +1,209 @@
+//! When a follower polls, and what it does while a poll is late.
+//!
+//! Polls overlap, so that no scan waits for an earlier one's round trip.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand_chacha::ChaCha20Rng;
+use stillframe_kernel::{GuestKernel, Nonce};
+
+use super::gateways::{Gateways, STRIKES_MAX};
+use super::{Context, LinkId};
+use crate::Time;
+use crate::context::{Budget, doubled};
+use crate::guest::pace::WAIT_MAX;
+use crate::guest::{TAGS_PER_VOTER_MAX, WARY_FOR};
+use crate::message::Tags;
+use crate::message::feed::Up;
+use crate::samples::Samples;
+
+/// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
+const POLL_COSTS: Duration = Duration::from_millis(20);
+const POLLS_SAVED: u32 = 2;
+/// On a thin link, answers wait behind a view. Polls must go on meanwhile, or their scans would miss the next.
+const UNANSWERED_MAX: usize = 8;
+/// An answered poll stays open until its view has come, which takes a second on a thin link.
+const OPEN_MAX: usize = 32;
+const SLACK: Duration = Duration::from_millis(20);
+const FIRST_GUESS: Duration = Duration::from_millis(200);
+/// A vote that was open when the voters answered has its certificate well within this.
+const VIEW_SLACK: Duration = Duration::from_millis(150);
+/// When the whole fleet is slow, most polls are late. Beyond this budget, each waits four times as long for its hedge.
+const HEDGE_COSTS: Duration = Duration::from_secs(1);
+const HEDGES_SAVED: u32 = 4;
+/// Further off, a lost packet costs more than a whole poll does. So each poll goes to both voters at once.
+const NEAR_TRIP_MAX: Duration = Duration::from_millis(40);
+/// From this repeat on, each counts against the gateway, even if no other does better.
+const BLAMED_FROM: u32 = 3;
+
+struct Poll {
+    nonce: Nonce,
+    began_at: Time,
+    /// The gateway that it asked first, and whether the other had it as soon.
+    link: LinkId,
+    is_doubled: bool,
+    singly: bool,
+    /// When it was last sent, or a quorum answered.
+    since: Time,
+    repeats: u32,
+    is_answered: bool,
+    answered_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Polls {
+    /// Oldest first.
+    open: VecDeque<Poll>,
+    budget: Budget,
+    is_wanted: bool,
+    singly_until: Time,
+    hedges: Budget,
+    to_answer: Samples<9>,
+    /// From then to the view, for the polls that had to wait for one.
+    to_settle: Samples<9>,
+}
+
+impl Polls {
+    pub fn open_since(&self) -> Option<Time> {
+        self.open.front().map(|it| it.began_at)
+    }
+
+    /// When the newest poll began that a view has settled since the last call.
+    pub fn take_served(&mut self, now: Time, kernel: &GuestKernel) -> Option<Time> {
+        let settled = std::iter::from_fn(|| self.open.pop_front_if(|it| !kernel.is_open(it.nonce)));
+        let poll = settled.last()?;
+        (poll.is_answered && now > poll.answered_at + SLACK)
+            .then(|| self.to_settle.add(now - poll.answered_at));
+        Some(poll.began_at)
+    }
+
+    pub fn handle_tags(
+        &mut self,
+        cx: &mut Context,
+        gateways: &mut Gateways,
+        link: LinkId,
+        nonce: Nonce,
+        parts: &[Tags],
+    ) {
+        let is_open = |it: &&mut Poll| it.nonce == nonce && cx.kernel.is_open(nonce);
+        let Some(poll) = self.open.iter_mut().find(is_open) else { return };
+        let (mut left, mut is_spoilt) =
+            (cx.kernel.roster().voters().len() * TAGS_PER_VOTER_MAX, false);
+        for Tags { voted, voters, tags } in parts {
+            let voters = Vec::from_iter(voters.iter().take(left));
+            left -= voters.len();
+            is_spoilt |= cx.kernel.take_tags_on(nonce, *voted, &voters, tags).len() < voters.len();
+        }
+        if is_spoilt {
+            self.singly_until = cx.now + WARY_FOR;
+            if !std::mem::replace(&mut poll.singly, true) {
+                cx.send(link, poll.message(1));
+            }
+        }
+        if !poll.is_answered && cx.kernel.fresh_from(nonce).is_some() {
+            // A rival's win times only the rival, or a gateway could teach the follower to wait.
+            self.to_answer.add(cx.now - if link == poll.link { poll.began_at } else { poll.since });
+            let was_late = !poll.is_doubled || poll.since > poll.began_at;
+            (poll.is_answered, poll.answered_at, poll.since, poll.repeats) =
+                (true, cx.now, cx.now, 0);
+            if link == poll.link {
+                gateways.note_served(link)
+            } else if was_late {
+                gateways.strike(poll.link, 1)
+            }
+        }
+    }
+
+    /// `is_wanted`: there is use for a poll, though no scan may wait.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        rng: &mut ChaCha20Rng,
+        gateways: &mut Gateways,
+        gateway: LinkId,
+        is_wanted: bool,
+    ) {
+        let kernel = &*cx.kernel;
+        let is_needed = kernel.floor().is_none() || kernel.overdue().is_some();
+        // An open poll will do for those, or will end.
+        self.is_wanted = self.open.is_empty() && (self.is_wanted || is_wanted || is_needed);
+        let unanswered = self.open.iter().rev().take_while(|it| !it.is_answered).count();
+        if (self.is_wanted || kernel.needs_poll())
+            && unanswered < UNANSWERED_MAX
+            && self.open.len() < OPEN_MAX
+            && cx.is_due(self.budget.ready_at(POLL_COSTS * POLLS_SAVED))
+        {
+            self.budget.spend(cx.now, POLL_COSTS.max(self.to_answer.usual() / 4));
+            let (nonce, singly) = (cx.kernel.add_poll(cx.now, rng), cx.now < self.singly_until);
+            let poll = Poll {
+                nonce,
+                began_at: cx.now,
+                link: gateway,
+                is_doubled: gateways.least_trip() > NEAR_TRIP_MAX,
+                singly,
+                since: cx.now,
+                repeats: 0,
+                is_answered: false,
+                answered_at: Time::ZERO,
+            };
+            let links = gateways.links().iter().filter(|link| poll.is_doubled || **link == gateway);
+            links.for_each(|link| cx.send(*link, poll.message(0)));
+            self.open.push_back(poll);
+            self.is_wanted = false;
+        }
+        self.hedge(cx, gateways);
+        self.call_round(cx, gateways, gateway);
+    }
+
+    /// If the oldest poll with no answer is late, both voters get the newest, which serves the same scans.
+    fn hedge(&mut self, cx: &mut Context, gateways: &mut Gateways) {
+        let usual = if self.to_answer.is_empty() { FIRST_GUESS } else { self.to_answer.usual() };
+        let is_spent = self.hedges.ready_at(HEDGE_COSTS * HEDGES_SAVED) > cx.now;
+        let wait = (usual * 3 / 2 + SLACK) * if is_spent { 4 } else { 1 };
+        let oldest = self.open.iter_mut().rev().take_while(|it| !it.is_answered).last();
+        let Some(poll) = oldest else { return };
+        let is_lost = poll.repeats == 0 && !cx.links.is_open(poll.link);
+        let Some(repeats) = poll.repeat_if_late(cx, if is_lost { Duration::ZERO } else { wait })
+        else {
+            return;
+        };
+        (!is_spent).then(|| self.hedges.spend(cx.now, HEDGE_COSTS));
+        let newest = self.open.back_mut().expect("it has an oldest");
+        newest.since = cx.now;
+        for link in gateways.links().to_vec() {
+            cx.send(link, newest.message(repeats - 1));
+            gateways.strike(link, (repeats >= BLAMED_FROM).into());
+        }
+    }
+
+    /// A poll that has its answer and no view needs the round to end. It is asked again too, since liars among its
+    /// first answers may have stated heights that never come.
+    fn call_round(&mut self, cx: &mut Context, gateways: &mut Gateways, gateway: LinkId) {
+        let Some(poll) = self.open.iter_mut().find(|it| it.is_answered) else { return };
+        let wait = VIEW_SLACK + self.to_answer.usual() + self.to_settle.usual() * 3;
+        if let Some(repeats) = poll.repeat_if_late(cx, wait) {
+            cx.send(gateway, poll.message(repeats - 1));
+            cx.send(gateway, Up::CallRound);
+            gateways.strike(gateway, if repeats >= BLAMED_FROM { STRIKES_MAX } else { 0 });
+        }
+    }
+}
+
+impl Poll {
+    fn message(&self, effort: u32) -> Up {
+        Up::Poll {
+            nonce: self.nonce,
+            effort: effort.try_into().unwrap_or(u8::MAX),
+            singly: self.singly,
+        }
+    }
+
+    /// If it is time to ask again, how often that makes. Each time takes twice as long.
+    fn repeat_if_late(&mut self, cx: &mut Context, wait: Duration) -> Option<u32> {
+        cx.is_due(self.since + doubled(wait, self.repeats, WAIT_MAX)).then_some(())?;
+        (self.since, self.repeats) = (cx.now, self.repeats + 1);
+        cx.go_on_soon();
+        Some(self.repeats)
+    }
+}

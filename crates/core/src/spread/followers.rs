@@ -1,0 +1,68 @@
+//! Sends the entries of this voter's followers with its own, so that they reach the same cut.
+//!
+//! They leave once a round. No round waits for a follower: an entry that misses the wave is kept for the next,
+//! since it would otherwise reach some voters before the cut and some after it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stillframe_kernel::Held;
+
+use super::{Packer, Pool, Relay, Wave, may_spread};
+use crate::base::Base;
+use crate::lattice::{Entry, Round, may_cut, round_of};
+use crate::read::Board;
+use crate::{NodeId, Time};
+
+#[derive(Default)]
+pub(crate) struct Followers {
+    /// The round and time since which an entry has waited.
+    ready: Option<(Round, Time)>,
+    sent_in: Round,
+    /// Each follower's, and the last seq that went with it.
+    packers: BTreeMap<NodeId, (Packer, u64)>,
+}
+
+impl Followers {
+    /// Call it just before this node signs its own entry, which then shares their message.
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        board: &Board,
+        pool: &mut Pool,
+        wave: &Wave,
+        relay: &mut Relay,
+    ) {
+        let (round, mut tray) = (base.round(), board.tray.lock());
+        let is_current = |held: &Arc<Held>| round_of(held.entry().seq) <= round;
+        tray.entries.retain(|slot, held| {
+            let seq = held.entry().seq;
+            seq > base.kernel.snapshot().view.seq(*slot)
+                && (!is_current(held) || may_cut(seq, round))
+        });
+        if !tray.entries.values().any(is_current) {
+            return self.ready = None;
+        }
+        let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
+        let has_missed = self.sent_in == round || wave.has_left_by(base, ready_at);
+        let latest = ready_at + base.pace.patience();
+        if !base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }) {
+            return;
+        }
+        let has_turn = |held: &Arc<Held>| {
+            let Entry { slot, seq, .. } = *held.entry();
+            is_current(held) && may_spread(base, wave, slot, seq, held.value().len())
+        };
+        let due = Vec::from_iter(tray.entries.extract_if(.., |_, held| has_turn(held)));
+        // Large values may be left to wait for their turn.
+        tray.entries.values().any(is_current).then(|| base.cx.go_on_soon());
+        drop(tray);
+        (self.ready, self.sent_in) = (None, round);
+        for (slot, held) in due {
+            let (packer, last_seq) = self.packers.entry(slot).or_default();
+            let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
+            let pushed = packer.pack(&held, base.kernel.snapshot(), is_again);
+            relay.add(base, pool, held, pushed);
+        }
+    }
+}

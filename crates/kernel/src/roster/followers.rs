@@ -1,0 +1,61 @@
+//! Followers: guests that own a slot as large as a voter's, and are fed every view.
+//!
+//! The rules treat a follower as a light site, so it has [`Limits`] too. But its entries travel with the
+//! waves, one a round, and count for nothing in the light sites' total.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{GuestKeys, Limits, NodeId, Roster};
+
+/// The first wire version in which a voter's bundles may hold its followers' entries.
+pub const FOLLOWERS_FROM_VERSION: u16 = 9;
+
+/// Only marks its guest as an owner. [`Roster::value_bytes_max`] and the rounds set the real limits.
+pub(super) const FOLLOWER_LIMITS: Limits = Limits { value_bytes: u16::MAX, gap_ms: 0 };
+
+/// Where a follower is. This affects only speed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    /// Where other followers can dial it to be fed, as `host:port`. It feeds none if this is empty.
+    pub address: String,
+    /// It dials the voters of this region first.
+    pub region: String,
+}
+
+/// A follower as the operator admits it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Follower {
+    pub keys: GuestKeys,
+    pub location: Location,
+}
+
+impl Roster {
+    pub fn is_follower(&self, slot: NodeId) -> bool {
+        self.edition.guests.followers.contains(slot)
+    }
+
+    /// Whether the slot's owner is a follower, or was one until it was retired.
+    pub fn has_followed(&self, slot: NodeId) -> bool {
+        self.edition.guests.locations.contains_key(&slot)
+    }
+
+    pub fn followers(&self) -> usize {
+        self.edition.guests.followers.len()
+    }
+
+    /// Whether the slot's entries travel in the waves: its owner is a voter or a follower.
+    pub fn keeps_beat(&self, slot: NodeId) -> bool {
+        self.voters().contains(slot) || self.is_follower(slot)
+    }
+
+    /// `None` unless the slot's owner is a follower.
+    pub fn location(&self, slot: NodeId) -> Option<&Location> {
+        self.edition.guests.locations.get(&slot).filter(|_| self.is_follower(slot))
+    }
+
+    /// The longest value that the slot's owner may sign (G5).
+    pub fn value_bytes_max(&self, slot: NodeId) -> usize {
+        let limits = self.limits(slot).filter(|_| !self.is_follower(slot));
+        limits.map_or(crate::VALUE_BYTES_MAX, |it| it.value_bytes.into())
+    }
+}

@@ -1,0 +1,204 @@
+//! Followers, and observers that are fed. `stillframe-sim replay SEED --followers` shows a failing seed step by step.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use stillframe_core::{NodeId, Time};
+use stillframe_liars::guests::GatewayLie;
+use stillframe_sim::chaos::{Plan, TIMEOUT};
+use stillframe_sim::guests::{Crowd, Guests, Line, Visitor, Wish};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::{Setup, World, ms};
+
+const MAIN_JOB: Load = Load {
+    updates_per_second: 20.0,
+    scans_per_second: 5.0,
+    values: ValueKind::Telemetry,
+    impatience: 0.0,
+};
+/// By then every member has started.
+const WARM_UP: Duration = ms(3000);
+
+#[test]
+fn the_seeds_pass_with_followers() {
+    let plans = (0..60).into_par_iter().map(Plan::with_followers);
+    plans.filter(|plan| plan.setup.members <= 16).for_each(|plan| {
+        let seed = plan.setup.seed;
+        plan.run(None).map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+/// Voters and followers with the main job's load, in four regions 20 ms apart.
+fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
+    let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(20) };
+    let mut setup = Setup { geography, ..Setup::new(voters) };
+    setup.tuning.feed_bytes_per_second = feed_bytes_per_second;
+    let mut world = World::new(setup);
+    let followers_load =
+        if crowd.followers_load.scans_per_second > 0.0 { crowd.followers_load } else { MAIN_JOB };
+    world.admit_guests(Crowd { followers_load, per_second: 5.0, adjacent: Some(1), ..crowd });
+    visitors(&mut world).for_each(|it| it.one_way = ms(1));
+    world.clients.loads.fill(MAIN_JOB);
+    world
+}
+
+fn crowd(followers: NodeId) -> Crowd {
+    Crowd { followers, ..Crowd::default() }
+}
+
+fn guests(world: &World) -> &Guests {
+    world.guests.as_ref().unwrap()
+}
+
+fn visitors(world: &mut World) -> impl Iterator<Item = &mut Visitor> {
+    world.guests.iter_mut().flat_map(|it| &mut it.visitors)
+}
+
+fn warm_up(world: &mut World) {
+    world.start_all();
+    world.run_for(WARM_UP).unwrap();
+}
+
+/// Runs for so long, and until every call has its answer.
+fn run(world: &mut World, span: Duration) {
+    world.run_for(span).unwrap();
+    world.serve_guests().unwrap();
+}
+
+/// The sorted waits of these visitors' calls since `since`.
+fn waits<'a>(all: impl IntoIterator<Item = &'a Visitor>, wish: Wish, since: Time) -> Vec<Duration> {
+    let calls = all.into_iter().flat_map(|it| &it.waits).filter(|it| it.0 == wish && it.1 >= since);
+    let mut waits = Vec::from_iter(calls.map(|it| it.2));
+    waits.sort_unstable();
+    waits
+}
+
+fn longest(world: &World, since: Time) -> Duration {
+    let each = [Wish::Scan, Wish::Update].map(|wish| waits(&guests(world).visitors, wish, since));
+    each.into_iter().flatten().max().unwrap()
+}
+
+fn p99(waits: &[Duration]) -> Duration {
+    waits[waits.len() * 99 / 100]
+}
+
+/// How many each member feeds.
+fn subscribers(world: &World) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    guests(world)
+        .visitors
+        .iter()
+        .for_each(|it| *counts.entry(it.upstream().unwrap()).or_default() += 1);
+    counts
+}
+
+#[test]
+fn a_scan_takes_one_poll_and_an_update_no_more_rounds_than_a_voters() {
+    let mut world = fleet(16, crowd(32), u64::MAX);
+    warm_up(&mut world);
+    run(&mut world, ms(3000));
+    let [scans, updates] =
+        [Wish::Scan, Wish::Update].map(|it| waits(&guests(&world).visitors, it, WARM_UP));
+    // A poll takes 20 ms to the other regions, up to 10 for a hub's turn, and the ticks of four hops.
+    assert!(p99(&scans) < ms(50), "{:?}", p99(&scans));
+    assert!(guests(&world).confirmed.0 > scans.len() / 20, "F1 was hardly used");
+
+    let timed =
+        world.clients.operations.iter().filter(|it| it.start >= WARM_UP && it.value.is_some());
+    let mut voters = Vec::from_iter(timed.flat_map(|it| Some(it.answer.as_ref()?.at - it.start)));
+    voters.sort_unstable();
+    let medians = [&updates, &voters].map(|it| it[it.len() / 2]);
+    assert!(medians[0] < medians[1] + ms(20), "{medians:?}");
+}
+
+#[test]
+fn an_observer_that_is_fed_sends_little_and_fetches_nothing() {
+    let received = |are_observers_fed| {
+        let mut world =
+            fleet(7, Crowd { observers: 1, are_observers_fed, ..Crowd::default() }, u64::MAX);
+        warm_up(&mut world);
+        run(&mut world, ms(3000));
+        let observer = &guests(&world).visitors[0];
+        assert_eq!(observer.upstream().is_some(), are_observers_fed);
+        observer.downlink.carried.1
+    };
+    assert!(received(true) * 2 < received(false), "differences save under half");
+}
+
+#[test]
+fn no_site_feeds_more_than_a_few_however_many_follow() {
+    let mut world = fleet(4, crowd(40), 0);
+    warm_up(&mut world);
+    run(&mut world, ms(6000));
+    let counts = subscribers(&world);
+    assert!(counts.values().all(|count| *count <= 2), "{counts:?}");
+    assert!(longest(&world, WARM_UP) < ms(400), "moving cost {:?}", longest(&world, WARM_UP));
+}
+
+#[test]
+fn a_thin_link_skips_views_and_queues_none() {
+    let mut world = fleet(16, crowd(24), u64::MAX);
+    // The rounds would fill it three times over. A view in which every slot has changed much takes a second.
+    let thin = visitors(&mut world).next().unwrap();
+    (thin.one_way, thin.downlink) = (ms(75), Line::new(0.2, 0.0));
+    warm_up(&mut world);
+    world.run_for(ms(4000)).unwrap();
+    let since = world.now();
+    run(&mut world, ms(6000));
+    let thin = &guests(&world).visitors[..1];
+    let [scan, update] = [Wish::Scan, Wish::Update].map(|it| p99(&waits(thin, it, since)));
+    // A scan waits for the view that is under way, and the next. An update may wait for one before it is signed.
+    assert!(scan < ms(2500) && update < ms(3500), "{scan:?} and {update:?}");
+    assert!(!subscribers(&world).contains_key(&thin[0].id));
+}
+
+#[test]
+fn when_a_regions_voters_hang_its_followers_move_within_a_timeout() {
+    let mut world = fleet(16, crowd(32), 0);
+    warm_up(&mut world);
+    (0..4).for_each(|pid| world.set_paused(pid, true));
+    run(&mut world, ms(6000));
+    assert!(longest(&world, WARM_UP) < TIMEOUT, "{:?}", longest(&world, WARM_UP));
+    assert!(subscribers(&world).keys().all(|id| *id >= 4));
+}
+
+#[test]
+fn when_a_follower_hangs_those_below_it_move_within_a_second() {
+    let mut world = fleet(4, crowd(24), 0);
+    warm_up(&mut world);
+    world.run_for(ms(3000)).unwrap();
+    let (since, feeder) = (world.now(), *subscribers(&world).keys().find(|id| **id >= 4).unwrap());
+    visitors(&mut world).find(|it| it.id == feeder).unwrap().paused_until = since + ms(4000);
+    world.run_for(ms(3000)).unwrap();
+    let others = || guests(&world).visitors.iter().filter(|it| it.id != feeder);
+    assert!(others().all(|it| it.unfinished(world.now() - ms(1000)).is_none()));
+    assert!(waits(others(), Wish::Scan, since).last() < Some(&ms(1000)));
+}
+
+#[test]
+fn with_f_voters_and_a_quarter_of_the_followers_lying_every_call_is_in_time() {
+    GatewayLie::ALL.into_par_iter().for_each(|lie| {
+        let crowd = Crowd { gateway_lies: vec![lie], feed_lies: vec![lie; 4], ..crowd(16) };
+        let mut world = fleet(7, crowd, 0);
+        [0, 3].into_iter().for_each(|id| world.corrupt(id, Box::new(|site| Box::new(site))));
+        warm_up(&mut world);
+        run(&mut world, ms(5000));
+        let longest = longest(&world, WARM_UP);
+        assert!(longest < TIMEOUT, "{lie:?} cost {longest:?}");
+        assert!(guests(&world).lies_told > 0, "{lie:?} was never told");
+    });
+}
+
+#[test]
+fn followers_write_the_largest_values_while_the_voters_are_idle() {
+    // Each begins with its request's number.
+    let values = ValueKind::Random(stillframe_core::VALUE_BYTES_MAX - 8);
+    let followers_load = Load { updates_per_second: 2.0, values, ..MAIN_JOB };
+    let mut world = fleet(16, Crowd { followers_load, ..crowd(6) }, u64::MAX);
+    world.clients.loads.fill(Load::default());
+    warm_up(&mut world);
+    run(&mut world, ms(3000));
+    assert!(longest(&world, WARM_UP) < ms(1000), "{:?}", longest(&world, WARM_UP));
+}
