@@ -20,7 +20,9 @@ const LAST: u32 = 3;
 /// Copy 0 holds the slot and is about to claim. The others have had their first scans.
 fn with_holder(copies: u8, values: u8, left: Left) -> State {
     let mut state = State::new(NEW, copies, values, left);
-    state.run(0, 4);
+    while !state.copy(0).has_read {
+        state.run(0, 1);
+    }
     (1..copies).for_each(|who| state.must(Step::Show(who.into())));
     state
 }
@@ -56,6 +58,18 @@ fn two_copies_erase_no_grant_across_a_change_of_the_roster() {
     assert!(with_holder(2, 0, left).search().grants > 0);
 }
 
+/// The last holder has stopped for copy 1's take, and a second hand-over brings its last entry.
+#[test]
+fn a_late_entry_of_the_last_holder_does_not_stop_the_next_under_a_later_roster() {
+    use Step::{Change, Land, Round, Show, Sign};
+    let mut state = with_holder(2, 0, Left { changes: 1, ..Left::PLENTY });
+    let steps =
+        [Round, Sign(1), Round, Sign(0), Land(0), Show(0), Change, Show(1), Land(0), Show(1)];
+    steps.into_iter().for_each(|step| state.must(step));
+    assert_eq!([0, 1].map(|who| state.copy(who).has_stopped), [true, false]);
+    assert_eq!(state.top.claims(), 1);
+}
+
 #[test]
 fn three_copies_erase_no_grant_on_walks_with_lost_disks_and_a_change() {
     let left = Left { restarts: 3, changes: 1, ..Left::PLENTY };
@@ -73,8 +87,13 @@ fn grants_outlast_the_switch_and_the_way_back_on_walks() {
 /// A seller that has been granted bit 1 and has saved a value since, under that roster.
 fn seller(number: u32) -> State {
     let mut state = State::new(number, 1, 2, Left { restarts: 1, changes: 3, ..Left::PLENTY });
-    state.run(0, 12);
-    assert!(state.copy(0).is_granted && state.copy(0).saved.len() == 2);
+    while !state.copy(0).has_read {
+        state.run(0, 1);
+    }
+    // Under version 8 the claim then goes with this value, and never to the annex.
+    state.save_value(0);
+    state.run(0, 8);
+    assert!(state.copy(0).is_granted && state.copy(0).saved.len() == 3);
     state
 }
 
@@ -86,7 +105,7 @@ fn the_claims_of_version_8_go_to_the_annex_before_a_value_leaves_them_out() {
     state.save_value(0);
     state.run(0, 8);
     let snapshot = state.top.snapshot();
-    assert_eq!(state.copy(0).saved.len(), 3);
+    assert_eq!(state.copy(0).saved.len(), 4);
     assert_eq!((snapshot.claims_cell(LIGHT), state.top.claims()), (annex_of(LIGHT), 1));
     assert!(Body::of(snapshot.body(LIGHT)).points_to_annex());
 }
@@ -105,7 +124,7 @@ fn a_seller_saves_its_claims_again_by_itself_once_the_fleet_has_gone_back() {
     assert_eq!(as_version_8_reads(&state), [1]);
     let seq = state.top.view.seq(LIGHT);
     state.run(0, 6);
-    assert_eq!((state.top.view.seq(LIGHT), state.copy(0).saved.len()), (seq, 2));
+    assert_eq!((state.top.view.seq(LIGHT), state.copy(0).saved.len()), (seq, 3));
 }
 
 #[test]

@@ -111,6 +111,8 @@ pub struct Copy {
     claiming: Option<u64>,
     /// A hash of all that it has signed. The kernel's fingerprint has too little of each digest.
     signed: Digest,
+    /// A write has been acknowledged, so it has built its claims.
+    pub has_read: bool,
     pub is_granted: bool,
     pub has_stopped: bool,
     /// The seqs of the values that have been acknowledged, and how often waiting ones were dropped.
@@ -137,6 +139,7 @@ impl Copy {
             last_request: 0,
             claiming: None,
             signed: Digest::default(),
+            has_read: false,
             is_granted: false,
             has_stopped: false,
             saved: Vec::new(),
@@ -198,7 +201,7 @@ impl Copy {
 
     fn go_on_claiming(&mut self, acknowledged: &Snapshot) {
         let (number, shown) = (number_at(acknowledged.round()), claims_in(acknowledged));
-        self.is_granted = shown & self.bit != 0;
+        (self.has_read, self.is_granted) = (true, shown & self.bit != 0);
         self.claiming = (!self.is_granted)
             .then(|| self.update(Body::setting_claims(number, &[shown | self.bit])));
         if self.is_granted {

@@ -196,6 +196,10 @@ impl State {
         (signs == held.is_some()).then_some(())?;
         (process.copy, process.print) = (next.copy.clone(), next.print);
         self.granted |= if process.copy.is_granted { process.copy.bit() } else { 0 };
+        let is_passed = process.take > 0 && top.view.version(take_of(LIGHT)).seq > process.take + 1;
+        if is_passed && !process.copy.has_stopped {
+            return Some(Err("R23: a copy has outlived a higher take"));
+        }
         let Some(held) = held else { return Some(Ok(())) };
         let (seq, is_take) = (held.entry().seq, held.entry().is_take());
         let most = if is_take { self.left.takes } else { self.left.writes };
