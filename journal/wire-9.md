@@ -45,7 +45,19 @@ A guest that reads a slot still fetches its claims, though only when they change
 | Takes that last across rosters | Saves two rounds after each change. But the way back would need a rare path of its own through hand-overs, salvages and logs |
 
 **Cost.** A process's first write under each roster waits two more rounds, and its first reservation three. A light site's grant takes one write, where it took two. No process waits 3 s any more.
+On a thin link each of those rounds costs a whole view. With `sim/tests/thin_voters.rs` run under version 9, the thin voter's slowest call across a change of the roster took 16.4 s, where the test allows 15. The slowest call in a quorum that needs that voter took 5.9 s, where it allows 4.75.
+A take could be signed one round below the floor, which would save a round. That was not built: it can tie with a dead process's take, and a liar could then stop the next process by certifying that one late.
+
 A stray copy that writes now stops its original, where it used to be the one that stopped. A liar can sign two takes at one seq with no penalty, which makes some voters fetch that entry.
+
+In the main job, takes cost no wait that shows. `scripts/bench/local PROGRAM 100 --duration 15` ran three times in turn on an idle machine with 32 cores, just before and after the change. The first runs lost 12% and 5% of their time to other tenants.
+
+| | Scan p99, ms | Acknowledgment p99, ms | Cores a node |
+|---|---|---|---|
+| Version 8 | 23.7, 15.3, 13.6 | 195, 146, 137 | 0.186, 0.184, 0.178 |
+| Version 9 | 18.5, 14.4, 13.9 | 173, 140, 138 | 0.187, 0.187, 0.184 |
+
+A view's hash now takes one more small hash for each slot that has been written under the roster. That was not measured among 600 voters or 10,000 slots.
 
 ## The model check
 
@@ -71,4 +83,7 @@ The tests run the second and the last with smaller bounds, and add seeded walks 
 - A light copy that signed its take on an old view lost to the other copy's value each time, failed each update, and never stopped. It now finishes its take. To stop it there was not safe, since its take may still land and stop the other too.
 - A restarted standby had no take, so it gave way to its original, which the standby's earlier take then stopped. A voter now ranks by its folder's last take.
 
-**Wrong at first.** The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.
+**The first real switch.** In `.ci/checks/rolling`, seven voters and three guests of 0.4.1 rolled to this program under load, went to version 9 and back, and rolled back. One seller was off for both switches. In two runs, with 473 and 481 grants, nothing was lost or oversold, and only calls at a restarting node failed.
+Gateways tell old guests by a protocol name in the TLS handshake. A new knock would have kept new guests out of old gateways.
+
+**Wrong at first.** Three weakened rules passed the search, because it ran its holder for a fixed number of rounds, and never asked that a copy stop. The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.
