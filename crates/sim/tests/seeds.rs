@@ -241,17 +241,16 @@ fn an_aged_fleet_may_vouch_for_a_cut_of_its_last_round() {
     passes(&Plan::mixed(1737));
 }
 
-/// A change to the core may give this seed another course, and no script sets its case up yet.
+/// A change to the core may give each seed another course, and no script sets their case up yet.
 #[test]
-#[should_panic(expected = "seed 305: late")]
+#[should_panic(expected = ": late")]
 fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
-    passes(&Plan::mixed(305));
+    [1389, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
 }
 
-/// The cause has not been traced, so only this seed shows it.
+/// A voter took a deaf neighbour for a queue, and vouched for nothing for 7 s.
 #[test]
-#[should_panic(expected = "seed 25493: late")]
-fn known_issue_a_call_is_late_after_the_faults_have_ended() {
+fn the_seed_whose_call_was_late_after_the_faults_passes() {
     passes(&Plan::new(25493, None));
 }
 

@@ -129,12 +129,16 @@ impl Gauge {
         let is_present = |id: NodeId| !peers.is_gone(id) && !peers.is_passed_over(id, now);
         let present = self.returned.iter().filter(|(id, _)| is_present(**id));
         let mut drained = Vec::from_iter(present.map(|(_, times)| *times));
-        drained.sort_unstable_by_key(|(left_at, back_at)| (*left_at, Reverse(*back_at)));
-        // Among many, all but one of the neighbours may lie.
-        let doubted = if cx.grid.is_flat() { cx.roster.faults() } else { usize::MAX };
+        let progress = |(left_at, back_at): &(Time, Time)| (*left_at, Reverse(*back_at));
+        drained.sort_unstable_by_key(progress);
         let none = (now, now);
         let slowest = *drained.first().unwrap_or(&none);
-        let (left_at, back_at) = *drained.get(doubted).or(drained.last()).unwrap_or(&none);
+        // Among many, all but one of the neighbours may lie. That one's echo counts even if it is passed over.
+        let believed = match cx.grid.is_flat() {
+            true => drained.get(cx.roster.faults()).or(drained.last()),
+            false => drained.last().and(self.returned.values().max_by_key(|it| progress(it))),
+        };
+        let (left_at, back_at) = *believed.unwrap_or(&none);
         // A pause of this node's holds up every tracer, and so do full processors, which more tracers would fill further.
         let slack = SLACK + pace.poll_spacing() * 2;
         let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + slack).max(pace.woke_at(now));
@@ -166,5 +170,36 @@ impl Gauge {
         let is_entry_out =
             left_at < self.entry_at && (cx.grid.is_flat() || !pace.queueing.is_zero());
         pace.queued_until = if is_entry_out { self.entry_at + longest } else { Time::ZERO };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Roster, Tuning};
+
+    /// The queue that a node among many sees after 3 s, if one neighbour is slow, and the others hear nothing.
+    fn queueing(does_slow_one_echo: bool) -> Duration {
+        let roster = Roster::stand_in(49, 1).0.into();
+        let mut cx = Context::new(roster, 0, Tuning::default(), [0; 32], Time::ZERO);
+        let (mut gauge, mut peers, mut pace) = (Gauge::default(), Peers::new(&cx), Pace::new(&cx));
+        gauge.follow_entry(&mut cx, 60_000, false);
+        let slow = *gauge.returned.keys().next().unwrap();
+        peers.slow.insert(slow);
+        for _ in 0..12 {
+            let (number, _) = *gauge.sent.back().unwrap();
+            does_slow_one_echo.then(|| gauge.handle_echo(cx.now, slow, number));
+            cx.now += LOOK_EVERY;
+            pace.age(cx.now);
+            gauge.measure(&cx, &peers, &mut pace);
+            gauge.trace(&mut cx);
+        }
+        pace.queueing
+    }
+
+    #[test]
+    fn deaf_neighbours_are_no_queue_while_a_passed_over_one_returns_its_tracers() {
+        assert_eq!(queueing(true), Duration::ZERO);
+        assert!(queueing(false) > Duration::from_secs(2));
     }
 }
