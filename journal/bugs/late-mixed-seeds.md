@@ -28,8 +28,8 @@ In seed 200006 an update took 8.3 s. A voter came back, and sent its entries to 
 |---|---|---|---|
 | 305 | 5.7 s | Four voters that had returned did not vouch for the cutter that the rest followed, so each round took over a second. We suspect that they kept an incumbent of their own, since its cuts were the same | No fix was tried |
 | 200244 | 5.4 s | Not traced | It passes since [dead sources are left](dead-source-is-kept.md), which may only have changed its course |
-| 1202 | 8.2 s | A needed voter was away and hidden. Its relays were cut off from the healed members, and the only healed public site was away too. So most never learned that it had left, and too few called it. It came back after 12 s, when three errands had met silence at 2.5 s a sponsor | No fix was tried |
-| 1389 | 6.0 s | A hidden voter came back after an outage, but needed 2 s to find a relay to the hidden members, and meanwhile left again. It returned with its entry some 800 rounds old, took 2.5 s to get a view, and then over 3 s to have an entry cut | No fix was tried. The last wait was not traced |
+| 1202 | 8.2 s | A needed voter was away and hidden. Its relays were cut off from the healed members, and the only healed public site was away too. So most never learned that it had left, and too few called it. It came back 12 s after the healing, having tried sponsor after sponsor | No fix was tried |
+| 1389 | 6.0 s | A hidden voter came back after an outage, left again a second later, and returned after 4 s. It then needed 2 s to find a relay to the other hidden members, which it asked for a view, and 3 s more to have an entry saved | No fix was tried. The last wait was not traced |
 | 1400 | 5.2 s in 0.4.1, and 8.0 later | Five voters were away, and a quorum needed all. The last came back 6 s after the healing. They then vouched for each rival cut up to 3 s apart, so one round took 5 s | No fix was tried |
 
 With 305, those were all the late ones from 0 to 2,499. Seed 305 now passes, with no change that was aimed at it, so the test runs all four. Each begins with a voter that leaves the rounds and returns.
