@@ -28,7 +28,7 @@ pub fn run(store: &Store) {
 }
 
 /// The newest come first, so that a pass which a restart cuts short has checked what is new.
-fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
+pub fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
     let files = store.segment_files()?;
     let indexed: BTreeMap<_, _> = store.index.read(|index| index.segments()?.collect())?;
     let names = BTreeSet::from_iter(files.iter().chain(indexed.keys()).copied());
@@ -43,8 +43,8 @@ fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
     Ok(())
 }
 
-/// So many `bytes` of the segment are indexed. Any more are a torn write, unless the `next` segment
-/// follows a view in them.
+/// So many `bytes` of the segment are indexed. Any more are a torn write, unless there is a `next`
+/// segment, and they begin with a whole record or hold the view that it follows.
 fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<()> {
     let require = |time| match store.index.read(|index| index.first_in(time..=time)) {
         Ok(None) => Err(io::Error::other(UNINDEXED)),
@@ -56,6 +56,11 @@ fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<
         segment.check(&record)?;
         require(record.head.time)?;
         offset = record.end;
+    }
+    if let (Some(_), Ok(record)) = (next, segment.record(bytes))
+        && segment.check(&record).is_ok()
+    {
+        require(record.head.time)?;
     }
     match next.and_then(|it| store.segment(it).ok()?.record(0).ok()).map(|it| it.head.previous) {
         Some(last) if last >= name && segment.reaches(bytes + 1) => require(last),

@@ -235,3 +235,39 @@ fn a_flipped_bit_anywhere_in_a_segment_is_noticed() {
         assert!(Cursor::default().read(store, last).is_err_and(|it| it.is::<Damage>()), "{at}");
     }
 }
+
+/// Keeps three views, and starts again with no index and half of the segment. Returns its whole bytes.
+fn lose_index_and_end(rig: &mut Rig) -> Vec<u8> {
+    random_views(rig, 3, 20);
+    let (old, dir) = (rig.recorder.store.clone(), TempDir::new().unwrap());
+    let whole = fs::read(old.segment_path(1000)).unwrap();
+    let store = Arc::new(Store::open(dir.path()).unwrap());
+    store.save_roster(rig.roster.clone()).unwrap();
+    fs::write(store.segment_path(1000), &whole[..whole.len() / 2]).unwrap();
+    rig.recorder = Recorder::open(store, Duration::from_secs(1), Retention::default()).unwrap();
+    rig._dir = dir;
+    rig.write_and_show(9000);
+    rig.recorder.handle(None, 9000);
+    whole
+}
+
+fn is_damage_found(store: &Store) -> bool {
+    crate::scrub::check_some(store, |_| true).unwrap();
+    store.damaged().contains_key(&1000)
+}
+
+#[test]
+fn views_that_a_copy_brings_back_are_reported_until_they_are_indexed() {
+    let mut rig = Rig::new(Retention::default());
+    let whole = lose_index_and_end(&mut rig);
+    fs::write(rig.recorder.store.segment_path(1000), whole).unwrap();
+    assert!(is_damage_found(&rig.recorder.store));
+}
+
+#[test]
+#[should_panic(expected = "it passes for a torn write")]
+fn known_issue_with_no_index_damage_to_the_newest_segment_goes_unreported() {
+    let mut rig = Rig::new(Retention::default());
+    lose_index_and_end(&mut rig);
+    assert!(is_damage_found(&rig.recorder.store), "it passes for a torn write");
+}
