@@ -19,6 +19,7 @@ use utoipa_axum::routes;
 use crate::ahead::Holdings;
 use crate::chosen::Paths;
 use crate::clock::since_boot;
+use crate::diagnoses::Diagnoses;
 use crate::failure::Failure;
 use crate::gate::Gate;
 use crate::pass::{self, Challenges};
@@ -45,6 +46,7 @@ pub(crate) struct App {
     pub holdings: Holdings,
     pub reservations: Reservations,
     pub paths: Paths,
+    pub diagnoses: Diagnoses,
     pub prepared: Prepared,
     pub probe: Probe,
     pub scrapes: Scrapes,
@@ -131,6 +133,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         handle,
         holdings: Holdings::default(),
         paths: Paths::default(),
+        diagnoses: Diagnoses::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
         scrapes: Scrapes::default(),

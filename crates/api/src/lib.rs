@@ -11,6 +11,7 @@ pub mod cells;
 mod chosen;
 mod clock;
 mod connection;
+mod diagnoses;
 mod encode;
 mod entrance;
 mod failure;

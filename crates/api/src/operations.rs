@@ -22,6 +22,7 @@ use crate::ahead::{self, Wish};
 use crate::app::App;
 use crate::body::unbuffered;
 use crate::chosen::{self, Chosen};
+use crate::diagnoses::late;
 use crate::encode::Preamble;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
@@ -32,12 +33,8 @@ use crate::monitor::NoQuery;
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::shown::Shown;
 use crate::stamp::Stamp;
-use crate::status::diagnosis;
 use crate::stream::Reader;
 use crate::ticket::Ticket;
-
-/// How long past its deadline an operation may wait for the reason why it missed it.
-const DIAGNOSIS_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) fn default_timeout() -> Millis<1> {
     Millis(Duration::from_secs(5))
@@ -398,14 +395,6 @@ async fn save(
             Err(late(app, what).await)
         }
     }
-}
-
-pub(crate) async fn late(app: &App, what: String) -> Failure {
-    let (code, why) = match timeout(DIAGNOSIS_WAIT, app.status()).await {
-        Ok(Ok(status)) => diagnosis(&status),
-        _ => ("timeout", "The node is too busy to say why: check its processor and log.".into()),
-    };
-    Failure::new(StatusCode::GATEWAY_TIMEOUT, code, format!("{what} {why}"))
 }
 
 pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {

@@ -29,10 +29,11 @@ use self::clerk::{Clerk, Sight};
 use self::receipts::Receipts;
 use crate::app::App;
 use crate::chosen::{self, Chosen};
+use crate::diagnoses::late;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::handle::{Interest, Purpose};
-use crate::operations::{default_timeout, late};
+use crate::operations::default_timeout;
 use crate::request::{Millis, Params, Upload};
 
 /// A light site follows no rounds, so a call that waits there looks at its rivals this often.

@@ -325,3 +325,24 @@ async fn calls_in_flight_end_when_the_node_is_retired() {
         assert_eq!((status, problem["error"].as_str()), (expected, Some("stopped")));
     }
 }
+
+#[tokio::test]
+async fn calls_that_time_out_together_ask_the_node_for_one_status_at_a_time() {
+    let mut node = Served::start(4).await;
+    let client = node.client.clone().with_timeout(Duration::from_millis(200));
+    let scans = join_all((0..20).map(|_| client.scan()));
+    let driver = async {
+        let mut open = None;
+        loop {
+            match node.inbox.recv().await.unwrap() {
+                Command::Status { request } => assert_eq!(open.replace(request), None),
+                Command::Cancel { request } => _ = open.take_if(|it| *it == request),
+                _ => {}
+            }
+        }
+    };
+    tokio::select! {
+        outcomes = scans => assert!(outcomes.iter().all(Result::is_err)),
+        never = driver => never,
+    }
+}
