@@ -75,7 +75,7 @@ pub(super) struct Attendance {
     pub polls: Record,
     pub rounds: Record,
     /// Whether each block's hubs brought nothing to the last poll.
-    pub was_silent: Vec<bool>,
+    was_silent: Vec<bool>,
 }
 
 impl Attendance {

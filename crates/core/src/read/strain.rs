@@ -33,11 +33,11 @@ pub(super) struct Strain {
 impl Strain {
     /// The rest of the node has looked at the board since the read path's last turn, and asks for this `spacing`.
     pub fn note_look(&mut self, now: Time, spacing: Duration) {
-        self.spacing = spacing * u32::from(!crate::trial::on().nostrain);
+        self.spacing = spacing;
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
     }
 
-    pub fn gap(&mut self, cx: &mut Context, is_common: bool) -> Duration {
+    pub fn gap(&mut self, cx: &mut Context) -> Duration {
         let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
         // After a start, polls can keep the rest of the node from its very first look.
@@ -50,9 +50,7 @@ impl Strain {
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
         // Under two ticks would spare no question, and would still cost the scanner its further hubs.
-        let spacing = self.spacing * u32::from(self.spacing >= if crate::trial::on().calm { Duration::from_millis(160) } else { tick_length(cx) * 2 });
-        cx.is_short = !spacing.is_zero();
-        let spacing = spacing * u32::from(is_common || !crate::trial::on().major);
+        let spacing = self.spacing * u32::from(self.spacing >= tick_length(cx) * 2);
         self.level.saturating_sub(FREE).max(spacing.min(STRAINED_GAP_MAX * 2))
     }
 }
