@@ -1,5 +1,7 @@
 # Slow voters in a large fleet
 
+**These rules are not in the product.** "Kept" below means the commit 9cfde059, which [was taken out again](#why-it-was-taken-out).
+
 **The problem.** In the mixed fleet, 452 of 600 voters are on fibre, and a quorum is 400. Yet slow voters took the fibre sites' mean poll from 48 ms to 74. With a region hung, the median poll took 210 ms where the links need 100,
 and 88% of the quick owners missed their round. Three in four cellular owners missed theirs at any time.
 
@@ -134,11 +136,13 @@ processor share that replaces spacing. "Fibre" leaves out the tenth of the machi
 **Where to look next.** The median real voter waits 23 to 30 ms for values in every round, also in 0.4.1, and the simulated one not at all. A relay in a row with many slow members serves up to 73 subscribers, against 23.
 A row that is all slow still relays for itself, since the grid is part of the wire version.
 
-## Only fleets of over 100 use it
+## Why it was taken out
 
 With these rules on in small fleets, two tests failed, and we traced neither to a rule. Both may be weaknesses that any change of timing can meet.
 
 - Seed 521393 was late by 2.2 s, at a node with an old disk that stayed 23 rounds behind.
 - In `slow_members_are_named_and_healthy_ones_are_not`, the member with a round trip of 300 ms left the rounds and never returned. Without the rules it also stands still for 2 s there, and just stays in.
 
-The gains were measured only from 120 voters up, so smaller fleets are left as they were. Random seeds have fewer members than that, and so do not try these rules.
+We first limited the rules to fleets of over 100. That hid both failures and cured neither, and random seeds have too few members to try the rules then. The real fleet also failed more calls with them, for a cause that is not known.
+
+They should return for every size, together with the end of the polls' spacing, which brings most of the calm gain. First trace those two tests and the failures in the warm-up.

@@ -22,7 +22,7 @@ pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
 const TURNS_A_QUORUM: u32 = 8;
 /// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most
 /// entries out, their owners sign again, and that work keeps the processors full: see `journal/onset-of-a-load.md`.
-pub(super) const SMALL_VOTERS_MAX: usize = 100;
+const SMALL_VOTERS_MAX: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct Pace {

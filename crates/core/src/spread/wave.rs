@@ -125,23 +125,6 @@ impl Wave {
         self.periods.into_iter().max().unwrap_or_default()
     }
 
-    /// Whether a quorum needs voters so slow that a wave must be given a whole round to reach them.
-    pub fn is_cut_a_round_late(&self, base: &Base) -> bool {
-        let trip = base.pace.needed_trip;
-        let is_known = !trip.is_zero() && base.peers.timed().next().is_some();
-        base.needs_slow() && !(is_known && self.has_room_for(trip))
-    }
-
-    /// How much earlier than the rest a slow `owner` signs, if that can bring its entry in with theirs.
-    pub fn head_start(&self, base: &Base, owner: NodeId) -> Option<Duration> {
-        base.peers.said_trip(owner).filter(|trip| self.has_room_for(*trip))
-    }
-
-    /// Whether such a round trip is small beside a wave. In a large fleet, a cellular link's is.
-    fn has_room_for(&self, trip: Duration) -> bool {
-        trip * 3 / 2 <= self.period()
-    }
-
     pub fn round_time(&self) -> Duration {
         self.round_time
     }
