@@ -7,10 +7,12 @@
 | Case | Result |
 |---|---|
 | Three copies of a voter and of a light site update and reserve at once, with kills, pauses, cuts, lost and swapped disks, and changes of the roster | No grant erased, no update lost, no seq with two values, and one copy always went on. It is now `copies_write_and_sell_under_faults`. On 0.4.1 all copies of a site stopped |
+| The same with three copies of a follower | The same, in three runs of 100 s |
 | 8 to 9, back to 8 and to 9 again, with sellers that are off, a voter left behind, and guests that stay on 0.4.1 | Every grant still counted at the end. 0.4.1 counts a seller whose value still points at its full rating, and refuses that site's own claims as `lying` until it has run once on the new program |
 | Guests of 0.4.1 under version 9 | Their scans time out, and blame the quorum. A light site's updates still succeed, with no take. They recover by themselves when the fleet goes back |
 | A restart from 1, 2 or 3 of 7 disks, after a blackout among takes and sales | Lost slots had no value, neither a take nor a claim cleared the mark, and proofs and receipts verified |
 | A light site with a gap of 3.2 s or 6 s | Its first update after a start or a change took 0.5 to 0.8 s, against 0.1 to 0.2 s on 0.4.1. No call failed |
+| Two of four voters with nowhere lasting to write, in the middle of a roll | A node of this release refuses the change and names them. One of 0.4.1 cannot know, and takes it. The fleet then waits until they have the file |
 | A liar that signs two takes for every seq (`tie`) | No wrong answer. See below for its cost |
 
 ## What showed
@@ -31,6 +33,8 @@ With the holder's line delayed by 0 to 400 ms, just one stopped in 8 of 8 runs. 
 
 The guess was that 600 voters would all fetch each batch's list from its cutter. In that run of 1 s it did not show. A penalty would need a new kind of proof, so there is none.
 
+**A call at the very end of a light site's gap gets 504, not 429.** It is let in with no time left for its round. 0.4.1 does the same, and it is not mended.
+
 ## A second reading of the changed checks
 
 | Check | Verdict |
@@ -42,6 +46,9 @@ The guess was that 600 voters would all fetch each batch's list from its cutter.
 | Updates that were added before two tests, to take the slots | Set-up only |
 | `light_copies_update_in_turn` lets each copy's update fail once | The verdict is unchanged: exactly one stops |
 | The simulator's chain of ballots does not compare weights across rosters with takes | Weights no longer order those. The views themselves are still compared, and now a later roster's must cover an earlier one's |
+| A guest that can write nowhere loses a mark | Replaced by two scripts, in which a guest waits for a quorum and shows no mark of one voter |
+| A restart keeps an effect without its cause | As strict for the new rule: the slot must be both listed and without a value. The script now forces its case |
+| A read-only folder serves an earlier roster | The file is copied only if `submit` asks, so the bug still shows without the rule. The cluster's test now takes the file away again, which is stricter |
 | The audit's `id` | The promised half is unchanged: an id names one view. The converse is excused around takes and claims, and wholly among liars, who may sign either at any time. The manual named only reservations, and now names takes too |
 | The audit's **rolling** | It gained both switches, and had lost the upgrade after going back. That is restored |
 | The audit's **light-sites** | It passed if both copies stopped. Now one must go on and serve |

@@ -44,7 +44,7 @@ class Faults:
 
     def some(self) -> list[Site]:
         """Up to f+1 voters, since only progress may depend on how many are down."""
-        guests = [site for site in self.live("light", "observer") if self.rng.random() < 0.3]
+        guests = [site for site in self.live("follower", "light", "observer") if self.rng.random() < 0.3]
         return self.rng.sample(self.live("voter"), self.rng.randint(1, self.f() + 1)) + guests
 
     def one(self, *roles: str) -> Site:
@@ -153,13 +153,13 @@ class Faults:
         self.copy(is_trusted=True)
 
     def wipe_guest(self) -> None:
-        self.note("wipe_guest", site := self.one("light"))
+        self.note("wipe_guest", site := self.one("follower", "light"))
         site.wipe()
         site.start()
 
     def old_guest(self) -> None:
         """A guest starts again from the first file that it had."""
-        if not (site := self.one("light", "observer")).is_demoted.value:
+        if not (site := self.one("follower", "light", "observer")).is_demoted.value:
             self.note("old_guest", site)
             site.kill()
             (site.folder / "roster.proof").unlink(missing_ok=True)

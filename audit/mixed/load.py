@@ -41,7 +41,7 @@ class Load:
             "rust": Rust(fleet.program),
             "commands": Commands(fleet.program),
         }
-        slots = range(self.plan.voters + self.plan.light)
+        slots = range(self.plan.voters + self.plan.followers + self.plan.light)
         self.choices = [None] * 4 + [sorted(self.rng.sample(slots, count)) for count in (1, 2, 4)]
         self.claims: list[Event] = []
 
@@ -91,7 +91,7 @@ class Load:
     def value(self) -> bytes | None:
         if self.fleet.mood.value != Mood.USUAL or self.site.mute_until.value > now():
             return None
-        is_light = self.site.role != "voter" or self.site.is_demoted.value
+        is_light = self.site.role not in ("voter", "follower") or self.site.is_demoted.value
         sizes = [8, 256] if is_light else [8, 2000, 2000, 2000] + [65536, 20000, 20000] * self.plan.large
         if self.plan.equal and self.rng.random() < 0.6:
             return self.rng.choice([b"", b"=" * sizes[-1]])

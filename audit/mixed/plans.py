@@ -7,6 +7,7 @@ from dataclasses import dataclass
 class Plan:
     faults: str  # Methods of `Changes`. One that is named twice is drawn twice as often.
     voters: int = 7
+    followers: int = 0  # Every third is behind NAT.
     light: int = 2
     observers: int = 1
     hidden: int = 0  # Voters behind NAT.
@@ -107,6 +108,24 @@ PLANS = {
         needs="terms, dropped",
     ),
     "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
+    "followers": Plan(
+        "kill restart pause cut wipe blackout copy wipe_guest wipe_guest old_guest move rebind",
+        voters=4,
+        followers=6,
+        light=1,
+        large=True,
+        needs="at follower",
+    ),
+    "feeds": Plan(
+        "blackout restart cut pause move pool wipe_guest",
+        followers=4,
+        light=1,
+        liars=2,
+        lie="false-vote+phantom-vote+equivocate+fork+withhold-shares+recant",
+        round_trip_ms=40,
+        gap=0.2,
+        needs="at follower, lies",
+    ),
     "upgrade": Plan(
         "upgrade upgrade upgrade downgrade switch switch kill cut blackout",
         upgrades=True,

@@ -165,7 +165,8 @@ class Fleet:
         self.file, self.mood = folder / "fleet/roster.toml", multiprocessing.RawValue(ctypes.c_int)
         # Until `withdraw` returns, that file has a rival of the roster that comes into force.
         self.is_withdrawing = multiprocessing.RawValue(ctypes.c_bool)
-        roles = ["voter"] * plan.voters + ["light"] * plan.light + ["observer"] * plan.observers
+        roles = ["voter"] * plan.voters + ["follower"] * plan.followers
+        roles += ["light"] * plan.light + ["observer"] * plan.observers
         self.network = (SlowNetwork if plan.round_trip_ms else Network)(len(roles) + SPARE_HOSTS)
         if isinstance(self.network, SlowNetwork):
             self.network.usual, self.network.repeated = plan.round_trip_ms / 1000, plan.repeated
@@ -175,7 +176,7 @@ class Fleet:
             Site(self, slot, role)
         self.make_cluster()
         self.cast_liars()
-        for site in self.rng.sample(self.live("voter"), plan.hidden):
+        for site in self.rng.sample(self.live("voter"), plan.hidden) + self.live("follower")[2::3]:
             site.hide()
         for site in self.sites * bool(plan.tcp_only):
             site.drop("ip length > 1280")
@@ -192,10 +193,10 @@ class Fleet:
 
     def make_cluster(self) -> None:
         flags: list[object] = [*POOL_FLAGS]
-        for role, flag in ("voter", "--hosts"), ("light", "--light-hosts"), ("observer", "--observer-hosts"):
+        for role in "voter", "follower", "light", "observer":
             if rows := [f"{site.ip},r{site.slot % 2}\n" for site in self.live(role)]:
                 (hosts := self.folder / f"{role}.csv").write_text("".join(["host,region\n", *rows]))
-                flags += [flag, hosts]
+                flags += ["--hosts" if role == "voter" else f"--{role}-hosts", hosts]
         must(self.program, "init", "--dir", self.file.parent, *flags)
 
     def cast_liars(self) -> None:
