@@ -62,23 +62,31 @@ Followers' and feeders' work is free there, and each of their hops waits for a t
 | The first version | 54 / 312 | 274 / 582 | 1,910 / 2,906 | 37 / 220 | 7.0 | 10.7, 28.2 |
 | Far followers poll through both voters, under wire version 9 | 54 / 252 | 208 / 558 | 1,988 / 3,110 | 38 / 240 | 7.3 | |
 | Texts as fields, and a margin before the wave | 56 / 258 | 200 / 574 | 1,550 / 2,562 | 38 / 236 | 7.7 | 13.1, 22.3 |
-| The same with `--wave-budget 20000000` | 54 / 278 | 204 / 510 | 1,626 / 2,630 | 38 / 206 | 9.7 | 11.7, 25.8 |
+| No referral of those that skip. This is the code as it stands | 56 / 258 | 214 / 566 | 1,660 / 2,554 | 38 / 237 | 7.7 | 13.2, 22.3 |
+| The third row with `--wave-budget 20000000` | 54 / 278 | 204 / 510 | 1,626 / 2,630 | 38 / 206 | 9.7 | 11.7, 25.8 |
 
 A view takes about 83 KB, and a follower sends 39 messages a second. Of 479, 312 are fed by a voter and 165 by one of those.
-**Thin links are far from their roofline.** In these runs over 1% of their calls had not ended 4 s after the last began.
+**Thin links are far from their roofline.** In every run, over 1% of their calls had not ended 4 s after the last began, and in the fourth over 10% of updates. The cause is not traced.
+Among 16 voters and 184 followers they have 700 to 750 / 1,170 to 1,280, and every call ends.
 Quicker rounds buy little, since more entries then miss their wave. No run has left out F1 or the drafts, so their share of the gain is arithmetic only.
 
 ## On one machine
 
-`scripts/bench/local PROGRAM 31 --followers F --values telemetry --warmup 5 --duration 8` on 32 cores, three runs of each, before texts went as fields.
+`scripts/bench/local PROGRAM 31 --followers F --values telemetry --warmup 5 --duration 8` on 32 cores, three runs of each. Waits are the followers'.
 
-| Followers | Scan p50 | Scan p99 | Acknowledgment p99 | Cores for a follower, a voter | Failed calls |
-|---|---|---|---|---|---|
-| 269 | 25 to 28 | 146 to 168 | 503 to 556 | 0.044, 0.28 | None |
-| 269, all fed by voters | | 141 to 177 | 454 to 616 | | None |
-| 569, either way | | | | The machine is full, at about 2 rounds a second | In every run, from 77 to nearly all updates |
+| Followers | Their `peers.bulk_nice` | Scan p50 | Scan p99 | Acknowledgment p99 | Cores for a follower, a voter | Failed calls of 98,000 or 196,000 |
+|---|---|---|---|---|---|---|
+| 269 | 5, the default | 20 to 21 | 115 to 141 | 424 to 478 | 0.045, 0.30 | None |
+| 269 | 0 | 22 to 24 | 125 to 139 | 412 to 489 | 0.045, 0.30 | None |
+| 569 | 5 | 880 to 4,050 | 3,600 or more | 2,900 or more | 0.029, 0.21 | 63, 89 and 23,585 |
+| 569 | 0 | 1,100 or more | 4,300 or more | 3,600 or more | 0.030, 0.21 | 2,232, 9,121 and 154,230 |
 
-**So 600 sites do not fit on one such machine,** as the roofline says. `check` failed those runs. Failed calls are enough for that, and its report was not kept.
+**So 600 sites do not fit on one such machine,** as the roofline says. It is full, and makes about 2 rounds a second. `check` found failed calls in those runs, and no other broken promise.
+With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own. All followers unpack each view at the same moment, which is the likely cause. Feeding all from voters changed nothing in an earlier version.
+
+## Checks
+
+The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. It is not traced, and the same seed passes without followers.
 
 ## What failed, and wrong guesses
 
@@ -86,17 +94,18 @@ Quicker rounds buy little, since more entries then miss their wave. No run has l
 - **Counting rounds to blame a gateway.** A thin follower sees every fifth round, so it replaced its gateway after each entry. It counts views.
 - **Four unanswered polls at most.** On a thin link answers wait behind a view, so later scans could not poll and missed the next view too. That was 2.85 s where two views take 2.2.
 - **That zstd would do.** It does while a follower keeps up. But a link that skips gets larger differences, and so skips more.
-- **Referring whoever costs most.** That chose thin followers, which then took a second stream and a whole view. One that skips now stays.
+- **Referring whoever costs most.** A thin follower that is referred takes a second stream and a whole view. One that skips now stays, but that did not shorten their tail.
 - **Hedging every late poll.** With the least caps, those questions pushed each other out of a hub, and 3 of the first 300 seeds stalled. Only the newest is hedged, and guests' polls wait for room.
 - **Learning waits only from calls that were in time.** In a slow fleet none is, so all were repeated for ever.
 
 ## Next
 
-1. Run it on 600 sites. Everything above about links is from the simulator.
+1. Trace the thin links' tail among 600 slots, and seed 1472. Then run it on 600 sites: everything above about links is from the simulator.
 2. A follower unpacks views, checks certificates and serves polls on one thread, at `peers.bulk_nice`. Polls should not wait for the rest.
 3. A follower feeds a view on only once it has all of it. Passing on each piece would save a transfer for each level.
 4. Liars: a dripping upstream; one that teaches a long patience; forged differences for followers' slots from a row mate, which cost a check each and convict no one; followers that equivocate at two gateways, once for each key;
    budgets for all of a feeder's seats together; a room for an unproven view, as `guest/coming` has; a `Meddler` for the feeder's thread.
 5. A follower stays with a distant voter after an outage, and one behind NAT is referred to in vain.
 6. A cell's header is 15 of its 125 bytes. Voters' own waves could use `fields` too.
-7. A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
+7. No command adds a follower to a fleet that runs, though the roster's edit exists.
+8. A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
