@@ -66,7 +66,7 @@ Followers' and feeders' work is free there, and each of their hops waits for a t
 | The third row with `--wave-budget 20000000` | 54 / 278 | 204 / 510 | 1,626 / 2,630 | 38 / 206 | 9.7 | 11.7, 25.8 |
 
 A view takes about 83 KB, and a follower sends 39 messages a second. Of 479, 312 are fed by a voter and 165 by one of those.
-**Thin links are far from their roofline.** In every run, over 1% of their calls had not ended 4 s after the last began, and in the fourth over 10% of updates. The cause is not traced.
+**Thin links are far from their roofline.** In every run, over 1% of their calls had not ended 4 s after the last began, and in the fourth over 10% of updates. The cause is not traced. We suspect races, since a rival that has forgotten the follower's base sends a whole view over the same line.
 Among 16 voters and 184 followers they have 700 to 750 / 1,170 to 1,280, and every call ends.
 Quicker rounds buy little, since more entries then miss their wave. No run has left out F1 or the drafts, so their share of the gain is arithmetic only.
 
@@ -86,7 +86,8 @@ With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own.
 
 ## Checks
 
-The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. It is not traced, and the same seed passes without followers.
+The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. The same seed passes without followers.
+In the stall, voters ask each other for the batches of rival cuts and for two guests' entries, and get empty answers. Why no one has them is not traced.
 
 ## What failed, and wrong guesses
 
