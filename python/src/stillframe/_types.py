@@ -92,7 +92,7 @@ class Status(msgspec.Struct, frozen=True):
     equivocators: tuple[int, ...]
     rekeyed: tuple[NewKey, ...] = ()
     kind: str = "voter"
-    """Or `follower`, `light` or `observer`. Those know nothing of the others, and give a `margin` of 0."""
+    """Or `follower`, `light` or `observer`. Those know no others, and give a `margin` of 0."""
     slots: int = 0
     followers: int = 0
     light: int = 0
