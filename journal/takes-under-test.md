@@ -20,6 +20,10 @@
 **Equal folders went by the wall clock alone.** A folder's take had become the title of both its copies, in place of their ages. So a standby with a slow clock stopped the original that had begun 10 s before it, which 0.4.1 did not.
 A card has room for one title, and peers of version 8 hand back no more. So beside a signed title, the card's start time now packs the age with the clock's low bits.
 
+**A restored disk voided early tickets.** The audit's `shape` failed at 16 nodes, with two answers of `stale_ticket` and no standby. A folder's old note makes its own later process look like another folder's (R24), and nothing can tell the two apart.
+So the values that wait must still be dropped. But a ticket from before that is now treated like one that has lapsed: a later value supersedes its update, and otherwise it is refused.
+An update with no ticket got `stale_ticket` too, if it had arrived just before. It now gets `writer_forgotten` if it has a stamp, and otherwise 503. `restored_disk_voids_early_tickets` shows the first case. The second has no test of its own.
+
 **A take that never landed still outranks the holder.** A standby signs a take while it is cut off, and restarts later. The holder then stops, though the standby writes nothing. That stays: the take may yet land and stop the holder, so if the standby gave way, both could stop.
 With the holder's line delayed by 0 to 400 ms, just one stopped in 8 of 8 runs. The runbook now says which.
 

@@ -175,8 +175,9 @@ impl Gate {
 
     /// Where an update stands. No wait may come between its arrival and this.
     pub fn date(&self, rank: &mut Rank, turn: &Turn) -> Result<Position, Failure> {
+        let is_ranked = rank.stamp.is_some() || rank.fence.is_some();
         match &mut rank.ticket {
-            Some(ticket) => self.tickets.check(ticket),
+            Some(ticket) => self.tickets.check(ticket, is_ranked),
             None => Ok(turn.date(&self.tickets)),
         }
     }
@@ -367,7 +368,11 @@ impl<'a> Admitted<'a> {
         let Self { gate, position, ticket, fence, mut stamp, keeps } = self;
         let (handle, run, mut queued) = (&gate.handle, position.run, gate.queued().await);
         if run != queued.run {
-            return Err(stale());
+            return Err(match (ticket, &stamp) {
+                (Some(_), _) => stale(),
+                (None, Some((stamp, _))) => forgotten(stamp.writer),
+                (None, None) => Stopped::displaced().into(),
+            });
         }
         if position == queued.highest && value != queued.value {
             return Err(fenced("another update has used this ticket: take one for each".into()));

@@ -22,16 +22,16 @@ use crate::handle::Run;
 /// A standby waits longer before it writes.
 const EARLY_SECONDS: u64 = 2;
 
-/// No two runs have one name, even in different processes.
+/// No two processes have one name.
 type Name = [u8; 16];
 
-/// Written `RUN.NUMBER`, or `RUN.NUMBER.STEP` by a client whose overlapping updates share one.
+/// Written `NAME.NUMBER`, or `NAME.NUMBER.STEP` by a client whose overlapping updates share one.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "String")]
 pub(crate) struct Ticket {
-    run: Name,
+    name: Name,
     position: Position,
-    /// It was past [`EARLY_SECONDS`] when it came, so its update can only be superseded.
+    /// It was past [`EARLY_SECONDS`] when it came, or is of an earlier run, so its update can only be superseded.
     pub has_lapsed: bool,
 }
 
@@ -47,11 +47,11 @@ impl TryFrom<String> for Ticket {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let parse = |(run, rest): (&str, &str)| {
+        let parse = |(name, rest): (&str, &str)| {
             let (number, step) = rest.split_once('.').unwrap_or((rest, "0"));
             let position =
                 Position { run: 0, number: number.parse().ok()?, step: step.parse().ok()? };
-            Some(Self { run: hex::FromHex::from_hex(run).ok()?, position, has_lapsed: false })
+            Some(Self { name: hex::FromHex::from_hex(name).ok()?, position, has_lapsed: false })
         };
         let advice = "it must be a `ticket` from POST /v1/ticket, with or without .STEP after it";
         text.split_once('.').and_then(parse).ok_or(advice)
@@ -60,9 +60,10 @@ impl TryFrom<String> for Ticket {
 
 pub(crate) struct Tickets {
     handle: Handle,
-    /// The name of the process's first run.
-    first_name: u128,
+    name: Name,
     issued: AtomicU64,
+    /// The last run in which a number was issued or checked, and the last number from before that run.
+    run: Mutex<(Run, u64)>,
     early: Mutex<Early>,
 }
 
@@ -79,12 +80,18 @@ impl Tickets {
     pub fn new(handle: Handle) -> Self {
         let mut name = Name::default();
         getrandom::fill(&mut name).expect("the operating system has a random source");
-        let (issued, early) = Default::default();
-        Self { handle, first_name: u128::from_be_bytes(name), issued, early }
+        let (issued, run, early) = Default::default();
+        Self { handle, name, issued, run, early }
     }
 
-    fn name(&self, run: Run) -> Name {
-        self.first_name.wrapping_add(run.into()).to_be_bytes()
+    /// The present run, and the last number of the earlier ones. None is issued while this is held.
+    fn run(&self) -> MutexGuard<'_, (Run, u64)> {
+        let mut known = self.run.lock().expect("nothing panics under this lock");
+        let run = self.handle.run();
+        if known.0 != run {
+            *known = (run, self.issued.load(Ordering::SeqCst));
+        }
+        known
     }
 
     fn early(&self) -> MutexGuard<'_, Early> {
@@ -98,24 +105,28 @@ impl Tickets {
 
     /// A position above all earlier ones.
     pub fn next(&self) -> Position {
+        let run = self.run();
         let number = self.issued.fetch_add(1, Ordering::SeqCst) + 1;
-        Position { run: self.handle.run(), number, step: 0 }
+        Position { run: run.0, number, step: 0 }
     }
 
     pub fn issue(&self) -> Issued {
-        let Position { run, number, .. } = self.next();
+        let number = self.next().number;
         if !self.handle.has_rejoined() {
             self.early().by_second.insert(since_boot().as_secs(), number);
         }
-        Issued { ticket: format!("{}.{number}", hex::encode(self.name(run))) }
+        Issued { ticket: format!("{}.{number}", hex::encode(self.name)) }
     }
 
-    /// Call this when the ticket's update arrives.
-    pub fn check(&self, ticket: &mut Ticket) -> Result<Position, Failure> {
-        ticket.has_lapsed =
-            self.handle.has_rejoined() && ticket.position.number <= self.early().lapsed;
-        let (run, valid) = (self.handle.run(), 1..=self.issued.load(Ordering::SeqCst));
-        let is_valid = ticket.run == self.name(run) && valid.contains(&ticket.position.number);
+    /// Call this when the ticket's update arrives. One of an earlier run is refused if the update `is_ranked`
+    /// by a stamp or a fence too, since those have been forgotten.
+    pub fn check(&self, ticket: &mut Ticket, is_ranked: bool) -> Result<Position, Failure> {
+        let (number, (run, last_of_earlier)) = (ticket.position.number, *self.run());
+        ticket.has_lapsed = number <= last_of_earlier
+            || self.handle.has_rejoined() && number <= self.early().lapsed;
+        let first = if is_ranked { last_of_earlier + 1 } else { 1 };
+        let valid = first..=self.issued.load(Ordering::SeqCst);
+        let is_valid = ticket.name == self.name && valid.contains(&number);
         is_valid.then_some(Position { run, ..ticket.position }).ok_or_else(stale)
     }
 }

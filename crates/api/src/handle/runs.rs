@@ -10,6 +10,12 @@ use super::{Handle, Inbox, Stopped};
 /// Counts this process's runs, from 0.
 pub(crate) type Run = u32;
 
+impl Stopped {
+    pub(crate) fn displaced() -> Self {
+        Self("another process has written its slot, so it begins anew".into())
+    }
+}
+
 impl Inbox {
     /// Passes on `Output::Displaced`.
     pub fn displaced(&self, round: Round) {
@@ -41,7 +47,7 @@ impl Handle {
         tokio::select! {
             biased;
             true = async { runs.wait_for(|it| *it != run).await.is_ok() } => {
-                Err(Stopped("another process has written its slot, so it begins anew".into()))
+                Err(Stopped::displaced())
             }
             outcome = self.while_member(call) => outcome,
         }

@@ -120,6 +120,22 @@ async fn nothing_from_before_a_standbys_update_is_queued_after_it() {
     assert_eq!(drive(&mut node, &mut 20, opening).await.1, ["new", "new"]);
 }
 
+/// A node on an old disk takes its own last process for a standby, so this is no rare case.
+#[tokio::test]
+async fn a_ticket_from_before_a_standbys_update_is_superseded_by_a_later_value() {
+    let mut node = with_writer_eight().await;
+    let early = ticket(&node).await;
+    node.inbox.displaced(20);
+    let later = ticket(&node).await;
+    save(&mut node, &format!("ticket={later}"), "new", "new").await;
+    save(&mut node, &format!("ticket={early}"), "late", "new").await;
+
+    let (head, address) =
+        (format!("PUT /v1/slot?ticket={early}&stamp=20.0&keep=true"), node.address);
+    let ((_, problem), queued) = drive(&mut node, &mut 20, ask(address, &head, b"late")).await;
+    assert_eq!((problem["error"].as_str(), queued.len()), (Some("stale_ticket"), 0));
+}
+
 #[tokio::test]
 async fn what_was_given_up_before_the_node_caught_up_is_not_queued_after_that() {
     let mut node = Served::start(4).await;
