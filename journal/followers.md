@@ -89,6 +89,26 @@ With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own.
 The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. The same seed passes without followers.
 In the stall, voters ask each other for the batches of rival cuts and for two guests' entries, and get empty answers. Why no one has them is not traced.
 
+### The thin link's limits
+
+`a_thin_link_skips_views_and_queues_none` first allowed 1,500 / 2,500. When it failed, its author raised that to 2,500 / 3,500, on the ground that a view takes a second. A model that wrote none of the code then worked out what the link allows.
+
+The line carries 23.8 KB a second, of which about 22 are left for views. Each of 40 slots has 100 fields, and a changed one takes about 30 bits. So a view in which all have changed takes 15.6 KB, or 0.7 s.
+But only 1 − e^(−2t) of the fields change in t seconds, so views settle at 0.45 to 0.55 s. A scan takes two of them and 0.18 s on the way, which is 1.1 to 1.3 s. An update takes one more. **So the first limits can be met.**
+
+| Followers' values | Scan / acknowledgment p99 |
+|---|---|
+| As the simulator writes them: a request's number in 8 binary bytes, then the text | 1,964 / 2,756 |
+| The same with that number in 8 digits, as an experiment | 1,210 / 1,782 |
+
+One changed byte outside a field makes `fields::pack` give up, and the whole value goes to zstd. The workload stays as it is, and the first limits are back as an expected failure.
+Every simulated figure above has those 8 bytes in each follower's value. They may explain part of the thin links' tail among 600 slots, which has not been run without them.
+
+### The second reading
+
+The same model read F1's code and its callers, and found nothing that rests on a draft. As at a voter, a confirmed view also serves `max_age_ms`, and a draft's values may go ahead to a client, which is told by digest which count.
+It tightened the simulator in four places. A voter's scan must be as high as any that a follower had confirmed, and a fed guest's as any that a voter had. A voter that is a quorum alone must have synced its vote. And the limit on a guest's value no longer comes from the kernel's own function.
+
 ## What failed, and wrong guesses
 
 - **Racing a thin link's upstream.** A follower that lagged asked a second voter for the same views, over the same full link. The time in which a view is arriving now counts as the link's. A liar can use that, by dripping.

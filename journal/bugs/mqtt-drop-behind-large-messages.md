@@ -8,6 +8,6 @@
 
 **Fix.** It takes 16. Fewer would make a survey's own answers a backlog, so the manual states that limit.
 
-**Test.** `a_drop_behind_a_few_large_messages_is_noticed`.
+**Test.** `a_drop_behind_a_few_large_messages_ends_the_present_value`.
 
 **Cost.** A ping after four messages in place of 16, at most one for each round trip.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Body, Entry, Round, Seq, View, is_take_cell};
+use stillframe_core::lattice::{Body, Entry, Height, Round, Seq, View, is_take_cell};
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, RequestId, Snapshot, Time};
 use stillframe_history as history;
@@ -30,6 +30,8 @@ pub struct Operation {
     pub value: Option<Digest>,
     pub start: Time,
     pub answer: Option<Answer>,
+    /// The highest view that a guest had returned ahead of its certificate, when this began (F1).
+    floor: Height,
     /// When it began, in a count of all beginnings and answers.
     tick: u64,
 }
@@ -216,7 +218,9 @@ impl World {
             None => self.note(&[node], "client", format_args!("scan {request}")),
         }
         digest.into_iter().for_each(|digest| self.watch.updated(node, digest));
-        let operation = Operation { pid, node, value: digest, start: self.now, answer: None, tick };
+        let floor = self.guests.as_ref().map(|it| it.confirmed.1).unwrap_or_default();
+        let operation =
+            Operation { pid, node, value: digest, start: self.now, answer: None, floor, tick };
         self.clients.operations.push(operation);
         if self.processes[pid].is_up() {
             self.clients.pending.insert(request);
@@ -275,6 +279,9 @@ impl World {
         else {
             return self.watch.report(id, "answer", format!("request {request} is not awaited"));
         };
+        if saved.is_none() && snapshot.height() < operation.floor {
+            self.watch.report(id, "stale", format!("scan {request} is behind a follower's"));
+        }
         let view = clients.views.entry(snapshot.certificate.ballot.view);
         let view = view.or_insert_with(|| Arc::new(snapshot.view.clone())).clone();
         operation.answer = Some(Answer { at, round, view, saved, tick });

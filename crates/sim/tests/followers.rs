@@ -137,10 +137,9 @@ fn no_site_feeds_more_than_a_few_however_many_follow() {
     assert!(longest(&world, WARM_UP) < ms(400), "moving cost {:?}", longest(&world, WARM_UP));
 }
 
-#[test]
-fn a_thin_link_skips_views_and_queues_none() {
+/// The p99 of scans and of updates at a follower on 200 kbit/s, which the rounds would overfill.
+fn waits_on_a_thin_link() -> [Duration; 2] {
     let mut world = fleet(16, crowd(24), u64::MAX);
-    // The rounds would fill it three times over. A view in which every slot has changed much takes a second.
     let thin = visitors(&mut world).next().unwrap();
     (thin.one_way, thin.downlink) = (ms(75), Line::new(0.2, 0.0));
     warm_up(&mut world);
@@ -148,10 +147,35 @@ fn a_thin_link_skips_views_and_queues_none() {
     let since = world.now();
     run(&mut world, ms(6000));
     let thin = &guests(&world).visitors[..1];
-    let [scan, update] = [Wish::Scan, Wish::Update].map(|it| p99(&waits(thin, it, since)));
-    // A scan waits for the view that is under way, and the next. An update may wait for one before it is signed.
-    assert!(scan < ms(2500) && update < ms(3500), "{scan:?} and {update:?}");
     assert!(!subscribers(&world).contains_key(&thin[0].id));
+    [Wish::Scan, Wish::Update].map(|it| p99(&waits(thin, it, since)))
+}
+
+#[test]
+fn a_thin_link_skips_views_and_queues_none() {
+    // A view in which every slot has changed much takes a second, if zstd packs it.
+    // A scan waits for the view that is under way, and the next. An update may wait for one before it is signed.
+    let [scan, update] = waits_on_a_thin_link();
+    assert!(scan < ms(2500) && update < ms(3500), "{scan:?} and {update:?}");
+}
+
+/// As fields, a view takes about half a second. `journal/followers.md` has the arithmetic.
+#[test]
+#[should_panic(expected = "the link allows less")]
+fn known_issue_a_thin_follower_waits_longer_than_its_link_needs() {
+    let [scan, update] = waits_on_a_thin_link();
+    assert!(
+        scan < ms(1500) && update < ms(2500),
+        "the link allows less than {scan:?} and {update:?}"
+    );
+}
+
+/// A change to the core may give the seed another course, and no script sets its case up yet.
+#[test]
+#[should_panic(expected = ": late")]
+fn known_issue_a_voters_call_is_late_after_faults_among_followers() {
+    let ending = Plan::with_followers(1472).run(None);
+    ending.map(drop).unwrap_or_else(|violation| panic!("seed 1472: {violation}"));
 }
 
 #[test]

@@ -77,7 +77,7 @@ impl Visitor {
     fn check_view(&self, world: &mut World, wish: Wish, snapshot: &Snapshot) -> Verdict {
         let roster = &self.roster;
         if wish == Wish::Scan && self.machine.is_fed() && snapshot.is_confirmed_only() {
-            world.watch.confirmed_at_guest(roster, self.id, snapshot);
+            world.watch.confirmed_at_guest(roster, self.id, snapshot, &world.processes);
             return Ok(());
         }
         ensure(snapshot.certificate.is_valid(roster), "the view has no certificate")?;

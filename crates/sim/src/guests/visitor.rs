@@ -160,7 +160,10 @@ impl Visitor {
             }
         }
         (self.last_request, self.has_news) = (request, true);
-        let (began_at, floor) = (world.now, world.watch.height().max(floor));
+        let (began_at, mut floor) = (world.now, world.watch.height().max(floor));
+        if wish == Wish::Scan && self.machine.is_fed() {
+            floor = floor.max(world.watch.highest_confirmed);
+        }
         self.open.insert(request, Request { wish, chosen, began_at, floor });
     }
 }

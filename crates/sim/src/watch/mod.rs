@@ -14,8 +14,9 @@ use stillframe_core::lattice::{
     Ballot, Body, Certificate, Entry, Height, Published, View, is_take_cell, slot_of,
 };
 use stillframe_core::members::Members;
+use stillframe_core::roster::Limits;
 use stillframe_core::roster::number_at;
-use stillframe_core::{Message, NodeId, Roster, Snapshot, Time};
+use stillframe_core::{Message, NodeId, Roster, Snapshot, Time, VALUE_BYTES_MAX};
 
 use self::chain::Chain;
 use self::entries::Entries;
@@ -72,6 +73,8 @@ pub struct Watch {
     pub caught: BTreeSet<NodeId>,
     /// How many scans have returned a view ahead of its certificate (R18).
     pub confirmed_scans: usize,
+    /// The highest of those views, at an honest voter.
+    pub(crate) highest_confirmed: Height,
 }
 
 impl Watch {
@@ -96,6 +99,7 @@ impl Watch {
             last_snapshots: BTreeMap::new(),
             caught: BTreeSet::new(),
             confirmed_scans: 0,
+            highest_confirmed: Height::default(),
         }
     }
 
@@ -236,6 +240,7 @@ impl Watch {
         }
         self.confirmed_scans += 1;
         if self.enabled && !self.dishonest.contains(id) {
+            self.highest_confirmed = self.highest_confirmed.max(snapshot.height());
             self.check(id, snapshot, self.has_synced_quorum(scanner, snapshot.certificate.ballot));
         }
     }
@@ -246,10 +251,15 @@ impl Watch {
         roster: &Arc<Roster>,
         id: NodeId,
         snapshot: &Snapshot,
+        processes: &[Process],
     ) {
         self.roster = roster.clone();
-        // A member that is a quorum by itself sends its vote to no one.
-        let has_quorum = roster.quorum() == 1 || self.has_sent_quorum(snapshot.certificate.ballot);
+        let ballot = snapshot.certificate.ballot;
+        // A member that is a quorum by itself sends its vote to no one, and may have voted again since.
+        let is_alone = roster.quorum() == 1
+            && ballot.successor.is_none()
+            && processes.iter().any(|it| it.disk.voted() >= Some(ballot.height()));
+        let has_quorum = is_alone || self.has_sent_quorum(ballot);
         self.enabled.then(|| self.check(id, snapshot, has_quorum));
     }
 
@@ -291,8 +301,13 @@ impl Watch {
                 continue;
             }
             let body = Body::of(value);
-            if self.roster.is_light(entry.slot)
-                && (body.value.unwrap_or_default().len() > self.roster.value_bytes_max(entry.slot)
+            // The kernel's `value_bytes_max` is under test, so the limit is worked out here.
+            let bytes_max = |limits: Limits| match self.roster.is_follower(entry.slot) {
+                true => VALUE_BYTES_MAX,
+                false => limits.value_bytes.into(),
+            };
+            if let Some(bytes_max) = self.roster.limits(entry.slot).map(bytes_max)
+                && (body.value.unwrap_or_default().len() > bytes_max
                     || body.claims.len() > self.roster.claims_bytes(entry.slot))
             {
                 return self.fail("limit", format!("{entry:?} is certified, and is too long"));
