@@ -6,7 +6,7 @@
 and 88% of the quick owners missed their round. Three in four cellular owners missed theirs at any time.
 
 Pairs are p50 / p99 in ms. Simulated figures are from `measure --mixed-fleet --warm-up 8s --span 4s`, at the fibre sites. A run has nine rounds, so one bad round decides a p99: seeds differ by a fifth in scans and a third in acknowledgments.
-The commit "Try cures for slow voters, each behind a switch" has every attempt but the coding of numbers.
+The commit "Try cures for slow voters, each behind a switch" has every attempt but the coding of numbers, which is in 9ed1a624.
 
 ## Making the simulator show it
 
