@@ -158,6 +158,7 @@ That core had a lead, and was replaced whole. [no-lead](no-lead.md) says why.
 | [going-around-liars](going-around-liars.md) | How nodes find and avoid peers that slow them | Replaced by [no-lead](no-lead.md) |
 | [penalties](penalties.md) | Each penalty fits its lie, and liars are still served | Replaced by [no-lead](no-lead.md) |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout | Replaced by [blackouts](blackouts.md) |
+| [backing-off](backing-off.md) | Repeats back off by the delay of the slowest needed voter, and polls yield to rounds that lag | Stands |
 | [overload](overload.md) | Timeouts grow when a node is short of processor | Replaced by [lateness](lateness.md) |
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help | Replaced by [threads-and-cost](threads-and-cost.md) |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else | Replaced by [threads-and-cost](threads-and-cost.md) |

@@ -273,6 +273,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [far-light-site-cannot-reserve](far-light-site-cannot-reserve.md) | A far light site that also published could not reserve in 5 s |
 | [far-public-site-blocks-changes](far-public-site-blocks-changes.md) | A far public site refused to retire a dead one |
 | [far-site-never-connects](far-site-never-connects.md) | A site whose round trips took over 2.2 s never connected |
+| [new-address-stalls-updates](new-address-stalls-updates.md) | A voter kept its dead connections for 4 s after its address had changed |
 | [forgotten-connection](forgotten-connection.md) | A site without UDP lost nearly 5 s whenever its router forgot its connections |
 | [gateway-counts-pause-twice](gateway-counts-pause-twice.md) | A voter's guests waited out its pause twice |
 | [gateway-teaches-guest-to-wait](gateway-teaches-guest-to-wait.md) | A lying gateway doubled a guest's wait with each scan |

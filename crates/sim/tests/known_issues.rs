@@ -28,12 +28,14 @@ fn assert_control(flags: &str, control: &str) {
     assert!(longest < TIMEOUT_MS, "the control needs {longest} ms");
 }
 
-/// Half of the updates must finish within `median_max`, bug or no bug.
+/// Half of the updates must finish within `median_max`, bug or no bug. It goes on until a seed shows the bug.
 fn assert_in_time(flags: &str, control: &str, median_max: f64) {
     assert_control(flags, control);
-    let [median, longest] = updates(flags);
-    assert!(median < median_max, "the known issue has grown to a median of {median} ms");
-    assert!(longest < TIMEOUT_MS, "an update took {longest} ms");
+    for seed in 0..8 {
+        let [median, longest] = updates(&format!("{flags} --seed {seed}"));
+        assert!(median < median_max, "the known issue has grown to a median of {median} ms");
+        assert!(longest < TIMEOUT_MS, "an update took {longest} ms");
+    }
 }
 
 #[test]
@@ -73,8 +75,8 @@ fn thin_voters_time_out_when_a_load_begins() {
 
 #[test]
 #[should_panic(expected = "an update took")]
-fn starved_machines_stall_a_bare_quorum() {
-    let flags = "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --dead 13 --side-by-side \
-         --start-speedup 256 --settle 2s --span 3s --drain 25s";
-    assert_in_time(flags, "--work-spread 1", 25_000.0);
+fn two_starved_voters_delay_a_bare_quorum() {
+    let flags = "-n 28 --work 1 --cores 1 --dead 9 --side-by-side --starved 3,10 --starved-by 50 \
+         --start-speedup 16 --settle 2s --warm-up 0s --span 10s --drain 25s";
+    assert_in_time(flags, "--starved-by 1", 4500.0);
 }

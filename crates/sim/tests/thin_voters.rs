@@ -11,7 +11,7 @@ use stillframe_core::{Message, NodeId};
 use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::stalls::links::{
-    THIN, THIN_BITS, needed_from_the_start, with_settled_thin_link as fleet,
+    THIN, THIN_BITS, called_back, needed_from_the_start, with_settled_thin_link as fleet,
 };
 use stillframe_sim::stalls::longest_wait;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -63,19 +63,9 @@ fn an_entry_that_was_lost_while_it_was_away_is_sent_again_once_it_is_back() {
     assert!(world.clients.answer(update).is_some());
 }
 
-/// Then f others die, and the load is light.
-fn needed() -> World {
-    let mut world = fleet(0);
-    let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
-    world.clients.loads.fill(load);
-    world.run_for(ms(100)).unwrap();
-    (11..16).for_each(|pid| world.crash(pid));
-    world
-}
-
 #[test]
 fn it_comes_back_and_votes_when_a_quorum_needs_it() {
-    let mut world = needed();
+    let mut world = called_back(0);
     world.run_for(ms(500)).unwrap();
     let round = world.status(0).unwrap().round;
     world.run_for(ms(9500)).unwrap();
@@ -84,7 +74,7 @@ fn it_comes_back_and_votes_when_a_quorum_needs_it() {
 
 #[test]
 fn a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry() {
-    let mut world = needed();
+    let mut world = called_back(0);
     let longest = longest_wait(&mut world, ms(3000), |pid| pid < 11);
     assert!(longest < ms(4750), "an operation took {longest:?}");
     let longest = longest_wait(&mut world, ms(90_000), |pid| pid < 11);
@@ -93,7 +83,7 @@ fn a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry() {
 
 #[test]
 fn the_fleet_is_quick_again_once_it_is_needed_no_more() {
-    let mut world = needed();
+    let mut world = called_back(0);
     world.run_for(ms(10_000)).unwrap();
     (11..16).for_each(|pid| world.start(pid));
     world.set_link_rate(THIN, None);

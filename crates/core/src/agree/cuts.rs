@@ -54,10 +54,10 @@ fn leap(rank: u32) -> (u32, bool) {
     (4 * stride + (rank >> stride), rank.is_multiple_of(1 << stride))
 }
 
-/// How long the member at `rank` leaves to those before it.
-pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
+/// How many steps the member at `rank` leaves to those before it.
+pub(super) fn steps_before(rank: u32) -> u32 {
     let (steps, lands) = leap(rank);
-    stagger(if lands { steps } else { rank }, step)
+    if lands { steps } else { rank }
 }
 
 /// Whether the batch lists a number that is no owner's slot, so that the kernel would refuse its cut (R3). Such a

@@ -142,7 +142,7 @@ impl Recaps {
 
     /// `is_wanted`: this node needs the round to end. `is_open`: it knows that the round has begun.
     pub fn advance(&mut self, base: &mut Base, voter: &Voter, is_wanted: bool, is_open: bool) {
-        let (round, step) = (base.round(), base.pace.step());
+        let (round, step) = (base.round(), base.pace.backed_off(base.pace.step()));
         if std::mem::replace(&mut self.round, round) != round {
             (self.ticks, self.tick_at, self.has_urged, self.ahead) = Default::default();
         }

@@ -95,6 +95,7 @@ impl Reminders {
         let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(most));
         // Near collectors would fill a link that has just become thin before its owner could say so.
         let lull = lull.max(((since - tally.grew_at) * 2).min(most / 4));
+        let lull = base.pace.backed_off(lull);
         if !base.cx.is_due(since + lull) {
             return;
         }
@@ -129,9 +130,7 @@ impl Reminders {
 fn lull(base: &Base) -> Duration {
     let pace = &base.pace;
     // While many are to spare, those that it lacks are more likely late than lost.
-    match base.peers.absent.iter().filter(|id| base.peers.is_unheard(*id)).count() * 3
-        > base.cx.roster.faults()
-    {
+    match base.has_few_to_spare() {
         true => pace.trips.far.max(pace.needed_trip) + pace.linger() + pace.sync.usual(),
         false => pace.patience(),
     }

@@ -140,6 +140,17 @@ impl Base {
         self.peers.absent.len() + self.cx.roster.quorum() >= self.cx.roster.voters().len()
     }
 
+    /// How many of the voters that polls still find can be faulty.
+    pub fn faults_left(&self) -> usize {
+        let unheard = self.peers.absent.iter().filter(|id| self.peers.is_unheard(*id));
+        self.cx.roster.faults().saturating_sub(unheard.count())
+    }
+
+    /// Whether over a third of the voters that a quorum can do without are gone.
+    pub fn has_few_to_spare(&self) -> bool {
+        self.faults_left() * 3 < self.cx.roster.faults() * 2
+    }
+
     /// Whether there is no quorum without some slow members.
     pub fn needs_slow(&self) -> bool {
         let is_quick = |id: &NodeId| !self.peers.is_passed_over(*id, self.cx.now);

@@ -12,7 +12,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::lateness::Lateness;
 use crate::read::{LOOK_EVERY, RoundTrips};
-use crate::samples::{SAMPLE_MAX, Samples};
+use crate::samples::{LAPSE_AFTER, SAMPLE_MAX, SLOW_BY, Samples};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
@@ -49,6 +49,9 @@ pub(crate) struct Pace {
     /// It has had to rebuild, and has not settled since. After a blackout even a small fleet has more work than
     /// time, so it is paced like a large one.
     pub is_returning: bool,
+    /// What polls show: how far behind the slowest voter that a quorum needs is, and until when it lately was.
+    delay: Duration,
+    delayed_until: Time,
     aged_at: Time,
     woke_at: Time,
     patience_min: Duration,
@@ -74,6 +77,8 @@ impl Pace {
             round_at: cx.now,
             is_awaited: false,
             is_returning: false,
+            delay: Duration::ZERO,
+            delayed_until: Time::ZERO,
             aged_at: cx.now,
             woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
@@ -94,17 +99,30 @@ impl Pace {
         self.surge.age(now);
     }
 
+    pub fn note_delay(&mut self, now: Time, delay: Duration) {
+        self.delay = delay;
+        if delay > SLOW_BY {
+            self.delayed_until = now + LAPSE_AFTER;
+        }
+    }
+
+    /// The wait before a repeat that would otherwise follow after `wait`. A quorum that is behind gets the time to
+    /// answer the last one.
+    pub fn backed_off(&self, wait: Duration) -> Duration {
+        wait.max(self.delay * 2)
+    }
+
     pub fn is_large(&self) -> bool {
         self.is_large || self.is_returning
     }
 
     /// Whether a large fleet's processors are full, or a load has begun that may fill them.
     pub fn is_pressed(&self) -> bool {
-        !(self.poll_spacing() + self.for_surge()).is_zero()
+        !(self.mean_crowding() + self.for_surge()).is_zero()
     }
 
-    /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
-    pub fn poll_spacing(&self) -> Duration {
+    /// What late turns add to a large fleet's quorum on average, if its processors are as full as this node's.
+    pub fn mean_crowding(&self) -> Duration {
         self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large())
     }
 
@@ -159,13 +177,13 @@ impl Pace {
 
     /// What a quorum takes if its processors are as full as this node's.
     pub fn crowding(&self) -> Duration {
-        (self.lateness.level() * TURNS_A_QUORUM).max(self.poll_spacing() * 2).min(SAMPLE_MAX)
+        (self.lateness.level() * TURNS_A_QUORUM).max(self.mean_crowding() * 2).min(SAMPLE_MAX)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.
     fn usual(&self, samples: &Samples<9>) -> Duration {
         // When a load fills the processors, most samples are still of the empty rounds before it.
-        if self.is_pressed() {
+        if self.is_pressed() || self.aged_at < self.delayed_until {
             return samples.usual().max(samples.newest());
         }
         let plausible = self.patience_min * 2 + self.trips.far * 4;

@@ -17,7 +17,7 @@ const HEARD_MIN: usize = 3;
 #[derive(Default)]
 pub(crate) struct Draft {
     until: Time,
-    /// Even the slower pace has filled the link, so it also answers fewer questions.
+    /// Even the slower pace has filled the link, so it also answers fewer repeats.
     is_sparing: bool,
     /// Its pings go unanswered. It spares the link at once, but says nothing, since they may only be lost.
     is_suspect: bool,

@@ -29,6 +29,10 @@ impl Node {
         }
         self.seek_dates(&mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
+        self.base.pace.note_delay(now, notices.delay.measure(now));
+        if self.base.pace.is_awaited && self.base.has_few_to_spare() {
+            notices.needed_at = Some(now);
+        }
         let is_starting = self.restart.is_fleet_starting(&self.base, self.silence_max());
         if std::mem::replace(&mut notices.is_fleet_starting, is_starting) && !is_starting {
             self.base.cx.outputs.push_back(Output::Wake);
@@ -48,7 +52,7 @@ impl Node {
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
-            notices.poll_spacing = self.base.pace.poll_spacing();
+            notices.looked_at = now;
             self.slowness.look(&mut self.base, self.lifeline.departure.is_lagging());
             let are_links_full = self.stock.wave.are_links_full(now);
             let is_behind = self.views.lag(&self.base) >= LIVE_ROUNDS;
@@ -69,6 +73,7 @@ impl Node {
                 (&self.base.cx.roster, Members::from_iter(self.base.cx.others().filter(is_absent)));
             // If too many seem absent, it is this node that cannot tell.
             let is_known = absent.len() + roster.quorum() <= roster.voters().len();
+            notices.delay.set_absent(roster, &absent);
             let peers = &self.base.peers;
             // After a blackout everyone seems absent, and each would take itself for the only hub.
             let gone = if absent.len() < EXCUSED_FREELY.max(roster.voters().len() / 2) {

@@ -2,24 +2,35 @@
 //!
 //! While between a third and two thirds of the voters have voted, their answers show neither the snapshot
 //! fresh nor the ballot confirmed (R18). So a voter that votes soon after a question answers it again.
+//!
+//! A voter whose rounds wait for the processor answers only a few questions, which leaves the rounds their share.
+//! If a round needs that voter, it also holds its answers back. The hubs then see the delay, and ask less often.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use super::poll::HEDGE_AFTER_MAX;
+use super::delay::DELAY_MAX;
 use super::proxy::GUESTS_PER_QUESTION_MAX;
 use super::scanner::direct_cost;
-use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
+use super::{Board, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{LastVote, Nonce, Read};
+use crate::samples::LAPSE_AFTER;
 use crate::{NodeId, Time};
 
 const QUESTIONS_SAVED: u32 = 32;
 const RECENT_MAX: usize = 16;
+/// A voter whose rounds lag answers this many questions in twice the lag.
+const ANSWERS_A_PERIOD: usize = 16;
 
-struct Answered {
+struct Question {
     hub: NodeId,
     number: u64,
     scanners: Vec<(NodeId, Nonce)>,
+}
+
+struct Answered {
+    question: Question,
     voted: LastVote,
     until: Time,
 }
@@ -29,8 +40,13 @@ pub(super) struct Answering {
     /// Each asker's own ration, and one more that the block's hubs share.
     askers: BTreeMap<NodeId, Budget>,
     shared: Budget,
-    /// Each asker's far smaller rations while this node's link or processor is full: as a hub, and for itself alone.
-    sparing: BTreeMap<(NodeId, bool), Budget>,
+    /// The time in which it gives only a few answers. It is zero unless the rounds wait for the processor.
+    period: Duration,
+    share: Budget,
+    /// Whether those answers are held until the period ends, their questions, and when the first came.
+    is_needed: bool,
+    held: VecDeque<Question>,
+    held_since: Time,
     /// The questions that a vote would now answer again, oldest first.
     recent: VecDeque<Answered>,
 }
@@ -63,45 +79,66 @@ impl Answering {
         {
             return false;
         }
-        // Scanners repeat a late poll through several hubs, and answers to them all would keep this node full.
-        let mut is_spared = || {
-            let is_for_itself = matches!(scanners[..], [(id, _)] if id == hub);
-            let ration = self.sparing.entry((hub, is_for_itself)).or_default();
-            !ration.try_spend(cx.now, LOOK_EVERY * 2, LOOK_EVERY * 2)
-        };
         let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
-        // A stall alone never holds this node's own polls back further than that. Only a full processor does.
-        let is_full = cx.strain > HEDGE_AFTER_MAX || board.notices().is_needed_on_full_link;
-        if !is_own && is_full && is_spared() {
-            return false;
+        let question = Question { hub, number, scanners };
+        if !self.is_needed || self.period.is_zero() {
+            if is_own
+                || self.share.try_spend(cx.now, self.period / ANSWERS_A_PERIOD as u32, self.period)
+            {
+                self.answer_first(cx, (board, trips), question);
+            }
+            return true;
         }
-        let voted = answer(cx, board, (hub, number), &scanners);
-        let until = cx.now + follow_up_for(cx, trips);
-        self.recent.push_back(Answered { hub, number, scanners, voted, until });
-        while self.recent.len() > RECENT_MAX || self.recent[0].until < cx.now {
-            self.recent.pop_front();
+        if self.held.is_empty() {
+            self.held_since = cx.now;
         }
+        self.held.drain(..self.held.len().saturating_sub(ANSWERS_A_PERIOD - 1));
+        self.held.push_back(question);
         true
     }
 
-    pub fn advance(&mut self, cx: &mut Context, board: &Board) {
+    /// `lag` is how long this node's rounds wait for the processor.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        (board, trips): (&Board, RoundTrips),
+        lag: Duration,
+    ) {
+        // Answers that are held make hubs report twice, which is worth it only if a round waits for this voter.
+        self.is_needed = board.notices().needed_at.is_some_and(|at| cx.now < at + LAPSE_AFTER);
+        self.period = (lag * 2).min(DELAY_MAX);
+        self.share.forgive_beyond(cx.now + self.period * 2);
+        if !self.held.is_empty() && cx.is_due(self.held_since + self.period) {
+            while let Some(question) = self.held.pop_front() {
+                self.answer_first(cx, (board, trips), question);
+            }
+        }
         let Some(voted) = board.witness.stated().filter(|it| it.view.is_some()) else { return };
         while let Some(old) = self.recent.pop_front_if(|it| it.voted < voted) {
             if cx.now <= old.until {
-                answer(cx, board, (old.hub, old.number), &old.scanners);
+                answer(cx, board, &old.question);
             }
+        }
+    }
+
+    fn answer_first(
+        &mut self,
+        cx: &mut Context,
+        (board, trips): (&Board, RoundTrips),
+        question: Question,
+    ) {
+        let voted = answer(cx, board, &question);
+        let until = cx.now + follow_up_for(cx, trips);
+        self.recent.push_back(Answered { question, voted, until });
+        while self.recent.len() > RECENT_MAX || self.recent[0].until < cx.now {
+            self.recent.pop_front();
         }
     }
 }
 
-fn answer(
-    cx: &mut Context,
-    board: &Board,
-    (hub, number): (NodeId, u64),
-    scanners: &[(NodeId, Nonce)],
-) -> LastVote {
-    let (voted, tags) = board.witness.answer(scanners).unwrap_or_default();
+fn answer(cx: &mut Context, board: &Board, question: &Question) -> LastVote {
+    let (voted, tags) = board.witness.answer(&question.scanners).unwrap_or_default();
     let abstains = board.notices().abstains;
-    cx.send(hub, Read::Stated { number, voted, tags, abstains });
+    cx.send(question.hub, Read::Stated { number: question.number, voted, tags, abstains });
     voted
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Dated, Witness};
 
+use super::delay::QuorumDelay;
 use super::{Carried, RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
@@ -42,10 +43,9 @@ pub(crate) struct Notices {
     pub excused: Option<Members>,
     /// From the node, until the read path takes it: [`Context::away`].
     pub away: Option<Members>,
-    /// From the node: how far apart to leave polls, so that rounds get the processor.
-    pub poll_spacing: Duration,
-    /// From the node: its link is full, and it cannot go away.
-    pub is_needed_on_full_link: bool,
+    /// From the node: when it last looked at the board, and when a round with few voters to spare last waited for it.
+    pub looked_at: Time,
+    pub needed_at: Option<Time>,
     /// From the node: a round is open that cannot end without it.
     pub is_needed_now: bool,
     pub carried: Carried,
@@ -69,6 +69,7 @@ pub(crate) struct Notices {
     pub quorum_heard_at: Option<Time>,
     /// When the first poll after that one was sent.
     pub unanswered_since: Option<Time>,
+    pub delay: QuorumDelay,
     pub census: Census,
     pub turnout: Turnout,
     /// A scan has long had its answers, and they are above the snapshot.

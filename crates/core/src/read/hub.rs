@@ -83,16 +83,18 @@ impl Hub {
         self.open.len() < places(cx) || self.open.iter().any(|it| it.is_served)
     }
 
+    /// Returns when the question was put, if this is the voter's first answer to it.
     pub fn handle_stated(
         &mut self,
         place: NodeId,
         number: u64,
         (voted, tags): (LastVote, &[u64]),
         abstains: bool,
-    ) {
-        let Some(question) = self.open.iter_mut().rfind(|it| it.number == number) else { return };
+    ) -> Option<Time> {
+        let question = self.open.iter_mut().rfind(|it| it.number == number)?;
         let given = question.stated.values().filter(|voters| voters.contains_key(&place)).count();
-        if !question.answered.contains(place) {
+        let is_first = !question.answered.contains(place);
+        if is_first {
             question.answered.insert(place);
             question.abstaining.extend(abstains.then_some(place));
             question.has_news = true;
@@ -101,6 +103,7 @@ impl Hub {
             let old = question.stated.entry(voted).or_default().insert(place, tags.to_vec());
             question.has_news |= old.is_none();
         }
+        is_first.then_some(question.asked_at)
     }
 
     /// `held` is the height of this node's snapshot, and `beat` its block's.

@@ -54,6 +54,8 @@ impl Block {
 pub(super) struct Poll {
     pub request: Request,
     pub sent_at: Time,
+    /// When it will have had its gathering, and twice the time that it needs.
+    pub overdue_at: Time,
     pub blocks: Vec<Block>,
     /// It is to find out who is there, and not only to serve scans.
     pub is_census: bool,
@@ -71,6 +73,7 @@ impl Poll {
         Self {
             request,
             sent_at: cx.now,
+            overdue_at: cx.now,
             blocks: (0..cx.grid.blocks()).map(block).collect(),
             is_census,
             hedges: 0,

@@ -81,6 +81,14 @@ impl Sources {
             let is_again = missed_in
                 .replace(round)
                 .is_some_and(|at| at < round && round - at <= MISSES_WITHIN_ROUNDS);
+            // A slow source is bound to miss entries, and would be left for the row's few quick members.
+            let members = base.cx.grid.row_members(row);
+            let is_kept = unfitness(base, *id) == 1
+                && !has_room(base, row)
+                && members.iter().any(|it| !base.peers.slow.contains(*it));
+            if row != base.cx.row() && is_kept {
+                continue;
+            }
             if row != base.cx.row() && (is_again || base.peers.demerits(*id, base.cx.now) > 1) {
                 self.leave(base, row);
             } else if is_again && missed_in.take().is_some() {
@@ -123,14 +131,8 @@ impl Sources {
                     && !base.peers.seems_dead(other)
                     && base.demerits(other) < base.demerits(id) + u32::from(own > 1) * 3
             };
-            // Too few must not have to carry a whole row for members that only serve slowly.
-            let members = base.cx.grid.row_members(row);
-            let has_room = || {
-                members.iter().filter(|id| !base.peers.slow.contains(**id)).count() * 4
-                    > members.len()
-            };
             if id != me
-                && (own > 1 || base.peers.seems_dead(id) || own > 0 && has_room())
+                && (own > 1 || base.peers.seems_dead(id) || own > 0 && has_room(base, row))
                 && base.sources(me, row).any(is_better)
             {
                 self.leave(base, row);
@@ -158,6 +160,12 @@ impl Sources {
             Message::Subscribe { on: false },
         );
     }
+}
+
+/// Whether `row` has enough quick members to carry it. Too few must not do so for members that only serve slowly.
+fn has_room(base: &Base, row: usize) -> bool {
+    let members = base.cx.grid.row_members(row);
+    members.iter().filter(|id| !base.peers.slow.contains(**id)).count() * 4 > members.len()
 }
 
 /// A source that is slow or hidden is better than none. One that is away has nothing to pass on.
