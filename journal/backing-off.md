@@ -17,7 +17,21 @@ All simulated figures are from `stillframe-sim stalls`, which was built for this
 6. **Late owners' leftover seals** no longer end a round before its wave. With ten part-time members of 31, one seed in six had an update p99 of 60 ms against 37. The worst of six is now 46.
 7. **A slow source is kept** in a row with few quick members, even if it misses entries. Otherwise every member soon subscribed to that row's one quick member.
 
-TABLE
+## The table
+
+Eight seeds each, on this code or a late draft of it. Rows that are left out did not move by more than their seeds differ.
+
+| Stall | Before | After |
+|---|---|---|
+| `processor/bare-quorum` | 19%, 7.2 s | None, 3.3 s |
+| `processor/two-needed` | 55%, 13.2 s | 0.7%, 5.4 s |
+| `processor/starved-machines` | 2.6%, 7.4 s | 1.0%, 5.9 s |
+| `processor/few-cores` | 37%, 7.7 s | 22%, 6.6 s |
+| `processor/onset` | 0.7%, 6.4 s | 1.3%, 7.0 s |
+| `processor/blackout` | None, 3.9 s | 0.1%, 4.5 s |
+| `link/needed-becomes-thin` | 40%, 7.8 s | 7.6%, 4.6 s |
+| `link/thin-quorum` | 28%, 12.5 s | 0.9%, 5.0 s |
+| `link/lossy` | None, 3.9 s | None, 4.1 s |
 
 ## What each part gains
 
@@ -51,6 +65,7 @@ Without the holding, the starved voter's read thread answers promptly, so nobody
 
 ## What is left
 
+- With no quorum, nothing backs off. That took `link/needed-becomes-thin` from 3.7% to 7.6%, but without it one lying relay made an operation late.
 - No scan is refused early, and the client thread has no share. A node whose clients alone fill its processor still answers them late.
 - A starved voter that no quorum needs serves its own clients more slowly than before as a load begins (`processor/onset`).
 - Only a voter's own block sees its delay, unless a scanner asks it directly. So the scanner's own gap for a stall of 1.5 s stays. None of this has run on 600 real nodes.
