@@ -15,7 +15,6 @@ All simulated figures are from `stillframe-sim stalls`, which was built for this
 4. **Needless stand-ins wait.** With many voters gone, few of the rest can be faulty. Each stand-in beyond those waits four steps in place of one.
 5. **Calls that time out together share one status.** Each had asked the round thread for its own.
 6. **Late owners' leftover seals** no longer end a round before its wave. With ten part-time members of 31, one seed in six had an update p99 of 60 ms against 37. The worst of six is now 46.
-7. **A slow source is kept** in a row with few quick members, even if it misses entries. Otherwise every member soon subscribed to that row's one quick member.
 
 ## The table
 
@@ -61,6 +60,7 @@ Without the holding, the starved voter's read thread answers promptly, so nobody
 - **A gap of twice the lag** between a node's own polls. A large crowded fleet then finished nothing, and needs 8 to 12 times.
 - **Judging a voter by this node's round trips.** A quorum that needed members 500 ms away took their distance for a queue, and scans took up to 5.7 s.
 - **Ending a delay at the next prompt answer,** or following the newest round only while it lasts. `processor/two-needed` then had 12% and 5% of late calls, against 0.6%.
+- **Keeping a slow source that misses entries,** in a row with few quick members. Fewer then subscribed to the quick one, but with ten part-time members side by side, the update p99 of every seed rose from about 40 ms to 46 to 63.
 - **Slowing stand-ins in any fleet** once f have tried. If more cutters fail than that, an owner waited for good.
 
 ## What is left

@@ -81,14 +81,6 @@ impl Sources {
             let is_again = missed_in
                 .replace(round)
                 .is_some_and(|at| at < round && round - at <= MISSES_WITHIN_ROUNDS);
-            // A slow source is bound to miss entries, and would be left for the row's few quick members.
-            let members = base.cx.grid.row_members(row);
-            let is_kept = unfitness(base, *id) == 1
-                && !has_room(base, row)
-                && members.iter().any(|it| !base.peers.slow.contains(*it));
-            if row != base.cx.row() && is_kept {
-                continue;
-            }
             if row != base.cx.row() && (is_again || base.peers.demerits(*id, base.cx.now) > 1) {
                 self.leave(base, row);
             } else if is_again && missed_in.take().is_some() {
