@@ -32,6 +32,18 @@ Eight seeds each, on this code or a late draft of it. Rows that are left out did
 | `link/thin-quorum` | 28%, 12.5 s | 0.9%, 5.0 s |
 | `link/lossy` | None, 3.9 s | None, 4.1 s |
 
+## On real processes
+
+28 voters had 30 updates and 7.5 scans a second each, and a cgroup held each to 3% of a core, a fifth of what it uses. The limit began with the load. These are the updates that failed, in three runs in turn.
+
+| Machine | Case | Before | After |
+|---|---|---|---|
+| Quiet, against this change's parent | All limited | 28, 25, 33% | 21, 13, 16% |
+| Crowded, against 0.4.1 | All limited | None | 57, 25, 41% |
+| | f dead, and two on 2% of a core | 19, 30, 36% | 18, 19, 56% |
+
+So the aim of 1% is missed. A draft from before wire version 9 failed 0.3% and 0.8% in one run of those two cases. We suspect the two further rounds of a process's first write, which fall within the first case, but have not shown that.
+
 ## What each part gains
 
 These are from drafts, with three to six seeds each.
