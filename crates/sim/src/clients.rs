@@ -34,6 +34,13 @@ pub struct Operation {
     tick: u64,
 }
 
+impl Operation {
+    /// It is [`Duration::MAX`] while there is no answer.
+    pub fn wait(&self) -> Duration {
+        self.answer.as_ref().map_or(Duration::MAX, |answer| answer.at - self.start)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Answer {
     pub at: Time,

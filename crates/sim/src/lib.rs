@@ -26,6 +26,7 @@ pub mod process;
 mod progress;
 mod revival;
 mod saboteur;
+pub mod stalls;
 pub mod trace;
 mod transport;
 pub mod undivided;

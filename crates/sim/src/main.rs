@@ -1,4 +1,4 @@
-//! Runs seeds, replays one, or measures a cluster without faults.
+//! Runs seeds, replays one, measures a cluster without faults, or times the known stalls.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -9,8 +9,8 @@ use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 use stillframe_liars::Choice;
 use stillframe_sim::chaos::{Ending, Plan};
-use stillframe_sim::measure;
 use stillframe_sim::trace::Trace;
+use stillframe_sim::{measure, stalls};
 
 /// A deterministic simulator of Stillframe clusters
 #[derive(Parser)]
@@ -54,6 +54,13 @@ enum Command {
         traced: bool,
         #[command(flatten)]
         trace: Trace,
+    },
+    /// Report the longest wait over many seeds, for each known stall
+    Stalls {
+        /// Run only the stalls whose names contain one of these
+        names: Vec<String>,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
     },
 }
 
@@ -135,6 +142,7 @@ fn main() -> ExitCode {
         Command::Measure { options, traced, trace } => {
             measure::run(&options, traced.then_some(trace))
         }
+        Command::Stalls { names, seeds } => Ok(stalls::report(&names, seeds)),
     };
     match &outcome {
         Ok(report) => println!("{report}"),

@@ -3,21 +3,8 @@
 use rayon::prelude::*;
 use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::stalls::links::fill_and_clear;
 use stillframe_sim::{Setup, World, ms};
-
-/// Each seed clears the links at another point of a wave. The first `down` members are killed before they fill.
-fn fill_and_clear(setup: Setup, down: usize, bits_per_second: u64, full_for_ms: u64) -> World {
-    let (pids, seed, values) = (down..setup.members, setup.seed, ValueKind::Random(64 << 10));
-    let mut world = World::new(setup);
-    world.clients.loads.fill(Load { updates_per_second: 3.0, values, ..Load::default() });
-    world.start_all();
-    world.run_for(ms(1000)).unwrap();
-    (0..down).for_each(|pid| world.crash(pid));
-    pids.clone().for_each(|pid| world.set_link_rate(pid, Some(bits_per_second)));
-    world.run_for(ms(full_for_ms + seed * 1100)).unwrap();
-    pids.for_each(|pid| world.set_link_rate(pid, None));
-    world
-}
 
 /// The first operation that is late, if any is.
 fn stall(world: &mut World, down: usize) -> Option<String> {

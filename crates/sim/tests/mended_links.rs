@@ -10,25 +10,13 @@ use stillframe_core::message::{Lane, Lifeline};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::process::Parcel;
+use stillframe_sim::stalls::links::{
+    THIN, cut_off, first_wait_after_a_restart, scan_after_large_values, with_new_thin_link as fleet,
+};
 use stillframe_sim::{Setup, Verdict, World, ms};
-
-const THIN: usize = 1;
 
 /// Each message of the thin voter's, with its recipient.
 type Sent = Rc<RefCell<Vec<(Message, NodeId)>>>;
-
-/// 13 busy members, of whom one has just got a link on which a view takes about a second.
-fn fleet(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(13) });
-    let values = ValueKind::Random(2048);
-    let load = Load { updates_per_second: 10.0, scans_per_second: 1.0, values, impatience: 0.0 };
-    world.clients.loads.fill(load);
-    world.age(100_000);
-    world.start_all();
-    world.run_for(ms(3000)).unwrap();
-    world.set_link_rate(THIN, Some(200_000));
-    world
-}
 
 fn record(world: &mut World) -> Sent {
     let sent = Sent::default();
@@ -59,13 +47,6 @@ fn asks(message: &Message) -> bool {
 
 fn asks_for_pieces(message: &Message) -> bool {
     matches!(message, Message::Lifeline(it) if matches!(**it, Lifeline::More { .. }))
-}
-
-fn cut_off(world: &mut World, for_ms: u64) {
-    let is_cut = |from: NodeId, to: NodeId| [from, to].contains(&(THIN as NodeId));
-    world.filter(move |it, to| if is_cut(it.from, to) { Verdict::Drop } else { Verdict::Pass });
-    world.run_for(ms(for_ms)).unwrap();
-    world.filter(|_, _| Verdict::Pass);
 }
 
 #[test]
@@ -157,19 +138,6 @@ fn a_call_shortens_its_wait_for_a_sponsor_that_has_gone_deaf_in_mid_view() {
     assert!(next(&mut world, 2000, asks).is_some_and(|it| it != sponsor));
 }
 
-/// How long its first update and scan take.
-fn first_wait_after_a_restart(seed: u64, bits_per_second: u64) -> Duration {
-    let mut world = fleet(seed);
-    world.crash(THIN);
-    world.set_link_rate(THIN, Some(bits_per_second));
-    world.run_for(ms(2000)).unwrap();
-    world.start(THIN);
-    let (calls, started_at) = ([world.update(THIN), world.scan(THIN)], world.now());
-    let are_done = |world: &World| calls.iter().all(|it| world.clients.answer(*it).is_some());
-    assert!(world.run_until(ms(30_000), are_done).unwrap(), "seed {seed} never serves");
-    world.now() - started_at
-}
-
 /// Its log has only shards of the values, so it needs a whole view, which never gets past the rounds' messages.
 #[test]
 fn one_that_restarts_on_its_thin_link_leaves_the_rounds_and_serves() {
@@ -185,27 +153,6 @@ fn known_issue_first_calls_time_out_after_a_restart_on_a_thin_link() {
     assert!(first_wait_after_a_restart(0, 100_000_000) < ms(5000), "the control is late");
     let wait = first_wait_after_a_restart(0, 250_000);
     assert!(wait < ms(5000), "its first calls took {wait:?}");
-}
-
-/// How long a scan takes at the thin voter, once six others have written 60 KB each while it was cut off.
-/// Those that are `writers` go on, and any others among them write small values.
-fn scan_after_large_values(seed: u64, link_bits: u64, writers: Range<usize>) -> Duration {
-    let mut world = World::new(Setup { seed, ..Setup::new(10) });
-    world.start_all();
-    world.run_for(ms(8000)).unwrap();
-    world.set_link_rate(THIN, Some(link_bits));
-    let small = Load { updates_per_second: 1.0, ..Load::default() };
-    world.clients.loads[2..8].fill(Load { values: ValueKind::Random(60_000), ..small });
-    world.clients.loads[8..].fill(Load { updates_per_second: 3.0, ..small });
-    (2..10).for_each(|pid| world.begin_load(pid));
-    cut_off(&mut world, 5500);
-    for pid in (2..10).filter(|pid| !writers.contains(pid)) {
-        world.clients.loads[pid].updates_per_second = 0.0;
-    }
-    cut_off(&mut world, 500);
-    let (began_at, scan) = (world.now(), world.scan(THIN));
-    world.run_until(ms(120_000), |it| it.clients.answer(scan).is_some()).unwrap();
-    world.now() - began_at
 }
 
 /// The link needs 14.4 s for those values. With no further rounds, the voter stays and fetches them from its peers.

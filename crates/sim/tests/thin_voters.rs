@@ -11,39 +11,11 @@ use stillframe_core::{Message, NodeId, Time};
 use stillframe_sim::changes::Step;
 use stillframe_sim::clients::Operation;
 use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::stalls::links::{
+    THIN, THIN_BITS, needed_from_the_start, with_settled_thin_link as fleet,
+};
+use stillframe_sim::stalls::longest_wait;
 use stillframe_sim::{Setup, Verdict, World, ms};
-
-const THIN: usize = 1;
-/// A whole view takes 2 s at this rate.
-const THIN_BITS: u64 = 130_000;
-
-/// 16 busy members, of whom one has been on a thin link for 15 s.
-fn fleet(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(16) });
-    let values = ValueKind::Random(2048);
-    let load = Load { updates_per_second: 20.0, scans_per_second: 5.0, values, impatience: 0.0 };
-    world.clients.loads.fill(load);
-    world.start_all();
-    world.run_for(ms(3000)).unwrap();
-    world.set_link_rate(THIN, Some(THIN_BITS));
-    world.run_for(ms(15_000)).unwrap();
-    world
-}
-
-/// The longest wait among the operations that the chosen members begin within `span`.
-fn longest_wait(world: &mut World, span: Duration, is_chosen: fn(usize) -> bool) -> Duration {
-    let from = world.now();
-    let is_timed = |it: &&Operation| is_chosen(it.pid) && (from..from + span).contains(&it.start);
-    world.run_for(span).unwrap();
-    world
-        .run_until(ms(25_000), |world| !world.clients.pending().any(|(_, it)| is_timed(&it)))
-        .unwrap();
-    let timed = world.clients.operations.iter().filter(is_timed);
-    timed
-        .map(|it| it.answer.as_ref().map_or(Time::MAX, |answer| answer.at - it.start))
-        .max()
-        .unwrap()
-}
 
 #[test]
 fn its_operations_take_a_few_views_time() {
@@ -129,19 +101,6 @@ fn the_fleet_is_quick_again_once_it_is_needed_no_more() {
     world.run_for(ms(25_000)).unwrap();
     let longest = longest_wait(&mut world, ms(5000), |_| true);
     assert!(longest < ms(200), "{longest:?}");
-}
-
-/// Under a light load, f members have died, and then the link has become thin.
-fn needed_from_the_start(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(16) });
-    let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
-    world.clients.loads.fill(load);
-    world.start_all();
-    world.run_for(ms(3000)).unwrap();
-    (11..16).for_each(|pid| world.crash(pid));
-    world.run_for(ms(5000)).unwrap();
-    world.set_link_rate(THIN, Some(THIN_BITS));
-    world
 }
 
 #[test]

@@ -15,6 +15,7 @@ use stillframe_core::{NodeId, Time, Tuning};
 use stillframe_liars::{Kind, Liar, Plot};
 
 pub use self::options::Options;
+pub(crate) use self::report::table;
 use self::report::{
     costs, efforts, latencies, light_latencies, longest_silence, processors, stages,
 };
@@ -44,6 +45,14 @@ type Cast = BTreeMap<NodeId, Kind>;
 
 /// Runs the load, and returns the report.
 pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation> {
+    run_with_waits(options, trace).map(|(report, _)| report)
+}
+
+/// The same, with the wait of each call in the measured span.
+pub(crate) fn run_with_waits(
+    options: &Options,
+    trace: Option<Trace>,
+) -> Result<(String, Vec<Duration>), Violation> {
     let mut world = options.world();
     world.trace = trace;
     let (mut live, mut groups) = options.start(&mut world)?;
@@ -73,6 +82,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
 
     let mut operations =
         Vec::from_iter(world.clients.operations[first..last].iter().filter(is_live));
+    let waits = operations.iter().map(|it| it.wait()).collect();
     if !cast.is_empty() {
         let kinds = BTreeSet::from_iter(cast.values().map(|kind| kind.name));
         let (count, liars) = (world.told.count(), cast.len());
@@ -112,7 +122,7 @@ pub fn run(options: &Options, trace: Option<Trace>) -> Result<String, Violation>
     if options.timeline.is_some() {
         let _ = write!(report, "\n{}\n", timeline(&samples, &operations, &live));
     }
-    Ok(report)
+    Ok((report, waits))
 }
 
 impl Options {

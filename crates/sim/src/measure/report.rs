@@ -13,7 +13,7 @@ use crate::guests::{Guests, Wish};
 use crate::host::{Role, Usage};
 use crate::meter::{Meter, Traffic};
 
-pub(super) fn table(header: &[&str]) -> Table {
+pub(crate) fn table(header: &[&str]) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header);
     table

@@ -12,6 +12,7 @@ use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
+use stillframe_sim::stalls::relays::{times_among, wait_as_relays_fall_silent};
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 use crate::model::{fleet, serves, wire};
@@ -211,39 +212,7 @@ fn a_relay_that_delays_everything_a_little_more_each_time_is_left() {
 /// The times of `count` rounds of operations, sorted, at 40 sites of which 14 are public and 13 `dead`.
 /// One small message in `every` is lost.
 fn times_with_loss(dead: Range<usize>, every: u8, count: usize) -> Vec<Duration> {
-    times_among(&(14..40).collect(), &Vec::from_iter(dead), every, count)
-}
-
-fn times_among(hidden: &Members, dead: &[usize], every: u8, count: usize) -> Vec<Duration> {
-    let geography = Geography { regions: 3, ..Geography::default() };
-    let setup = Setup { geography, measuring: true, ..Setup::new(40) };
-    let (mut world, _) = fleet(setup, hidden);
-    let values = ValueKind::Random(2048);
-    world.clients.loads.fill(Load {
-        updates_per_second: 1.0,
-        scans_per_second: 0.2,
-        values,
-        impatience: 0.0,
-    });
-    (0..40).for_each(|pid| world.begin_load(pid));
-    dead.iter().for_each(|pid| world.crash(*pid));
-    let mut random = fastrand::Rng::with_seed(0);
-    world.filter(move |parcel, _| {
-        if parcel.lane != Lane::Bulk && random.u8(..every) == 0 {
-            Verdict::Drop
-        } else {
-            Verdict::Pass
-        }
-    });
-    world.run_for(ms(5000)).unwrap();
-    let took = |_| {
-        let began = world.now();
-        serves(&mut world, (0..40).filter(|pid| !dead.contains(pid)), ms(30_000));
-        world.now() - began
-    };
-    let mut times = Vec::from_iter((0..count).map(took));
-    times.sort();
-    times
+    times_among(0, &(14..40).collect(), &Vec::from_iter(dead), every, count)
 }
 
 #[test]
@@ -256,7 +225,7 @@ fn hidden_sites_collect_too_when_one_public_site_is_left() {
 #[test]
 fn values_are_taken_from_hidden_sites_before_dead_public_ones() {
     let hidden = (0..40).filter(|id| id % 3 != 0).collect();
-    let times = times_among(&hidden, &Vec::from_iter((3..40).step_by(3)), u8::MAX, 6);
+    let times = times_among(0, &hidden, &Vec::from_iter((3..40).step_by(3)), u8::MAX, 6);
     assert!(times[5] < ms(1000), "{times:?}");
 }
 
@@ -270,23 +239,7 @@ fn lossy_links_stall_no_update_while_f_are_down() {
 /// and for their processors, so the simulated ones must leave them much of the timeout.
 #[test]
 fn relays_that_fall_silent_together_are_missed_well_within_the_timeout() {
-    let longest_wait = |seed: u64| {
-        let geography = Geography { regions: 3, round_trip_near: ms(40), round_trip_far: ms(40) };
-        let setup = Setup { seed, geography, measuring: true, ..Setup::new(40) };
-        let (mut world, net) = fleet(setup, &(14..40).collect());
-        net.vouch_until(Duration::MAX);
-        let values = ValueKind::Random(2048);
-        let load = Load { updates_per_second: 2.0, scans_per_second: 2.0, values, impatience: 0.0 };
-        world.clients.loads.fill(load);
-        (0..40).for_each(|pid| world.begin_load(pid));
-        world.run_for(ms(3000 + seed * 137)).unwrap();
-        net.vouch_until(world.now() + ms(1100));
-        (0..13).for_each(|pid| world.set_paused(pid, true));
-        world.run_for(ms(6000)).unwrap();
-        let live = world.clients.operations.iter().filter(|it| it.pid >= 13);
-        live.map(|it| it.answer.as_ref().map_or(world.now(), |it| it.at) - it.start).max().unwrap()
-    };
-    let waits: Vec<_> = (0..8).into_par_iter().map(longest_wait).collect();
+    let waits: Vec<_> = (0..8).into_par_iter().map(wait_as_relays_fall_silent).collect();
     assert!(waits.iter().sum::<Duration>() / 8 < ms(3300), "{waits:?}");
     assert!(waits.iter().all(|it| *it < ms(5000)), "{waits:?}");
 }
