@@ -8,7 +8,7 @@ use crate::chaos::{RECOVERY_MAX, TIMEOUT};
 use crate::process::{Pid, Process};
 use crate::{Violation, World, ms};
 
-/// A voter that has left the rounds or the waves tries them again within a minute, and it may have left both.
+/// A voter that has left the rounds tries them again within a minute, and its first trial may fail.
 const RETURN_MAX: Duration = Duration::from_secs(150);
 
 impl World {
@@ -69,8 +69,7 @@ impl World {
             if self.now() >= end {
                 // Liars can keep cuts or values from a voter, and end each round before it has fetched them.
                 // It must not have left for that, and must vote as soon as they stop.
-                let has_left = |it: &Process| it.is_away || it.is_skipping;
-                if out.iter().any(|pid| has_left(&self.processes[**pid])) || !self.stop_liars() {
+                if out.iter().any(|pid| self.processes[**pid].is_away) || !self.stop_liars() {
                     let what = format!("node {first} has not voted since round {round}");
                     return Err(Violation { kind: "absent", ..self.stall(&what) });
                 }

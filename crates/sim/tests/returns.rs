@@ -99,11 +99,14 @@ fn a_distant_one_votes_again_after_each_outage() {
         for outage in 0..3 {
             world.set_link_rate(6, Some(600_000));
             world.processes[6].downlink.queue = ms(3000);
-            let skips = |it: &Message| matches!(it, Message::Skipping);
-            assert!(sends_within(&mut world, 6, skips, ms(10_000)), "seed {seed}");
+            let leaves = |it: &Message| matches!(it, Message::Away(true));
+            assert!(sends_within(&mut world, 6, leaves, ms(10_000)), "seed {seed}");
             world.set_link_rate(6, None);
-            let asks = |it: &Message| matches!(it, Message::Subscribe { on: true });
-            assert!(sends_within(&mut world, 6, asks, ms(75_000)), "seed {seed}, outage {outage}");
+            let returns = |it: &Message| matches!(it, Message::Away(false));
+            assert!(
+                sends_within(&mut world, 6, returns, ms(75_000)),
+                "seed {seed}, outage {outage}"
+            );
             assert!(votes_within(&mut world, 6, ms(75_000)), "seed {seed}, outage {outage}");
             world.run_for(ms(5000)).unwrap();
         }

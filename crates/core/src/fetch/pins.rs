@@ -88,13 +88,6 @@ impl Pins {
         used_at.map(|at| *at = now).is_some()
     }
 
-    /// Whether `job` is a further stripe of a view that this node holds. Only skippers have any.
-    pub fn is_stripe(&self, base: &Base, job: Digest) -> bool {
-        let mut all = self.snapshots(true).chain([base.kernel.snapshot()]);
-        let is_of = |view: Digest| view != job && view.0[1..] == job.0[1..];
-        all.any(|it| is_of(it.certificate.ballot.view))
-    }
-
     /// Their values have no signatures, which a batch may need, so the oldest serve only views.
     pub fn snapshots(&self, is_for_view: bool) -> impl Iterator<Item = &Arc<Snapshot>> {
         self.recent

@@ -1,14 +1,21 @@
 //! Decides when a node goes away.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::STARVED_FOR;
-use crate::Time;
-use crate::lattice::Round;
+use crate::lattice::{Round, round_of};
+use crate::message::Pushed;
 use crate::read::LOOK_EVERY;
+use crate::{NodeId, Time};
 
 /// Rounds that take no longer than this show that a quorum has time to spare.
 const BRISK_ROUND: Duration = LOOK_EVERY.saturating_mul(3);
+
+/// A bundle is stale if it is this many rounds behind the certificates.
+const STALE_ROUNDS: Round = 3;
+/// The link is blamed for stale bundles once this many looks have found them.
+const STALE_LOOKS: u32 = 3;
 
 /// What a node knows of itself at one look.
 #[derive(Clone, Copy)]
@@ -16,7 +23,7 @@ pub(crate) struct Signs {
     /// The rounds of its snapshot, and of the best certificate that it has seen.
     pub held: Round,
     pub certified: Round,
-    /// Its bundles come rounds late, or its polls or pings get no answer in time.
+    /// Its polls or pings get no answer in time.
     pub is_clogged: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
@@ -42,7 +49,11 @@ struct Wait {
 }
 
 #[derive(Default)]
-pub(super) struct Departure {
+pub(crate) struct Departure {
+    /// Whether each neighbour's last bundle was stale when it came.
+    is_stale: BTreeMap<NodeId, bool>,
+    /// How many looks have found most of them so, since the node was last in step.
+    stale_looks: u32,
     looked_at: Time,
     /// The round of the best certificate, and when it came.
     newest: (Round, Time),
@@ -60,9 +71,32 @@ impl Departure {
         Self { trip: self.trip, ..Self::default() }
     }
 
+    /// Certificates overtake bundles that queue for the link. `round` is that of the best.
+    pub fn note_bundle(&mut self, from: NodeId, bundle: &[Pushed], round: Round) {
+        let newest = bundle.iter().map(|pushed| round_of(pushed.seq)).max();
+        self.is_stale.extend(newest.map(|newest| (from, newest + STALE_ROUNDS <= round + 1)));
+    }
+
+    /// Whether the link cannot carry the waves.
+    pub fn is_lagging(&self) -> bool {
+        self.stale_looks >= STALE_LOOKS
+    }
+
     /// Call this at each look. Returns why the node should go, if it should.
-    pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
+    pub(super) fn look(
+        &mut self,
+        now: Time,
+        signs: Signs,
+        has_just_returned: bool,
+    ) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;
+        let stale = self.is_stale.values().filter(|is_stale| **is_stale).count();
+        if certified >= held + STALE_ROUNDS && stale * 2 > self.is_stale.len() {
+            self.stale_looks += 1;
+        } else if certified <= held + 1 {
+            self.stale_looks = 0;
+        }
+        let is_clogged = signs.is_clogged || self.is_lagging();
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
         if certified != self.newest.0 {
             // One round in all this time does not show that the rest can do without this node.
@@ -100,8 +134,8 @@ impl Departure {
         // A link that is only far needs this long for the view that is on its way and the next.
         let patience = (self.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
         // One that has started on a full link has never seen it without its queue.
-        let patience = if signs.has_joined || !signs.is_clogged { patience } else { STARVED_FOR };
-        if (signs.is_clogged || is_queued)
+        let patience = if signs.has_joined || !is_clogged { patience } else { STARVED_FOR };
+        if (is_clogged || is_queued)
             && rounds > Round::from(has_just_returned)
             && wait.idle + LOOK_EVERY > patience
         {

@@ -49,9 +49,9 @@ impl Node {
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
             notices.poll_spacing = self.base.pace.poll_spacing();
-            self.slowness.look(&mut self.base, self.sources.is_skipping());
+            self.slowness.look(&mut self.base, self.lifeline.departure.is_lagging());
             let are_links_full = self.stock.wave.are_links_full(now);
-            let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;
+            let is_behind = self.views.lag(&self.base) >= LIVE_ROUNDS;
             // A node that rebuilds is behind whatever its link.
             let is_behind = is_behind && !self.base.kernel.is_rebuilding();
             self.publisher.age(&mut self.base, are_links_full, is_behind);

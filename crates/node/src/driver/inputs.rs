@@ -85,7 +85,6 @@ impl<P: Machine> Driver<P> {
             Err(message) => message,
         };
         let mute_for = self.allowances.note_received(now, from, &message, length);
-        let is_skipping = matches!(message.bare(), Message::Skipping);
         if let Message::Survey(survey) = message {
             self.handle_survey(now, from, survey);
         } else if let Message::Health(survey, health) = message {
@@ -97,9 +96,6 @@ impl<P: Machine> Driver<P> {
             self.core.handle_unpacked(now, from, message, unpacked);
         } else {
             self.core.handle_message(now, from, message);
-        }
-        if is_skipping {
-            self.orders.push(Order::NoteSkipping(from));
         }
         mute_for
     }
