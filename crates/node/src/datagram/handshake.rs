@@ -117,6 +117,7 @@ impl Local {
         if host.handle_meeting(id, peer.keys.signing, greeting, round_trip) {
             peer.sessions.clear();
         }
+        peer.note_move(now, source).into_iter().for_each(|left| host.handle_move(id, left));
         peer.adopt(now, session, source);
         peer.send_held(now, &mut self.batch);
     }

@@ -20,7 +20,7 @@ mod tests;
 mod wire;
 
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -64,6 +64,8 @@ pub trait Host {
     fn handle_message(&mut self, from: NodeId, key: SigningKey, message: &[u8]);
     /// `peer` has begun to see this node at an address that is not the roster's.
     fn handle_translation(&mut self, _peer: NodeId) {}
+    /// `peer`'s datagrams have stopped coming from the address `left`, or stopped coming to it.
+    fn handle_move(&mut self, peer: NodeId, left: IpAddr);
 }
 
 pub struct Endpoint {

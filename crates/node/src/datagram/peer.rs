@@ -1,7 +1,7 @@
 //! What the endpoint alone knows about a peer.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use stillframe_core::Time;
@@ -15,6 +15,7 @@ use super::session::Session;
 use super::socket::{Batch, Ends};
 use super::wire::{Index, MESSAGE_BYTES_MAX, PairKey};
 use crate::budget::Budget;
+use crate::transport::UNACKNOWLEDGED_MAX;
 
 /// Two handshakes may cross, and each end may then send by another. A third can be replacing them.
 const SESSIONS_MAX: usize = 3;
@@ -64,6 +65,8 @@ pub struct Peer {
     pub calling: Option<Calling>,
     /// When to call it next although there is nothing to say, if it has found this node hidden.
     pub keep_open_at: Option<Time>,
+    /// When its datagrams last changed an address, at either end.
+    moved_at: Option<Time>,
     /// Messages that wait for the first session.
     pub held: VecDeque<Arc<[u8]>>,
     pub parts: Parts,
@@ -85,6 +88,7 @@ impl Peer {
             budgets: [HANDSHAKES; 3],
             calling: None,
             keep_open_at: None,
+            moved_at: None,
             held: VecDeque::new(),
             parts: Parts::default(),
             quality: Quality::default(),
@@ -131,6 +135,18 @@ impl Peer {
     pub fn set_route(&self, session: &Session, ends: Ends) {
         let (cipher, is_hidden) = (session.cipher.clone(), self.is_hidden_at(ends.remote));
         self.path.route.store(Some(Arc::new(Route { cipher, ends, is_hidden })));
+    }
+
+    /// Call this before the route turns to `ends`. Returns the address that this leaves behind, if any.
+    ///
+    /// Two hosts with several addresses can swing between them while all work. So a move that follows another
+    /// does not count, and is left to TCP's own timeout.
+    pub fn note_move(&mut self, now: Time, ends: Ends) -> Option<IpAddr> {
+        let old = self.ends()?;
+        let remote = Some(old.remote.ip()).filter(|ip| *ip != ends.remote.ip());
+        let left = remote.or(old.local.filter(|ip| Some(*ip) != ends.local))?;
+        let last = self.moved_at.replace(now);
+        last.is_none_or(|at| now > at + UNACKNOWLEDGED_MAX).then(|| left.to_canonical())
     }
 
     pub fn is_hidden_at(&self, address: SocketAddr) -> bool {

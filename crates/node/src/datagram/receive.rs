@@ -62,6 +62,7 @@ impl Local {
             let said = (&offer.greeting[..], now.saturating_sub(offer.made_at));
             self.meet(now, (from, peer), (offer.session, source), said, host);
         } else if skipped.is_some() && peer.ends() != Some(source) {
+            peer.note_move(now, source).into_iter().for_each(|left| host.handle_move(from, left));
             peer.set_route(peer.sessions.iter().find(|it| it.index == index)?, source);
         }
         if flags & HEARD != 0 {

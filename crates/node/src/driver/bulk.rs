@@ -78,6 +78,7 @@ impl<'a, P: Machine> Bulk<'a, P> {
             }
             Order::SetAway { all, new } => transport.set_away(all, &new),
             Order::NoteMet { peer, is_new_process } => transport.note_met(peer, is_new_process),
+            Order::NoteMoved(peer, left) => transport.note_moved(peer, left),
             Order::CallBack(peer, lane) => transport.call_back(peer, lane),
             Order::SetRoundTrip(trip) => transport.round_trip = trip,
             Order::SetTidings(tidings) => transport.set_tidings(*tidings),

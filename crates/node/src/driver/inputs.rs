@@ -1,5 +1,6 @@
 //! Hands the core what peers and clients have sent.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use stillframe_api::Command;
@@ -29,6 +30,8 @@ pub enum ForDriver {
     Forward(Vec<NodeId>, Message),
     /// A peer has begun to see this node's datagrams come from an address that is not the roster's.
     Translated,
+    /// Datagrams with a peer have left this address, which is its or this node's.
+    Moved(IpAddr),
 }
 
 impl<P: Machine> Driver<P> {
@@ -46,6 +49,7 @@ impl<P: Machine> Driver<P> {
                 ForDriver::Parcel(parcel) => self.send_by_tcp(now, parcel, true),
                 ForDriver::Forward(to, message) => self.route(now, to, &message),
                 ForDriver::Translated => self.router.handle_upheaval(now),
+                ForDriver::Moved(left) => self.orders.push(Order::NoteMoved(from, left)),
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What waits for the bulk thread to do with the TCP connections.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -34,6 +34,7 @@ pub enum Order {
         peer: NodeId,
         is_new_process: bool,
     },
+    NoteMoved(NodeId, IpAddr),
     CallBack(NodeId, Lane),
     SetRoundTrip(Time),
     SetTidings(Box<Tidings>),

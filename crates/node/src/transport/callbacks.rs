@@ -1,5 +1,6 @@
 //! Dials peers at their request, and tells the router what it needs to know of dialling.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use stillframe_core::NodeId;
@@ -34,6 +35,22 @@ impl Transport {
         }
         self.links[id].is_called = true;
         self.links.make_due(id);
+    }
+
+    /// Closes the connections with `peer` that have an end at `left`, an address that datagrams no longer use.
+    /// Nothing else would show them dead for seconds. If it was this node's, it dials again, since the peer cannot.
+    pub fn note_moved(&mut self, peer: NodeId, left: IpAddr) {
+        for id in LinkId::both(peer) {
+            for key in self.links[id].connections() {
+                let connection = &self.connections[key];
+                let local = connection.stream.socket.local_addr();
+                let was_own = local.is_ok_and(|it| it.ip().to_canonical() == left);
+                if was_own || connection.remote.ip() == left {
+                    self.close(key, Fault::Parted);
+                    self.links[id].is_called |= was_own;
+                }
+            }
+        }
     }
 
     /// A request to be dialled is itself a small message, which must not cause another.

@@ -63,6 +63,7 @@ use self::resolver::Resolver;
 pub(crate) use self::resolver::saved_addresses;
 use self::roster::Directory;
 use self::stream::Stream;
+pub use self::stream::UNACKNOWLEDGED_MAX;
 pub use self::tls::Tls;
 pub use self::twins::{PROBATION, Twin};
 use self::visit::Visit;

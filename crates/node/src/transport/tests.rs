@@ -231,6 +231,20 @@ fn a_node_that_goes_away_gets_none_of_the_old_bulk_and_loses_no_later_message() 
 }
 
 #[test]
+fn a_node_that_has_left_an_address_replaces_its_connections_at_once_and_no_others() {
+    let mut ends = connected(2, Bulk);
+    ends[0].transport.note_moved(1, [192, 0, 2, 1].into());
+    assert_eq!(ends[0].transport.connections.len(), 1);
+    ends[0].transport.note_moved(1, [127, 0, 0, 1].into());
+    assert!(ends[0].transport.connections.is_empty());
+    let id = LinkId { peer: 1, lane: Bulk };
+    run_until(&mut ends, |ends| ends[0].transport.links[id].writer.is_some());
+    ends[1].send(0, Bulk, b"later");
+    run_until(&mut ends, |ends| ends[0].has(1, b"later"));
+    assert!(ends.iter().flat_map(|end| &end.heard.links).all(|(_, up)| *up));
+}
+
+#[test]
 fn an_idle_connection_closes_without_alarm() {
     let mut ends = connected(2, Control);
     ends[0].transport.now += Duration::from_secs(61);

@@ -22,6 +22,7 @@ pub struct Heard {
     pub meetings: Vec<(NodeId, Vec<u8>)>,
     pub round_trips: Vec<Time>,
     pub messages: Vec<(NodeId, Vec<u8>)>,
+    pub moves: Vec<(NodeId, IpAddr)>,
 }
 
 impl Host for Heard {
@@ -41,6 +42,10 @@ impl Host for Heard {
 
     fn handle_message(&mut self, from: NodeId, _: [u8; 32], message: &[u8]) {
         self.messages.push((from, message.to_vec()));
+    }
+
+    fn handle_move(&mut self, peer: NodeId, left: IpAddr) {
+        self.moves.push((peer, left));
     }
 }
 

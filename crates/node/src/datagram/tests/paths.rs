@@ -222,3 +222,21 @@ fn a_member_whose_datagrams_a_flood_drowns_is_told_to_take_a_detour() {
     });
     assert!(takes_detour && !net.ends[0].endpoint.silence().is_total(1));
 }
+
+#[test]
+fn a_new_address_is_reported_but_no_new_port_and_no_swinging_between_two_addresses() {
+    let mut net = Net::settled(2);
+    let speak_from = |net: &mut Net, host: u8| {
+        net.ends[0].front = super::net::socket([127, 0, 0, host].into());
+        assert!(net.passes(0, 1));
+        std::mem::take(&mut net.ends[1].heard.moves)
+    };
+    assert_eq!(speak_from(&mut net, 1), []);
+    assert_eq!(speak_from(&mut net, 2), [(0, [127, 0, 0, 1].into())]);
+    for host in [1, 2].repeat(4) {
+        net.run(1000);
+        assert_eq!(speak_from(&mut net, host), []);
+    }
+    net.run(5000);
+    assert_eq!(speak_from(&mut net, 3), [(0, [127, 0, 0, 2].into())]);
+}
