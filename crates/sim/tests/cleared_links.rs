@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use stillframe_sim::chaos::{Plan, TIMEOUT};
-use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::load::ValueKind;
 use stillframe_sim::stalls::links::fill_and_clear;
 use stillframe_sim::{Setup, World, ms};
 

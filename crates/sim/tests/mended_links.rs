@@ -1,19 +1,16 @@
 //! A thin voter whose link or sponsor fails, and what it does afterwards. Times are simulated.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use rayon::prelude::*;
 use stillframe_core::message::{Lane, Lifeline};
 use stillframe_core::{Message, NodeId};
-use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::process::Parcel;
 use stillframe_sim::stalls::links::{
     THIN, cut_off, first_wait_after_a_restart, scan_after_large_values, with_new_thin_link as fleet,
 };
-use stillframe_sim::{Setup, Verdict, World, ms};
+use stillframe_sim::{Verdict, World, ms};
 
 /// Each message of the thin voter's, with its recipient.
 type Sent = Rc<RefCell<Vec<(Message, NodeId)>>>;

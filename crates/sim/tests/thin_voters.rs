@@ -7,9 +7,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use stillframe_core::message::Lifeline;
 use stillframe_core::message::guest::Errand;
-use stillframe_core::{Message, NodeId, Time};
+use stillframe_core::{Message, NodeId};
 use stillframe_sim::changes::Step;
-use stillframe_sim::clients::Operation;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::stalls::links::{
     THIN, THIN_BITS, needed_from_the_start, with_settled_thin_link as fleet,

@@ -6,12 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use stillframe_core::members::Members;
-use stillframe_core::message::Lane;
 use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
-use stillframe_sim::load::{Load, ValueKind};
-use stillframe_sim::network::Geography;
 use stillframe_sim::stalls::relays::{times_among, wait_as_relays_fall_silent};
 use stillframe_sim::{Setup, Verdict, World, ms};
 
