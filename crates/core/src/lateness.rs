@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::samples::Samples;
 
 /// A machine that is only busy can be this late every time, and a quarter as late on average.
-const GRACE: Duration = Duration::from_millis(30);
+pub(crate) const GRACE: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Default)]
 pub(crate) struct Lateness {

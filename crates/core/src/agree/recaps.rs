@@ -129,7 +129,7 @@ impl Recaps {
     fn is_repeat(&mut self, base: &Base, from: NodeId, theirs: &Recap) -> bool {
         let gap = base.pace.crowding().min(RETRY_GAP_MAX * 2);
         // After a blackout it soon has more to tell, and the first round waits for that.
-        if gap.is_zero() || base.pace.is_returning {
+        if crate::knob("isrep", 1) == 0 || gap.is_zero() || base.pace.is_returning {
             return false;
         }
         let until = self.repeats_until.entry((from, theirs.collects)).or_default();
@@ -142,7 +142,7 @@ impl Recaps {
 
     /// `is_wanted`: this node needs the round to end. `is_open`: it knows that the round has begun.
     pub fn advance(&mut self, base: &mut Base, voter: &Voter, is_wanted: bool, is_open: bool) {
-        let (round, step) = (base.round(), base.pace.step());
+        let (round, step) = (base.round(), base.pace.repeat(base.pace.step(), "recap"));
         if std::mem::replace(&mut self.round, round) != round {
             (self.ticks, self.tick_at, self.has_urged, self.ahead) = Default::default();
         }

@@ -95,6 +95,11 @@ impl Reminders {
         let lull = lull.max((open_for / REMINDERS_PER_DOUBLING).min(most));
         // Near collectors would fill a link that has just become thin before its owner could say so.
         let lull = lull.max(((since - tally.grew_at) * 2).min(most / 4));
+        let lull = match crate::knob("simple", 0) {
+            0 => lull,
+            k => (self::lull(base) + base.pace.queueing).max(((since - tally.grew_at) * k / 100).min(most)),
+        };
+        let lull = base.pace.repeat(lull, "remind");
         if !base.cx.is_due(since + lull) {
             return;
         }

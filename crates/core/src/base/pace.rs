@@ -29,6 +29,9 @@ pub(crate) struct Pace {
     pub trips: RoundTrips,
     pub lateness: Lateness,
     pub surge: Surge,
+    pub delay: Duration,
+    pub age: Duration,
+    pub delayed_until: Time,
     pub sync: Samples<9>,
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
@@ -63,6 +66,9 @@ impl Pace {
             trips: RoundTrips::default(),
             lateness: Lateness::default(),
             surge: Surge::default(),
+            delay: Duration::ZERO,
+            age: Duration::ZERO,
+            delayed_until: Time::ZERO,
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -144,6 +150,7 @@ impl Pace {
             .max(self.needed_trip)
             .max(self.crowding())
             .max(self.for_surge())
+            .max(self.delay * crate::knob("quorum", 0) / 100)
     }
 
     /// How long a round takes from its cut to its certificate.
@@ -165,7 +172,7 @@ impl Pace {
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.
     fn usual(&self, samples: &Samples<9>) -> Duration {
         // When a load fills the processors, most samples are still of the empty rounds before it.
-        if self.is_pressed() {
+        if self.is_pressed() || self.aged_at < self.delayed_until {
             return samples.usual().max(samples.newest());
         }
         let plausible = self.patience_min * 2 + self.trips.far * 4;
@@ -186,6 +193,10 @@ impl Pace {
             + self.patience_min / 10
     }
 
+    pub fn repeat(&self, wait: Duration, class: &str) -> Duration {
+        wait.max(self.delay.max(self.age.min(Duration::from_millis(crate::knob(class, 0).into()))) * crate::knob("rep", 200) / 100)
+    }
+
     /// How long a need may last before it is taken for a fault.
     pub fn patience(&self) -> Duration {
         self.patience_min + self.step() * 2
@@ -195,7 +206,7 @@ impl Pace {
     /// node's own full processor adds nothing, since the rest may be quick and have no quorum without it.
     pub fn held_back(&self, wait: Duration) -> Duration {
         let (quorum, crowding) = (self.quorum(), self.crowding());
-        if crowding.is_zero() || !self.is_awaited {
+        if crate::knob("heldback", 1) == 0 || crowding.is_zero() || !self.is_awaited {
             return wait;
         }
         let least = self.to_certify.least().max(self.trips.far).max(self.for_surge());

@@ -40,7 +40,7 @@ impl Surge {
 
     /// The time to allow a quorum. It is zero unless the load has more than doubled.
     pub fn allowance(&self) -> Duration {
-        self.load().saturating_sub(self.timed.usual() * 2)
+        self.load().saturating_sub(self.timed.usual() * 2) * crate::knob("surge", 1)
     }
 }
 

@@ -37,11 +37,11 @@ struct Test {
 
 impl Draft {
     pub fn is_on(&self, now: Time) -> bool {
-        now < self.until
+        crate::knob("draft", 1) > 0 && now < self.until
     }
 
     pub fn is_sparing(&self, now: Time) -> bool {
-        self.is_suspect || (self.is_sparing && self.is_on(now))
+        crate::knob("full", 1) > 0 && (self.is_suspect || (self.is_sparing && self.is_on(now)))
     }
 
     /// `are_late`: the last few pings got no pong in time, while a quorum needs it. `are_queued`: one has come since.
@@ -54,7 +54,7 @@ impl Draft {
             let least = (base.cx.roster.quorum() / 2).min(HEARD_MIN);
             self.is_suspect = are_late && base.cx.others().filter(is_heard).count() >= least;
         }
-        if self.is_suspect && are_queued && !self.is_on(now) {
+        if crate::knob("full", 1) > 0 && self.is_suspect && are_queued && !self.is_on(now) {
             self.begin(now);
         }
     }

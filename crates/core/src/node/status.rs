@@ -29,6 +29,12 @@ impl Node {
         }
         self.seek_dates(&mut notices);
         (self.base.pace.trips, notices.abstains) = (notices.trips, !self.can_vote(now));
+        self.base.pace.delay = notices.delay.at(now, "capr");
+        if self.base.pace.delay > Duration::from_millis(crate::knob("from", 50).into()) {
+            self.base.pace.delayed_until = now + Duration::from_millis(crate::knob("newest", 4000).into());
+        }
+        if self.base.pace.is_awaited { notices.awaited_at = now; }
+        self.base.pace.age = notices.delay.overdue_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
         let is_starting = self.restart.is_fleet_starting(&self.base, self.silence_max());
         if std::mem::replace(&mut notices.is_fleet_starting, is_starting) && !is_starting {
             self.base.cx.outputs.push_back(Output::Wake);
@@ -42,6 +48,8 @@ impl Node {
         let is_look = self.base.cx.is_due(self.look_at);
         if is_look {
             self.look_at = self.base.cx.after(LOOK_EVERY);
+            notices.looked_at = now;
+            if crate::knob("dbg", 99) > 4 && crate::knob("dbg", 99) < 99 && self.base.cx.me % 4 == 0 { eprintln!("{:.2?} {} r{} delay {:.0?} age {:.0?} step {:.0?} spare {}", now, self.base.cx.me, self.base.round(), self.base.pace.delay, self.base.pace.age, self.base.pace.step(), notices.delay.spare); }
             self.try_disk();
             self.share_marks();
             let is_round_open = self.voter.is_waiting(&self.base);
@@ -84,6 +92,8 @@ impl Node {
             let is_still = |id: &NodeId| is_known || peers.absent.contains(*id);
             let unheard = absent.iter().filter(is_still).collect();
             self.base.peers.judge(&self.base.cx, unheard, &notices.late);
+            let roster = &self.base.cx.roster;
+            notices.delay.spare = (roster.voters().len() - roster.quorum()).saturating_sub(absent.len());
             self.base.peers.silent = absent;
         }
         let (awaits_view, polled_at) = (notices.awaits_view, notices.unanswered_since);

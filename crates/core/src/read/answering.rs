@@ -33,6 +33,8 @@ pub(super) struct Answering {
     sparing: BTreeMap<(NodeId, bool), Budget>,
     /// The questions that a vote would now answer again, oldest first.
     recent: VecDeque<Answered>,
+    held: VecDeque<(NodeId, u64, Vec<(NodeId, Nonce)>)>,
+    held_since: Time,
 }
 
 impl Answering {
@@ -72,19 +74,45 @@ impl Answering {
         let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
         // A stall alone never holds this node's own polls back further than that. Only a full processor does.
         let is_full = cx.strain > HEDGE_AFTER_MAX || board.notices().is_needed_on_full_link;
-        if !is_own && is_full && is_spared() {
+        if crate::knob("sparing", 0) == 1 && !is_own && is_full && is_spared() {
             return false;
         }
+        if !hold(cx, board).is_zero() && !(is_own && crate::knob("own", 0) == 1) {
+            if self.held.is_empty() {
+                self.held_since = cx.now;
+            }
+            self.held.push_back((hub, number, scanners));
+            if self.held.len() > crate::knob("keep", 16) as usize {
+                self.held.pop_front();
+            }
+            return true;
+        }
+        self.reply(cx, (board, trips), (hub, number), scanners);
+        true
+    }
+
+    fn reply(
+        &mut self,
+        cx: &mut Context,
+        (board, trips): (&Board, RoundTrips),
+        (hub, number): (NodeId, u64),
+        scanners: Vec<(NodeId, Nonce)>,
+    ) {
         let voted = answer(cx, board, (hub, number), &scanners);
         let until = cx.now + follow_up_for(cx, trips);
         self.recent.push_back(Answered { hub, number, scanners, voted, until });
         while self.recent.len() > RECENT_MAX || self.recent[0].until < cx.now {
             self.recent.pop_front();
         }
-        true
     }
 
-    pub fn advance(&mut self, cx: &mut Context, board: &Board) {
+    pub fn advance(&mut self, cx: &mut Context, board: &Board, trips: RoundTrips) {
+        let hold = hold(cx, board);
+        if !self.held.is_empty() && cx.is_due(self.held_since + hold) {
+            for (hub, number, scanners) in std::mem::take(&mut self.held) {
+                self.reply(cx, (board, trips), (hub, number), scanners);
+            }
+        }
         let Some(voted) = board.witness.stated().filter(|it| it.view.is_some()) else { return };
         while let Some(old) = self.recent.pop_front_if(|it| it.voted < voted) {
             if cx.now <= old.until {
@@ -104,4 +132,11 @@ fn answer(
     let abstains = board.notices().abstains;
     cx.send(hub, Read::Stated { number, voted, tags, abstains });
     voted
+}
+
+fn hold(cx: &Context, board: &Board) -> Time {
+    let ms = |name, d| Time::from_millis(crate::knob(name, d).into());
+    let is_awaited = cx.now < board.notices().awaited_at + ms("awaited", 4000);
+    let lag = cx.lag.saturating_sub(if is_awaited { ms("free", 0) } else { ms("freeun", 500) });
+    (lag * crate::knob("hold", 200) / 100).min(ms("holdmax", 1000))
 }

@@ -67,6 +67,9 @@ pub(crate) struct Notices {
     pub quorum_heard_at: Option<Time>,
     /// When the first poll after that one was sent.
     pub unanswered_since: Option<Time>,
+    pub delay: super::QuorumDelay,
+    pub looked_at: Time,
+    pub awaited_at: Time,
     pub census: Census,
     pub turnout: Turnout,
     /// A scan has long had its answers, and they are above the snapshot.

@@ -74,6 +74,10 @@ impl Hub {
         Self { block, open: VecDeque::new() }
     }
 
+    pub fn asked_at(&self, place: NodeId, number: u64) -> Option<Time> {
+        self.open.iter().rfind(|it| it.number == number && !it.answered.contains(place)).map(|it| it.asked_at)
+    }
+
     pub fn handle_stated(
         &mut self,
         place: NodeId,

@@ -54,6 +54,9 @@ impl Block {
 pub(super) struct Poll {
     pub request: Request,
     pub sent_at: Time,
+    pub overdue_at: Time,
+    /// When each hub was first asked.
+    asked: Vec<(NodeId, Time)>,
     pub blocks: Vec<Block>,
     /// It is to find out who is there, and not only to serve scans.
     pub is_census: bool,
@@ -71,6 +74,8 @@ impl Poll {
         Self {
             request,
             sent_at: cx.now,
+            overdue_at: cx.now,
+            asked: Vec::new(),
             blocks: (0..cx.grid.blocks()).map(block).collect(),
             is_census,
             hedges: 0,
@@ -93,7 +98,7 @@ impl Poll {
         // Answers above the snapshot usually wait for an open ballot, whichever way they travel.
         let since = self.asked_at.max(self.quorum_at.map_or(Time::ZERO, |at| at + wait * 2));
         // Near scanners would fill a link that has just become thin before its owner could say so.
-        let least = (self.asked_at - self.sent_at).min(HEDGE_AFTER_MAX / 2);
+        let least = (self.asked_at - self.sent_at).min(HEDGE_AFTER_MAX / 2) * crate::knob("hedgeage", 1);
         since + doubled(wait, self.hedges / 3, HEDGE_AFTER_MAX).max(least)
     }
 
@@ -134,8 +139,19 @@ impl Poll {
             // A hub or a voter that is only slow has been heard by then.
             self.judge_at = self.judge_at.max(Some(cx.now + (takes + SLACK) * 2));
         }
+        self.note_asked(cx.now, hub);
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
+    }
+
+    pub fn note_asked(&mut self, now: Time, hub: NodeId) {
+        self.asked.retain(|it| it.0 != hub);
+        self.asked.push((hub, now));
+    }
+
+    pub fn overdue_by(&self, now: Time, hub: NodeId) -> Duration {
+        let asked_at = self.asked.iter().find(|it| it.0 == hub).map_or(self.asked_at, |it| it.1);
+        now.saturating_sub(asked_at + (self.overdue_at - self.sent_at))
     }
 
     /// `hub` has brought the `right` answers of its block.

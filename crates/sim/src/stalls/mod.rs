@@ -110,7 +110,9 @@ const STALLS: &[(&str, Scenario)] = &[
     (
         "link/needed-becomes-thin",
         Scenario::Script(|seed| {
-            waits(&mut links::needed_from_the_start(seed), ms(3000), |pid| pid < 11)
+            let mut world = links::needed_from_the_start(seed);
+            if std::env::var("T").is_ok() { world.trace = Some(crate::trace::Trace { node: vec![1], kind: vec![], skip: vec![], from: None, until: None, width: Some(200) }); }
+            waits(&mut world, ms(3000), |pid| pid < 11)
         }),
     ),
     (
