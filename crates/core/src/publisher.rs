@@ -182,8 +182,10 @@ impl Publisher {
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
         let has_missed = has_missed && !base.needs_slow();
         let latest = ready_at + base.pace.patience();
+        let is_early = crate::trial::on().early && base.peers.said_slow().contains(base.cx.me);
+        let starts_at = wave.starts_at.saturating_sub(base.pace.trips.least * u32::from(is_early));
         base.cx.is_due(
-            if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),
+            if has_missed && ready_in == round { latest } else { starts_at }.max(spaced_at),
         )
     }
 

@@ -75,7 +75,7 @@ pub(super) struct Attendance {
     pub polls: Record,
     pub rounds: Record,
     /// Whether each block's hubs brought nothing to the last poll.
-    was_silent: Vec<bool>,
+    pub was_silent: Vec<bool>,
 }
 
 impl Attendance {

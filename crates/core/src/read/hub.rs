@@ -61,6 +61,7 @@ struct Question {
     is_crowded: bool,
     /// The hub's snapshot when it asked. A scanner may lack a certificate that the hub has got since.
     held: Option<Height>,
+    wait: Duration,
 }
 
 /// This node as a hub of one block. For any but its own, it is its only scanner.
@@ -121,14 +122,17 @@ impl Hub {
             > (usual * 0.9).max(16.0);
         let (number, scanners) =
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
-        let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
+        let (mut voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
+        if crate::trial::on().first {
+            voters.sort_by_key(|id| !rota.is_fit(*id));
+        }
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= cx.cap(OPEN_MAX, 2) {
             // The older ones have had the most time, if the voters are only slow.
             let served = self.open.iter().position(|it| it.is_served);
             self.open.remove(served.unwrap_or(self.open.len() / 2));
         }
-        let wait = hub_wait(trips) + strained_gap(cx);
+        let wait = hub_wait(trips) + strained_gap(cx) * u32::from(!crate::trial::on().hubfree);
         self.open.push_back(Question {
             number,
             asked_at: cx.now,
@@ -148,6 +152,7 @@ impl Hub {
             follow_ups_until: cx.now + wait + follow_up_for(cx, trips),
             is_crowded,
             held: None,
+            wait,
         });
     }
 }
@@ -168,11 +173,20 @@ impl Question {
             self.report_at = at.max(cx.now + cx.now.saturating_sub(self.asked_at));
         }
         let is_late = cx.now >= self.report_at;
+        let (open_for, reports) = (cx.now.saturating_sub(self.asked_at), self.reports);
         if is_late {
-            self.report_at = cx.now + cx.now.saturating_sub(self.asked_at) * 3;
+            self.report_at = cx.now + open_for * 3;
         }
         if self.has_news || is_late {
             self.send_reports(cx, board, block, (held, beat), is_late);
+        }
+        if crate::trial::on().prompt {
+            if is_late || self.reports > reports {
+                (self.report_at, self.soonest) = (Time::MAX, None);
+            }
+            if self.answered.len() > self.reported.0 && self.report_at == Time::MAX {
+                self.report_at = cx.now + crate::context::doubled(open_for / 8, self.reports as u32, open_for * 3).max(self.wait / 2);
+            }
         }
         let is_whole = self.answered.len() == cx.grid.block_members(block).len();
         let is_wanted = || !self.is_served || self.scanners.iter().any(|(_, it)| it.thorough);

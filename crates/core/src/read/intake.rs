@@ -51,10 +51,13 @@ impl Intake {
             return;
         }
         // A few scanners that are not short of processor time could otherwise use every turn.
-        let is_spared = hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
+        let is_spared = !crate::trial::on().hubfree && hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
         match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {
+                if crate::trial::on().debug && cx.me % 10 == 0 && hops == 0 && !request.idle {
+                    eprintln!("PASS {} {}", cx.now.as_secs() * 0, if rota.own_turn(cx, tick).is_none() { "other" } else if is_spared { "spared" } else { "used" });
+                }
                 let tick = rota.next_tick(cx, trips, block, gap(cx, trips, request.idle));
                 let poll = Poll { tick, hops: hops + 1, ..poll };
                 return cx.send(rota.hub(cx, block, tick), Read::Poll(poll));

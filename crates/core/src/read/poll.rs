@@ -61,6 +61,7 @@ pub(super) struct Poll {
     pub asked_at: Time,
     pub quorum_at: Option<Time>,
     pub is_served: bool,
+    pub log: String,
     /// When its first hubs have all had their time, until they have been judged.
     judge_at: Option<Time>,
 }
@@ -77,6 +78,7 @@ impl Poll {
             asked_at: cx.now,
             quorum_at: None,
             is_served: false,
+            log: String::new(),
             judge_at: None,
         }
     }
@@ -100,12 +102,21 @@ impl Poll {
     /// How long it would be late after on idle machines.
     pub fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips, self.request.idle);
-        (trips.far + trips.near * 2 + gap) * 5 / 4 + SLACK
+        (trips.far + trips.among_others() * 2 + gap) * 5 / 4 + SLACK
     }
 
     /// When it will have been judged, if it has not been yet.
     pub fn judged_by(&self) -> Option<Time> {
         self.judge_at
+    }
+
+    /// Whether the voters that are worth waiting for have made no quorum of this poll's answers.
+    pub fn lacks_fit_quorum(&self, cx: &Context, rota: &Rota) -> bool {
+        let fit = |(at, block): (usize, &Block)| {
+            let members = cx.grid.block_members(at);
+            block.right.iter().filter(|place| rota.is_fit(members[usize::from(*place)])).count()
+        };
+        self.blocks.iter().enumerate().map(fit).sum::<usize>() < cx.roster.quorum()
     }
 
     /// How many blocks a quorum can do without.
@@ -129,10 +140,13 @@ impl Poll {
     ) {
         let (asks, Turn { hub, tick, .. }) = (&mut self.blocks[block].asks, turn);
         if asks.iter().all(|ask| ask.turn.hub != hub) && cx.now == self.sent_at {
-            let takes = trips.to(cx, hub) + trips.near * 2 + gathering;
+            let takes = trips.to(cx, hub) + trips.among_others() * 2 + gathering;
             asks.push(Ask { turn, brought: 0, due_at: cx.now + takes, late_by: None });
             // A hub or a voter that is only slow has been heard by then.
             self.judge_at = self.judge_at.max(Some(cx.now + (takes + SLACK) * 2));
+        }
+        if crate::trial::on().debug && cx.me % 10 == 0 {
+            self.log += &format!(" A{block}@{}", (cx.now - self.sent_at).as_millis());
         }
         let poll = message::Poll { scanner: cx.me, tick, hops: 0, request: self.request };
         cx.send(hub, Read::Poll(poll));
@@ -209,17 +223,20 @@ impl Poll {
     pub fn judge(&mut self, cx: &Context, rota: &mut Rota, choice: &mut Choice) -> bool {
         let is_due = self.judge_at.take_if(|at| cx.now >= *at).is_some() && self.is_telling(cx);
         if is_due {
+            self.judge_hubs(cx, choice, &rota.attendance);
             self.judge_voters(cx, &mut rota.attendance);
-            self.judge_hubs(cx, choice);
         }
         is_due
     }
 
     /// A hub is held only against the others, since further hubs would not hurry late voters or a busy fleet.
-    fn judge_hubs(&self, cx: &Context, choice: &mut Choice) {
+    fn judge_hubs(&self, cx: &Context, choice: &mut Choice, attendance: &Attendance) {
         let asks = self.blocks.iter().flat_map(|block| &block.asks);
         let usual = median(asks.flat_map(|ask| ask.late_by)).unwrap_or_default();
-        for block in self.blocks.iter().filter(|block| block.awaited.enough > 0) {
+        for (at, block) in self.blocks.iter().enumerate().filter(|(_, block)| block.awaited.enough > 0) {
+            if crate::trial::on().silent && block.right.is_empty() && (block.asks.len() > 1 || attendance.was_silent[at]) {
+                continue;
+            }
             let best = block.awaited.count(&block.right).min(block.awaited.enough);
             for ask in &block.asks {
                 let outcome = match ask.brought {

@@ -33,7 +33,7 @@ pub(super) struct Strain {
 impl Strain {
     /// The rest of the node has looked at the board since the read path's last turn, and asks for this `spacing`.
     pub fn note_look(&mut self, now: Time, spacing: Duration) {
-        self.spacing = spacing;
+        self.spacing = spacing * u32::from(!crate::trial::on().nostrain);
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
     }
 
