@@ -180,7 +180,7 @@ impl Publisher {
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
-        let has_missed = has_missed && !base.needs_slow();
+        let has_missed = has_missed && !wave.is_cut_a_round_late(base);
         let latest = ready_at + base.pace.patience();
         let is_early = crate::trial::on().early && base.peers.said_slow().contains(base.cx.me);
         let starts_at = wave.starts_at.saturating_sub(base.pace.trips.least * u32::from(is_early));

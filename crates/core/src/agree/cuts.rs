@@ -191,6 +191,8 @@ pub(crate) struct Cuts {
     jammed_in: Option<Round>,
     /// How many seals the kernel had when the offers were weighed.
     seals: usize,
+    /// The last round in which it checked slow owners' signatures ahead of the seal.
+    checked_in: Round,
 }
 
 impl Cuts {
@@ -296,6 +298,9 @@ impl Cuts {
     ) {
         self.forget(base, stock);
         self.vouched.batches().for_each(|filled| stock.batches.hold(filled));
+        if crate::trial::on().ahead {
+            self.check_ahead(base, voter);
+        }
         if self.offers.is_empty() {
             return;
         }
@@ -342,6 +347,22 @@ impl Cuts {
         }
         if let Some(guest) = self.pick_guest(base, &waiting) {
             self.serve(base, stock, pleas, voter, guest, false);
+        }
+    }
+
+    /// Slow owners will be missing from the seal, so the vote will need their signatures (R4). The wait for that
+    /// seal has time to spare for checking them.
+    fn check_ahead(&mut self, base: &mut Base, voter: &Voter) {
+        let is_wanted = self.checked_in < self.round && !base.peers.slow.is_empty();
+        // The vouch leaves at the end of its turn.
+        let has_left = |at| is_wanted && base.cx.is_due(at + Duration::from_micros(1));
+        if voter.first_share_at.is_some_and(has_left) {
+            self.checked_in = self.round;
+            let voted = &base.kernel.snapshot().certificate.votes.signers;
+            let is_late = |slot| base.peers.slow.contains(slot) && !voted.contains(slot);
+            let entries = self.vouched.batches().last().into_iter().flat_map(|it| it.entries());
+            let late = entries.filter(|(entry, _)| is_late(entry.slot)).map(|(_, held)| held);
+            Held::check_all(&base.cx.roster, late, &mut base.cx.rng);
         }
     }
 

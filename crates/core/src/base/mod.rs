@@ -144,7 +144,7 @@ impl Base {
     pub fn needs_slow(&self) -> bool {
         let is_quick = |id: &NodeId| !self.peers.is_passed_over(*id, self.cx.now);
         let quick = self.cx.roster.voters().iter().filter(is_quick);
-        !crate::trial::on().nolast && !self.peers.said_slow().is_empty() && quick.count() < self.cx.roster.quorum()
+        !self.peers.said_slow().is_empty() && quick.count() < self.cx.roster.quorum()
     }
 
     /// The collectors of `round`. For each that is absent, slow or a proven liar, another of its region collects,

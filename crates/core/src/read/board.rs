@@ -47,6 +47,7 @@ pub(crate) struct Notices {
     /// From the node: a round is open that cannot end without it.
     pub is_needed_now: bool,
     pub carried: Carried,
+    pub slow_present: usize,
     pub trips: RoundTrips,
     /// Its last few pings were all lost, or far slower than those.
     pub are_pings_late: bool,

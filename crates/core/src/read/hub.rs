@@ -119,7 +119,7 @@ impl Hub {
             gap(cx, trips, false).div_duration_f64(fair_gap(cx)) * cx.roster.voters().len() as f64;
         let is_crowded = polls.iter().filter(|(_, it)| !it.idle && it.guest.is_none()).count()
             as f64
-            > (usual * 0.9).max(16.0);
+            > (usual * 0.9).max(16.0) || (crate::trial::on().major && cx.is_short);
         let (number, scanners) =
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
         let (mut voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));

@@ -37,7 +37,7 @@ impl Strain {
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
     }
 
-    pub fn gap(&mut self, cx: &mut Context) -> Duration {
+    pub fn gap(&mut self, cx: &mut Context, is_common: bool) -> Duration {
         let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
         // After a start, polls can keep the rest of the node from its very first look.
@@ -50,7 +50,9 @@ impl Strain {
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
         // Under two ticks would spare no question, and would still cost the scanner its further hubs.
-        let spacing = self.spacing * u32::from(self.spacing >= tick_length(cx) * 2);
+        let spacing = self.spacing * u32::from(self.spacing >= if crate::trial::on().calm { Duration::from_millis(160) } else { tick_length(cx) * 2 });
+        cx.is_short = !spacing.is_zero();
+        let spacing = spacing * u32::from(is_common || !crate::trial::on().major);
         self.level.saturating_sub(FREE).max(spacing.min(STRAINED_GAP_MAX * 2))
     }
 }

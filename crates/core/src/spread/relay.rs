@@ -254,6 +254,10 @@ impl Relay {
         Held::check_all(&base.cx.roster, entries.iter().map(|(_, held)| held), &mut base.cx.rng);
         let (to, round) = (self.in_order_of_need(base), base.round());
         self.bundles = (round, if self.bundles.0 == round { self.bundles.1 + 1 } else { 1 });
+        if crate::trial::on().waves {
+            let slow = entries.iter().filter(|it| base.peers.slow.contains(it.0.slot)).count();
+            eprintln!("PRELAY me {} round {round} nth {} entries {} slow {slow} subs {} at {} isslow {}", base.cx.me, self.bundles.1, entries.len(), to.len(), base.cx.now.as_millis() as i64 - wave.starts_at.as_millis() as i64, base.peers.slow.contains(base.cx.me));
+        }
         let all_bytes: usize = entries.iter().map(|(pushed, _)| pushed.bytes.len()).sum();
         let window = window(&base.cx, all_bytes * base.cx.grid.rows(), wave.period());
         let (mut bundle, mut bytes) = (Vec::new(), 0);

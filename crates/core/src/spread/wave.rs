@@ -125,6 +125,11 @@ impl Wave {
         self.periods.into_iter().max().unwrap_or_default()
     }
 
+    /// Whether a quorum needs voters so slow that a wave must be given a whole round to reach them.
+    pub fn is_cut_a_round_late(&self, base: &Base) -> bool {
+        base.needs_slow() && (!crate::trial::on().nolast || base.pace.needed_trip.is_zero() || base.pace.needed_trip * 3 / 2 > self.period())
+    }
+
     pub fn round_time(&self) -> Duration {
         self.round_time
     }
