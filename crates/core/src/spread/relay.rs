@@ -215,7 +215,7 @@ impl Relay {
         let linger = linger - lead * u32::from(is_cutters);
         let is_in = |id: &NodeId| {
             !wave.expects(*id)
-                || base.peers.is_passed_over(*id, base.cx.now)
+                || (base.peers.is_passed_over(*id, base.cx.now) && !(crate::trial::on().await_slow && base.peers.said_slow().contains(*id) && !base.peers.absent.contains(*id)))
                 || ready.contains(*id)
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };
