@@ -87,3 +87,17 @@ The tests run the second and the last with smaller bounds, and add seeded walks 
 Gateways tell old guests by a protocol name in the TLS handshake. A new knock would have kept new guests out of old gateways.
 
 **Wrong at first.** Three weakened rules passed the search, because it ran its holder for a fixed number of rounds, and never asked that a copy stop. The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.
+
+## Seeds
+
+The simulator still begins at version 8 by default, and nine scripted traces and two tests of guests fail if it begins at 9. These sweeps are from seed 200000, with `--wire-version 9` for all but the last two.
+
+| Kind | Seeds | Failed |
+|---|---|---|
+| Plain | 1,500 | None |
+| `--mutants` | 500 | None |
+| `--changes` | 600 | Two [stall](bugs/hand-over-of-takes-alone.md) |
+| `--rivals` | 500 | One stalls in the same way |
+| `--guests` | 600 | 200141 is late, at 7.3 s. Not traced |
+| `--followers` | 400 | 200093 is late, at 6.1 s. Not traced |
+| `--changes --switches` | 600 | In 200083, 200279, 200280 and 200575, a node said that another process had written its slot |

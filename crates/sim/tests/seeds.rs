@@ -248,6 +248,23 @@ fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
     [1389, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
 }
 
+/// The closed view has takes and no value, so those who enter the next roster keep no hand-over for the rest.
+#[test]
+#[should_panic(expected = "roster 1 never comes into force")]
+fn known_issue_a_change_before_the_first_value_can_stall() {
+    let mut plan = Plan::with_changes(200_123);
+    plan.setup.wire_version = 9;
+    passes(&plan);
+}
+
+#[test]
+#[should_panic(expected = ": late")]
+fn known_issue_a_call_is_late_among_guests_with_the_least_caps() {
+    let mut plan = Plan::with_guests(200_141);
+    plan.setup.wire_version = 9;
+    passes(&plan);
+}
+
 /// A voter took a deaf neighbour for a queue, and vouched for nothing for 7 s.
 #[test]
 fn the_seed_whose_call_was_late_after_the_faults_passes() {
