@@ -45,7 +45,7 @@ Eight seeds each, on this code or a late draft of it. Rows that are left out did
 | Crowded, against 0.4.1 | All limited | None | 57, 25, 41% |
 | | f dead, and two on 2% of a core | 19, 30, 36% | 18, 19, 56% |
 
-So the aim of 1% is missed. A draft from before wire version 9 failed 0.3% and 0.8% in one run of those two cases. We suspect the two further rounds of a process's first write, which fall within the first case, but have not shown that.
+So the aim of 1% is missed. A draft from before wire version 9 failed 0.3% and 0.8% in one run of those two cases. We suspect the two further rounds of a process's first write, which fall within the first case, and [later runs](wire-9.md#under-overload) fit that.
 
 ## What each part gains
 

@@ -88,6 +88,19 @@ Gateways tell old guests by a protocol name in the TLS handshake. A new knock wo
 
 **Wrong at first.** Three weakened rules passed the search, because it ran its holder for a fixed number of rounds, and never asked that a copy stop. The search reported that all copies stop, in runs that could not happen. A kernel's fingerprint prints four bytes of each digest, and all claims share those. An observer's number is that of an annex, so observers took slot 0's take for a twin's, which the seeds found.
 
+## Under overload
+
+28 voters had 30 updates and 7.5 scans a second each, and a cgroup held each to 3% of a core. These are the updates that failed, in three runs in turn on a quiet 32-core machine. No promise was broken.
+
+| The limit begins | 0.4.1 | bc0b1630, under version 9 |
+|---|---|---|
+| After 8 s of load | 1.8, 1.6, 0.3% | 3.7, 6.1, 4.0% |
+| With the load | 1.5, 0.8, 0.7% | **38.7, 21.0, 54.7%** |
+
+In those first 8 s, with no limit, updates' median was 151 to 161 ms against 114 to 116, and their p99 647 to 927 against 171 to 223.
+That fits the two further rounds of a first write, but we have not run the new program under version 8 to show it. Nor does it explain the first row.
+A process could take its slot before its first update, but a standby that only reads would then stop its original.
+
 ## Seeds
 
 The simulator still begins at version 8 by default, and nine scripted traces and two tests of guests fail if it begins at 9. These sweeps are from seed 200000, with `--wire-version 9` for all but the last two.
