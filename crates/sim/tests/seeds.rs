@@ -298,3 +298,13 @@ fn the_seeds_that_found_stalls_pass() {
         assert!(passes(&Plan { lies: "hide".parse().ok(), ..plan }).world.told.count() > 0);
     });
 }
+
+/// A folder's note (R24) stands still under wire version 8. Back under version 9, a process that has just
+/// started takes its own folder's value for a standby's. A change to the core may give each seed another course.
+#[test]
+#[should_panic(expected = ": displaced")]
+fn known_issue_a_restart_in_a_second_switch_fails_early_updates() {
+    for seed in [200_575, 200_083, 200_279, 200_280] {
+        passes(&Plan::with_switches(seed));
+    }
+}
