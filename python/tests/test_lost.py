@@ -12,8 +12,14 @@ def test_a_lost_slot_has_a_value_only_for_a_scan_that_asks(tmp_path: Path) -> No
     with Cluster(tmp_path / "fleet", 4).serving() as cluster:
         # Node 0 is then in every quorum, so it keeps only a shard of the long value.
         cluster.kill(3)
+        # Where syncs are slow, a long value is coded only if most values are long.
+        for other in (0, 2):
+            with cluster.client(other) as node:
+                node.update(os.urandom(10_000))
         with cluster.client(1) as node:
-            node.update("earlier")
+            # Those two are written whole after 16 rounds, so they are not lost.
+            for _ in range(20):
+                node.update("earlier")
             node.update(os.urandom(10_000))
         cluster.kill_all()
         cluster.start(0)
