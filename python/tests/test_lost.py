@@ -19,7 +19,8 @@ def test_a_lost_slot_has_a_value_only_for_a_scan_that_asks(tmp_path: Path) -> No
         with cluster.client(1) as node:
             # Those two are written whole after 16 rounds, so they are not lost.
             for _ in range(20):
-                node.update("earlier")
+                node.update("filler")
+            node.update("earlier")
             node.update(os.urandom(10_000))
         cluster.kill_all()
         cluster.start(0)
