@@ -189,8 +189,7 @@ class Checker:
 
     def values_since(self, node: int, at: int, view: View) -> int:
         """How many of the node's values the view is past, of those whose updates began after `at`."""
-        later = (u for u in self.acks if u.node == node and u.start > at + self.skew)
-        return len({u.seq for u in later if u.seq < view.seqs[node]})
+        return len({u.seq for u in self.acks if u.node == node and u.start > at and u.seq < view.seqs[node]})
 
     def real_time(self) -> Iterator[Violation]:
         """Whatever began after an answer was received must come after it in the chain.

@@ -330,6 +330,9 @@ def respects_clock_error(history: History) -> bool:
     for op in ops:
         op.clock = op.node % 2
         op.start, op.end = op.start + skew * op.clock, op.end + skew * op.clock
+    # A node's starts and claims are dated by the same clock as its calls.
+    for events in history.starts, history.claims:
+        events[:] = [(node, at + skew * (node % 2)) for node, at in events]
     if broken_rules(history, skew) or not broken_rules(history):
         return False
     checker = Checker(history, set(), skew)
