@@ -59,7 +59,7 @@ struct Link {
 }
 
 #[derive(Default)]
-pub(super) struct Links {
+pub(crate) struct Links {
     /// The voter to dial next is at the front.
     order: VecDeque<NodeId>,
     /// The voters that have ever answered a dial, in the same way.

@@ -72,8 +72,7 @@ impl Entries {
     /// Says whether it is time for a poll, which shows whether the upstream lags.
     pub fn advance(&mut self, cx: &mut Context, gateways: &mut Gateways, link: LinkId) -> bool {
         let me = cx.kernel.id();
-        let is_owner = cx.kernel.roster().is_follower(me) && cx.kernel.floor().is_some();
-        let Some(view) = cx.kernel.highest().filter(|_| is_owner) else { return false };
+        let Some(view) = cx.kernel.highest().filter(|_| cx.kernel.is_owner()) else { return false };
         let (seq, round) = (view.view.seq(me), view.round());
         let had_entry = self.uncovered.is_some();
         self.uncovered.take_if(|it| it.entry().seq <= seq || !may_cut(it.entry().seq, round + 1));

@@ -6,6 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
 //! | `upstreams` | whom it takes views from, and when it moves |
 //! | `polls` | when it polls, and when it asks again |
@@ -13,6 +14,7 @@
 
 mod entries;
 mod gateways;
+mod host;
 mod polls;
 mod upstreams;
 
@@ -21,10 +23,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
-use stillframe_kernel::{DATE_HOLDS_FOR, GuestKernel, Taken};
+use stillframe_kernel::DATE_HOLDS_FOR;
 
 use self::entries::Entries;
 use self::gateways::Gateways;
+pub(crate) use self::host::Host;
 use self::polls::Polls;
 use self::upstreams::Upstreams;
 use super::links::Links;
@@ -36,11 +39,11 @@ use crate::message::guest::ToGateway;
 use crate::{NodeId, Roster, Time, Tuning};
 
 /// What the follower's components share during one call.
-struct Context<'a> {
-    now: Time,
-    kernel: &'a mut GuestKernel,
-    links: &'a mut Links,
-    deadline: &'a mut Time,
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub kernel: &'a mut dyn Host,
+    pub links: &'a mut Links,
+    pub deadline: &'a mut Time,
 }
 
 impl Context<'_> {
@@ -60,13 +63,15 @@ impl Context<'_> {
     }
 }
 
-pub(super) struct Follower {
+pub(crate) struct Follower {
     gateways: Gateways,
     upstreams: Upstreams,
     polls: Polls,
     entries: Entries,
     /// The links that have ended since the last turn.
     closed: Vec<LinkId>,
+    /// It has had use for a poll since it last had a gateway.
+    wants_poll: bool,
     /// What it offers to the followers below it.
     tray: SharedTray,
 }
@@ -77,8 +82,8 @@ impl Follower {
     }
 
     fn with(tray: SharedTray) -> Self {
-        let (gateways, upstreams, polls, entries, closed) = Default::default();
-        Self { gateways, upstreams, polls, entries, closed, tray }
+        let (gateways, upstreams, polls, entries, closed, wants_poll) = Default::default();
+        Self { gateways, upstreams, polls, entries, closed, wants_poll, tray }
     }
 
     /// G4: begins again under `roster`.
@@ -126,35 +131,58 @@ impl Guest {
         Some(Feeder::at_follower(tray, tuning, waker, entropy))
     }
 
-    fn context(&mut self, now: Time) -> Context<'_> {
-        let Self { kernel, links, deadline, .. } = self;
-        Context { now, kernel, links, deadline }
+    /// Lends the follower this guest as its host.
+    fn follow(&mut self, now: Time, act: impl FnOnce(&mut Follower, &mut Context)) -> Option<()> {
+        let mut follower = self.follower.take()?;
+        let (mut links, mut deadline) = (std::mem::take(&mut self.links), self.deadline);
+        let cx = &mut Context { now, kernel: self, links: &mut links, deadline: &mut deadline };
+        act(&mut follower, cx);
+        (self.follower, self.links, self.deadline) = (Some(follower), links, deadline);
+        Some(())
     }
 
-    /// A link that has lied is closed.
     pub(super) fn take_fed(&mut self, now: Time, link: LinkId, message: Down) {
-        let Some(mut follower) = self.follower.take() else { return self.links.close(link) };
-        if self.try_fed(&mut follower, now, link, message).is_none() {
-            follower.upstreams.leave(&mut self.context(now), link);
+        if self.follow(now, |it, cx| it.handle_message(cx, link, message)).is_none() {
             self.links.close(link);
         }
-        self.follower = Some(follower);
     }
 
-    fn try_fed(&mut self, it: &mut Follower, now: Time, link: LinkId, message: Down) -> Option<()> {
-        let (is_voters, cx) = (self.links.is_open(link), &mut self.context(now));
+    pub(super) fn advance_fed(&mut self, now: Time) {
+        let mut served_at = self.served_at;
+        self.follow(now, |it, cx| served_at = served_at.max(it.take_served(cx)));
+        self.served_at = served_at;
+        self.note_rejoined();
+        // R17: watches get only what a recent poll dates.
+        let idle = if self.kernel.has_watches() { DATE_HOLDS_FOR / 2 } else { IDLE_POLL_EVERY };
+        let is_idle = self.is_due(now, self.served_at.map_or(Time::ZERO, |at| at + idle));
+        let wants_poll = std::mem::take(&mut self.wants_poll) || is_idle;
+        let may_write = !self.is_convicted();
+        self.follow(now, |it, cx| it.advance(cx, may_write, wants_poll));
+    }
+}
+
+impl Follower {
+    /// A link that has lied is closed.
+    pub fn handle_message(&mut self, cx: &mut Context, link: LinkId, message: Down) {
+        if self.take(cx, link, message).is_none() {
+            self.upstreams.leave(cx, link);
+            cx.links.close(link);
+        }
+    }
+
+    fn take(&mut self, cx: &mut Context, link: LinkId, message: Down) -> Option<()> {
         match message {
             Down::Begin { number, has_base, receipt } => {
                 cx.send(link, Up::Received(receipt));
-                it.upstreams.begin(link, number, has_base)?;
+                self.upstreams.begin(link, number, has_base)?;
             }
             Down::Cells { cells, receipt } => {
                 receipt.inspect(|receipt| cx.send(link, Up::Received(*receipt)));
-                let view = it.upstreams.add(cx, link, cells, receipt.is_some())?;
+                let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
                 if let Some(Received { contents, difference, values }) = view {
-                    self.outputs.push_back(GuestOutput::Expected(values.into()));
-                    self.serve_scans(it, now);
-                    let mut tray = it.tray.lock();
+                    cx.kernel.expect(values);
+                    self.serve_scans(cx);
+                    let mut tray = self.tray.lock();
                     if tray.is_wanted() {
                         tray.offer.received = Some(difference.into());
                         tray.offer_draft(draft_of(&contents));
@@ -162,80 +190,63 @@ impl Guest {
                 }
             }
             Down::Certified(certificate, beat) => {
-                self.take_certificate(it, now, link, &certificate, beat)?
+                self.take_certificate(cx, link, &certificate, beat)?
             }
-            Down::Refer(other) => it.upstreams.handle_referral(cx, link, other),
-            _ if !is_voters => {}
+            Down::Refer(other) => self.upstreams.handle_referral(cx, link, other),
+            _ if !cx.links.is_open(link) => {}
             Down::Pong(height) => {
-                it.gateways.handle_pong(now, link);
-                it.upstreams.note_height(cx, link, height);
+                self.gateways.handle_pong(cx.now, link);
+                self.upstreams.note_height(cx, link, height);
             }
             Down::Tags { nonce, parts, height } => {
-                it.upstreams.note_height(cx, link, height);
-                it.polls.handle_tags(cx, &mut it.gateways, link, nonce, &parts);
-                self.serve_scans(it, now);
+                self.upstreams.note_height(cx, link, height);
+                self.polls.handle_tags(cx, &mut self.gateways, link, nonce, &parts);
+                self.serve_scans(cx);
             }
-            Down::Marks(proofs) => self.take_marks(proofs)?,
+            Down::Marks(proofs) => cx.kernel.take_marks(proofs)?,
         }
         Some(())
     }
 
     fn take_certificate(
         &mut self,
-        it: &mut Follower,
-        now: Time,
+        cx: &mut Context,
         link: LinkId,
         certificate: &Certificate,
         beat: Beat,
     ) -> Option<()> {
-        let Some(stream) = it.upstreams.stream(link) else { return Some(()) };
+        let Some(stream) = self.upstreams.stream(link) else { return Some(()) };
         let contents = stream.certify(&certificate.ballot)?;
-        if certificate.height() > self.kernel.height() {
-            let certified = self.kernel.check_certificate(now, certificate)?;
-            let taken = self.kernel.take_contents(&certified, &contents)?;
+        if certificate.height() > cx.kernel.height() {
+            let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
             let [wave_in, period] = [beat.wave_in_micros, beat.period_micros]
                 .map(|it| Duration::from_micros(it.into()));
-            it.tray.lock().offer_snapshot(taken.snapshot.clone(), (now + wave_in, period));
-            it.entries.note_beat(now, (wave_in, period), it.gateways.trip());
-            it.upstreams.base = Some(contents);
-            self.answer(taken);
+            self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
+            self.entries.note_beat(cx.now, (wave_in, period), self.gateways.trip());
+            self.upstreams.base = Some(contents);
         }
-        it.upstreams.note_certificate(&mut self.context(now), link, certificate.height());
+        self.upstreams.note_certificate(cx, link, certificate.height());
         Some(())
     }
 
-    /// G2, and then F1 for each view that has yet to be certified.
-    fn serve_scans(&mut self, it: &Follower, now: Time) {
-        let taken = self.kernel.release();
-        self.answer(taken);
-        for contents in it.upstreams.views() {
-            self.kernel.confirm(now, contents).into_iter().for_each(|taken| self.answer(taken));
-        }
+    fn serve_scans(&self, cx: &mut Context) {
+        cx.kernel.serve_scans(cx.now, &mut self.upstreams.views());
     }
 
-    fn answer(&mut self, Taken { snapshot, scans }: Taken) {
-        self.take_effects();
-        let scanned = |request| GuestOutput::Scanned { request, snapshot: snapshot.clone() };
-        self.outputs.extend(scans.into_iter().map(scanned));
+    /// When the newest poll began that a view has settled since the last call. Call it before each turn.
+    pub fn take_served(&mut self, cx: &Context) -> Option<Time> {
+        self.polls.take_served(cx.now, cx.kernel)
     }
 
-    pub(super) fn advance_fed(&mut self, now: Time) {
-        let Some(mut follower) = self.follower.take() else { return };
-        let Follower { gateways, upstreams, polls, entries, closed, .. } = &mut *follower;
-        self.served_at = self.served_at.max(polls.take_served(now, &self.kernel));
-        self.note_rejoined();
-        // R17: watches get only what a recent poll dates.
-        let idle = if self.kernel.has_watches() { DATE_HOLDS_FOR / 2 } else { IDLE_POLL_EVERY };
-        let is_idle = self.is_due(now, self.served_at.map_or(Time::ZERO, |at| at + idle));
-        let is_convicted = self.is_convicted();
-        let Self { kernel, links, deadline, rng, wants_poll, .. } = self;
-        let cx = &mut Context { now, kernel, links, deadline };
+    /// `wants_poll`: there is use for a poll, though no scan may wait.
+    pub fn advance(&mut self, cx: &mut Context, may_write: bool, wants_poll: bool) {
+        let Self { gateways, upstreams, polls, entries, closed, .. } = self;
+        self.wants_poll |= wants_poll;
         gateways.advance(cx, upstreams);
         upstreams.advance(cx, gateways, std::mem::take(closed));
         if let Some(gateway) = gateways.choose(upstreams) {
-            *wants_poll |= !is_convicted && entries.advance(cx, gateways, gateway);
-            polls.advance(cx, rng, gateways, gateway, std::mem::take(wants_poll) || is_idle);
+            self.wants_poll |= may_write && entries.advance(cx, gateways, gateway);
+            polls.advance(cx, gateways, gateway, std::mem::take(&mut self.wants_poll));
         }
-        self.follower = Some(follower);
     }
 }

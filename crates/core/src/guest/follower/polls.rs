@@ -5,11 +5,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand_chacha::ChaCha20Rng;
-use stillframe_kernel::{GuestKernel, Nonce};
+use stillframe_kernel::Nonce;
 
 use super::gateways::{Gateways, STRIKES_MAX};
-use super::{Context, LinkId};
+use super::{Context, Host, LinkId};
 use crate::Time;
 use crate::context::{Budget, doubled};
 use crate::guest::pace::WAIT_MAX;
@@ -70,7 +69,7 @@ impl Polls {
     }
 
     /// When the newest poll began that a view has settled since the last call.
-    pub fn take_served(&mut self, now: Time, kernel: &GuestKernel) -> Option<Time> {
+    pub fn take_served(&mut self, now: Time, kernel: &dyn Host) -> Option<Time> {
         let settled = std::iter::from_fn(|| self.open.pop_front_if(|it| !kernel.is_open(it.nonce)));
         let poll = settled.last()?;
         (poll.is_answered && now > poll.answered_at + SLACK)
@@ -119,13 +118,12 @@ impl Polls {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        rng: &mut ChaCha20Rng,
         gateways: &mut Gateways,
         gateway: LinkId,
         is_wanted: bool,
     ) {
         let kernel = &*cx.kernel;
-        let is_needed = kernel.floor().is_none() || kernel.overdue().is_some();
+        let is_needed = kernel.awaits_poll();
         // An open poll will do for those, or will end.
         self.is_wanted = self.open.is_empty() && (self.is_wanted || is_wanted || is_needed);
         let unanswered = self.open.iter().rev().take_while(|it| !it.is_answered).count();
@@ -135,7 +133,7 @@ impl Polls {
             && cx.is_due(self.budget.ready_at(POLL_COSTS * POLLS_SAVED))
         {
             self.budget.spend(cx.now, POLL_COSTS.max(self.to_answer.usual() / 4));
-            let (nonce, singly) = (cx.kernel.add_poll(cx.now, rng), cx.now < self.singly_until);
+            let (nonce, singly) = (cx.kernel.add_poll(cx.now), cx.now < self.singly_until);
             let poll = Poll {
                 nonce,
                 began_at: cx.now,
