@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use stillframe_config::{Config, Loaded};
 use stillframe_core::message::guest::{Errand, ToGateway, ToGuest};
-use stillframe_core::{NodeId, SeatId};
+use stillframe_core::{NodeId, SeatId, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie, LyingGateway};
-use stillframe_node::Meddler;
+use stillframe_node::{Meddler, Meddlers};
 
 pub(crate) fn lie_named(name: &str) -> Result<GuestLie> {
     let is_it = |lie: &GuestLie| format!("{lie:?}").eq_ignore_ascii_case(name);
@@ -20,32 +20,37 @@ pub(crate) fn lie_named(name: &str) -> Result<GuestLie> {
 pub(crate) fn run_hostile(loaded: Loaded, lie: GuestLie) -> Result<()> {
     let Loaded::Guest(config) = loaded else { bail!("the folder is a voter's") };
     let (keys, mut rng, mut has_begun) = (config.keys.clone(), fastrand::Rng::new(), false);
-    stillframe_node::run_guest_with(*config, move |ask, roster| {
+    stillframe_node::run_guest_with(*config, None, move |message, roster| {
+        let ToGateway::Ask(ask) = message else { return Some(Vec::new()) };
         has_begun |= matches!(ask.errand, Errand::Publish(_));
         // A site that has been convicted signs no more of its own accord, so its polls stand in for its entries.
         let is_mute = lie == GuestLie::Equivocate && matches!(ask.errand, Errand::Poll { .. });
         let entry = is_mute.then(|| GuestLie::Hurry.twist(ask, roster, &keys, &mut rng));
-        let ask = entry.as_ref().unwrap_or(ask);
+        let ask = entry.as_ref().unwrap_or(&**ask);
         let voters = roster.voters().iter().filter(|_| has_begun);
-        voters.map(|voter| (voter, lie.twist(ask, roster, &keys, &mut rng))).collect()
+        Some(voters.map(|voter| (voter, lie.twist(ask, roster, &keys, &mut rng))).collect())
     })
 }
 
 struct Lying(LyingGateway);
 
 /// A seat's number stands for its guest.
-impl Meddler for Lying {
-    fn hear(&mut self, seat: SeatId, message: ToGateway) -> Option<ToGateway> {
-        self.0.hear(seat as NodeId, message)
+impl Meddler<SeatId> for Lying {
+    fn hear(&mut self, seat: SeatId, message: ToGateway) -> Vec<ToGateway> {
+        self.0.hear(Time::ZERO, seat as NodeId, message)
     }
 
-    fn tell(&mut self, seat: SeatId, message: ToGuest) -> (Vec<ToGuest>, Duration) {
-        (self.0.tell(seat as NodeId, message), self.0.delay())
+    fn tell(&mut self, seat: SeatId, message: ToGuest) -> Vec<(Duration, ToGuest)> {
+        self.0.tell(Time::ZERO, seat as NodeId, message)
     }
 }
 
 pub(crate) fn run_lying_gateway(config: Config) -> Result<()> {
     let lie = GatewayLie::ALL[usize::from(config.me) / 3 % GatewayLie::ALL.len()];
     println!("this gateway lies: {lie:?}");
-    stillframe_node::run_with_meddler(config, Some(Box::new(Lying(LyingGateway::new(lie)))))
+    let liar = Lying(LyingGateway::new(lie, config.roster.clone()));
+    stillframe_node::run_with_meddlers(
+        config,
+        Meddlers { gateway: Some(Box::new(liar)), feeder: None },
+    )
 }

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod fault;
+mod feeds;
 mod guests;
 mod largest;
 pub mod member;

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Tuning};
 use stillframe_liars::{Choice, Plot};
 use stillframe_rig::Process;
 
 use crate::cluster::{Cluster, part};
 use crate::fault::Nemesis;
+use crate::feeds::FeedPlot;
 use crate::largest;
 use crate::member::{TOLD, list};
 use crate::scenario::Scenario;
@@ -23,7 +25,8 @@ const LEAD_IN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Each is one run: lies and faults joined by `+`, `none`, `each-lie` or `each-fault`
+    /// Each is one run: lies and faults joined by `+`, `none`, `each-lie`, `each-feed-lie` or `each-fault`.
+    /// A lie of the feed is written as `feed:drip`, and a fifth of the followers tell it too
     #[arg(default_values = ["none", "mixed", "kill-f+empty-disk+old-disk+blackout"])]
     scenarios: Vec<String>,
     #[arg(short, long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(4..=1000))]
@@ -103,7 +106,7 @@ fn run(
     figures: &mut Option<Figures>,
 ) -> Result<()> {
     let mut cluster = Cluster::create(dir, options.nodes, options.followers)?;
-    let plot = cast(options, scenario, &mut cluster)?;
+    let (plot, liars) = cast(options, scenario, &mut cluster)?;
     let needed = f64::from(options.nodes) * f64::from(options.size) * options.scan_rate;
     let mut nemesis = Nemesis::prepare(&mut cluster, &scenario.faults, plot.dupes(), needed)?;
     cluster.ids().try_for_each(|id| cluster.start(id))?;
@@ -123,15 +126,15 @@ fn run(
     });
     // Its own verdict is ignored, since it was not told of the faults.
     load.child.wait()?;
-    let mut survived = inflicted.and_then(|()| examine(&mut cluster, &plot));
+    let mut survived = inflicted.and_then(|()| examine(&mut cluster, scenario, &plot, &liars));
     if scenario.ends_with_largest && survived.is_ok() {
         let story = largest::survive(&mut cluster, &plot.dupes());
         survived = story.map(|story| println!("  largest values: {story}"));
     }
-    let told = plot.cast.keys().map(|id| lies_told(&cluster, *id)).sum::<Result<u64>>()?;
+    let told = liars.iter().map(|id| lies_told(&cluster, id)).sum::<Result<u64>>()?;
     drop(cluster);
 
-    let mut flags = vec![format!("--faulty={}", list(plot.liars().iter()))];
+    let mut flags = vec![format!("--faulty={}", list(liars.iter()))];
     flags.push(format!("--down={}", list(nemesis.down)));
     for (from, to) in nemesis.outages {
         flags.push(format!(
@@ -154,7 +157,7 @@ fn run(
         survived.err().map(|error| format!(", and {error:#}")).unwrap_or_default()
     );
     survived?;
-    ensure!(told > 0 || plot.cast.is_empty(), "no lie was told, so the run shows nothing");
+    ensure!(told > 0 || liars.is_empty(), "no lie was told, so the run shows nothing");
     Ok(())
 }
 
@@ -179,46 +182,50 @@ fn start_load(
     Ok(Process::spawn_into(&mut load, &dir.join("load.log"))?)
 }
 
-/// Every node works out the same plot from its arguments.
-fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result<Plot> {
+/// Every node works out the same plot from its arguments. Returns the voters' plot, and all that lie.
+fn cast(options: &Options, scenario: &Scenario, cluster: &mut Cluster) -> Result<(Plot, Members)> {
     let (seed, most) = (options.seed, cluster.roster.faults());
-    let mut count = 0;
-    if let Some(choice) = &scenario.lies {
-        count =
-            options.liars.unwrap_or(if scenario.faults.is_empty() && !scenario.ends_with_largest {
-                most
-            } else {
-                most.div_ceil(2)
-            });
-        ensure!(count <= most, "{} nodes tolerate only {most} liars", options.nodes);
-        let honest_for = WARM_UP.as_millis();
-        let flags =
-            format!("--lie={choice} --liars={count} --seed={seed} --honest-for={honest_for}");
-        for node in &mut cluster.nodes {
-            node.arguments.extend(flags.split(' ').map(String::from));
-        }
+    let (feed_choice, followers) =
+        (scenario.feed_lies.clone().unwrap_or_default(), options.followers.div_ceil(5));
+    let mut flags = Vec::from_iter(scenario.lies.iter().map(|it| format!("--lie={it}")));
+    if let Some(choice) = &scenario.feed_lies {
+        ensure!(followers > 0, "lies of the feed need --followers");
+        flags.extend([format!("--feed-lie={choice}"), format!("--lying-followers={followers}")]);
+    }
+    let has_faults = !scenario.faults.is_empty() || scenario.ends_with_largest;
+    let count = options.liars.unwrap_or(if has_faults { most.div_ceil(2) } else { most });
+    let count = count * usize::from(scenario.lies.is_some() || !feed_choice.by_feeders.is_empty());
+    ensure!(count <= most, "{} nodes tolerate only {most} liars", options.nodes);
+    if !flags.is_empty() {
+        let honest_for = format!("--honest-for={}", WARM_UP.as_millis());
+        flags.extend([format!("--liars={count}"), format!("--seed={seed}"), honest_for]);
+        cluster.nodes.iter_mut().for_each(|node| node.arguments.extend(flags.clone()));
     }
     let choice = scenario.lies.clone().unwrap_or_else(Choice::mixed);
-    Ok(Plot::new(cluster.roster.clone(), Tuning::default(), &choice, count, seed))
+    let plot = Plot::new(cluster.roster.clone(), Tuning::default(), &choice, count, seed);
+    let liars = FeedPlot::new(&plot, &feed_choice, followers.into()).liars;
+    Ok((plot, liars))
 }
 
 /// After the load, every correct node must serve, and must accuse only liars.
-fn examine(cluster: &mut Cluster, plot: &Plot) -> Result<()> {
+fn examine(cluster: &mut Cluster, scenario: &Scenario, plot: &Plot, liars: &Members) -> Result<()> {
     cluster.rig.check_running()?;
     let mut is_named = false;
     for id in plot.dupes() {
         let status = cluster.ask(id, async |client| client.status().await)?;
         let mut accused = status.equivocators.iter().chain(&status.shunned);
-        if let Some(wronged) = accused.find(|accused| !plot.cast.contains_key(accused)) {
+        if let Some(wronged) = accused.find(|accused| !liars.contains(**accused)) {
             anyhow::bail!("node {id} accuses node {wronged}, which is correct: {status:?}");
         }
-        let spare = (status.members - status.quorum) as i64 - status.equivocators.len() as i64;
+        let proven = status.equivocators.iter().filter(|id| plot.cast.contains_key(id)).count();
+        let spare = (status.members - status.quorum) as i64 - proven as i64;
         ensure!(status.margin <= spare, "node {id} counts on a proven liar: {status:?}");
         is_named |= !status.equivocators.is_empty();
     }
-    let equivocates = plot.cast.values().any(|kind| kind.name == "equivocate");
+    let equivocates =
+        scenario.lies.is_some() && plot.cast.values().any(|kind| kind.name == "equivocate");
     ensure!(is_named || !equivocates, "no node names an equivocator");
-    cluster.serve(&Vec::from_iter(plot.dupes().into_iter().chain(cluster.followers())))
+    cluster.serve(&Vec::from_iter(cluster.ids().filter(|id| !liars.contains(*id))))
 }
 
 fn lies_told(cluster: &Cluster, id: NodeId) -> Result<u64> {

@@ -31,7 +31,7 @@ use crate::disk::Store;
 use crate::driver::{Arrival, Driver, Orders, Threads, Timer};
 use crate::evidence::Evidence;
 use crate::files::Shares;
-use crate::guests::{FeederThread, GatewayThread, Meddler};
+use crate::guests::{FeedMeddler, FeederThread, GatewayThread, Meddler};
 use crate::holder::HolderNote;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::post::Post;
@@ -52,25 +52,36 @@ pub(crate) const PARTING: Duration = Duration::from_millis(100);
 
 /// Runs a node until SIGINT or SIGTERM, or until it must stop.
 pub fn run(config: Config) -> Result<()> {
-    run_with_meddler(config, None)
+    run_with_meddlers(config, Meddlers::default())
 }
 
-/// [`run`], with a gateway that lies.
-pub fn run_with_meddler(config: Config, meddler: Option<Box<dyn Meddler>>) -> Result<()> {
-    serve(config, meddler, |mut site| {
+/// What a test puts between a voter and its guests.
+#[derive(Default)]
+pub struct Meddlers {
+    pub gateway: Option<Box<dyn Meddler<stillframe_core::SeatId>>>,
+    pub feeder: Option<FeedMeddler>,
+}
+
+/// [`run`], with a gateway or a feeder that lies.
+pub fn run_with_meddlers(config: Config, meddlers: Meddlers) -> Result<()> {
+    serve(config, meddlers, |mut site| {
         let reader = site.take_reader();
         (site, Some(reader))
     })
 }
 
-/// [`run`], with whatever `wrap` makes of the core in its place. That serves scans too.
-pub fn run_with<P: Machine + Send>(config: Config, wrap: impl FnOnce(Site) -> P) -> Result<()> {
-    serve(config, None, |site| (wrap(site), None))
+/// The same, with whatever `wrap` makes of the core in its place. That serves scans too.
+pub fn run_with<P: Machine + Send>(
+    config: Config,
+    meddlers: Meddlers,
+    wrap: impl FnOnce(Site) -> P,
+) -> Result<()> {
+    serve(config, meddlers, |site| (wrap(site), None))
 }
 
 fn serve<P: Machine + Send>(
     mut config: Config,
-    meddler: Option<Box<dyn Meddler>>,
+    meddlers: Meddlers,
     split: impl FnOnce(Site) -> (P, Option<Reader>),
 ) -> Result<()> {
     let span = tracing::error_span!("node", slot = config.me).entered();
@@ -161,10 +172,11 @@ fn serve<P: Machine + Send>(
     if let Some(later) = config.later_listen.take_if(|it| !it.must_wait) {
         listen_after_move(&mut transport, later.address)?;
     }
-    let gateway = GatewayThread::new(&config, &site, files, meddler, &mut registry)?;
+    let gateway = GatewayThread::new(&config, &site, files, meddlers.gateway, &mut registry)?;
     let (make, tls) =
         (|waker| site.feeder(waker, random()), Tls::new(&config.roster, &config.keys)?);
-    let feeder = FeederThread::new(make, tls, files.feeds, peers.clone(), &mut registry);
+    let feeder = FeederThread::new(make, tls, files.feeds, peers.clone(), &mut registry)
+        .meddled(meddlers.feeder);
     let (handle, mut inbox) =
         stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(config.keys.clone());

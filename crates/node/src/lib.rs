@@ -36,6 +36,8 @@ mod usage;
 mod volatile;
 
 pub use clients::{check_api, interruption, serve_routes};
-pub use daemon::{run, run_with, run_with_meddler};
-pub use guests::{Meddler, await_admission, run_guest, run_guest_with};
+pub use daemon::{Meddlers, run, run_with, run_with_meddlers};
+pub use guests::{
+    FeedMeddler, Intruder, Meddler, await_admission, intrude, run_guest, run_guest_with,
+};
 pub use transport::{Twin, can_dial_a_correct_one};

@@ -1,15 +1,19 @@
 //! What a lying voter, or a lying follower, tells the guests that dial it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::message::feed::{CellBody, Down, Up};
 use stillframe_core::message::guest::{Errand, Runs, ToGateway, ToGuest};
+use stillframe_core::{NodeId, Roster, Time};
 
+use super::feed::{FeedLie, LyingFeeder};
 use crate::Mutator;
+
+const DAWDLES_FOR: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GatewayLie {
@@ -32,6 +36,8 @@ pub enum GatewayLie {
     Garble,
     /// Changes the fields of some messages. Seeds do not deal this one.
     Mutate,
+    /// Lies only to those that it feeds.
+    Feed(FeedLie),
 }
 
 impl GatewayLie {
@@ -64,14 +70,20 @@ pub struct LyingGateway {
     lie: GatewayLie,
     rng: fastrand::Rng,
     mutator: Option<Mutator>,
+    feeder: Option<LyingFeeder>,
     /// The slots of each guest's asks, by number, and the first answer for each choice of slots.
     asked: BTreeMap<AskId, Option<Runs>>,
     first_views: Vec<(Option<Runs>, AskId, Vec<ToGuest>)>,
 }
 
 impl LyingGateway {
-    pub fn new(lie: GatewayLie) -> Self {
+    pub fn new(lie: GatewayLie, roster: Arc<Roster>) -> Self {
         Self {
+            feeder: if let GatewayLie::Feed(lie) = lie {
+                Some(LyingFeeder::new(lie, roster))
+            } else {
+                None
+            },
             lie,
             rng: fastrand::Rng::with_seed(0),
             mutator: None,
@@ -80,13 +92,28 @@ impl LyingGateway {
         }
     }
 
-    /// How long it holds each message back.
-    pub fn delay(&self) -> Duration {
-        Duration::from_millis(if self.lie == GatewayLie::Dawdle { 1500 } else { 0 })
+    /// What the correct gateway inside it is given in place of `message`.
+    pub fn hear(&mut self, now: Time, guest: NodeId, message: ToGateway) -> Vec<ToGateway> {
+        match (&mut self.feeder, message) {
+            (Some(feeder), ToGateway::Feed(message)) => {
+                feeder.hear(now, guest, message).into_iter().map(ToGateway::Feed).collect()
+            }
+            (_, message) => self.sift(guest, message).into_iter().collect(),
+        }
     }
 
-    /// What the correct gateway inside it is given in place of `message`.
-    pub fn hear(&mut self, guest: NodeId, mut message: ToGateway) -> Option<ToGateway> {
+    /// What it sends in place of `message`, in order, and after how long.
+    pub fn tell(&mut self, now: Time, guest: NodeId, message: ToGuest) -> Vec<(Duration, ToGuest)> {
+        let delay = DAWDLES_FOR * u32::from(self.lie == GatewayLie::Dawdle);
+        match (&mut self.feeder, message) {
+            (Some(feeder), ToGuest::Feed(message)) => {
+                feeder.tell(now, guest, message).into_iter().map(|it| (it.0, it.1.into())).collect()
+            }
+            (_, message) => self.change(guest, message).into_iter().map(|it| (delay, it)).collect(),
+        }
+    }
+
+    fn sift(&mut self, guest: NodeId, mut message: ToGateway) -> Option<ToGateway> {
         if let ToGateway::Feed(Up::Publish(_) | Up::CallRound | Up::Subscribe { .. }) = message {
             return Some(message).filter(|_| self.lie != GatewayLie::OnlyPolls);
         }
@@ -103,8 +130,7 @@ impl LyingGateway {
         Some(message)
     }
 
-    /// What it sends in place of `message`.
-    pub fn tell(&mut self, guest: NodeId, mut message: ToGuest) -> Vec<ToGuest> {
+    fn change(&mut self, guest: NodeId, mut message: ToGuest) -> Vec<ToGuest> {
         match (self.lie, &mut message) {
             (GatewayLie::Silent, _) => return Vec::new(),
             (GatewayLie::Garble, _) => message = super::garbled(&mut self.rng, message),

@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::frames;
 use super::gateway::{Bell, Door, Porch, SILENCE_MAX};
+use super::mischief::{FeedMeddler, Meddling};
 use crate::metrics::{PeerMetrics, add};
 use crate::transport::Tls;
 
@@ -57,6 +58,7 @@ pub struct FeederThread {
     gauges: [Gauge; 2],
     /// How many it may hold. A fifth are for those that have yet to show a key.
     sockets: usize,
+    meddler: Option<FeedMeddler>,
 }
 
 impl FeederThread {
@@ -74,7 +76,11 @@ impl FeederThread {
         ];
         let bell = Arc::<Bell>::default();
         let feeder = make(bell.clone().into()).with_seats(sockets - sockets / 5);
-        Self { feeder, bell, tls: tls.server.into(), metrics, gauges, sockets }
+        Self { feeder, bell, tls: tls.server.into(), metrics, gauges, sockets, meddler: None }
+    }
+
+    pub fn meddled(self, meddler: Option<FeedMeddler>) -> Self {
+        Self { meddler, ..self }
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
@@ -91,10 +97,22 @@ impl FeederThread {
         [reader, site]: [Waker; 2],
         mut knocks: mpsc::Receiver<std::net::TcpStream>,
     ) {
-        let Self { mut feeder, bell, tls, metrics, gauges: [connections, subscribers], sockets } =
-            self;
+        let Self {
+            mut feeder,
+            bell,
+            tls,
+            metrics,
+            gauges: [connections, subscribers],
+            sockets,
+            meddler,
+        } = self;
         let (events, mut arrivals) = mpsc::channel(EVENTS_MAX);
-        let links = Rc::new(Links { porch: Porch::new(tls, KNOCK, sockets / 5), events, metrics });
+        let links = Rc::new(Links {
+            porch: Porch::new(tls, KNOCK, sockets / 5),
+            events,
+            metrics,
+            meddling: Meddling::new(meddler),
+        });
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut news) = (0, Vec::new());
         loop {
@@ -156,6 +174,7 @@ struct Links {
     porch: Porch,
     events: mpsc::Sender<(SeatId, Event)>,
     metrics: PeerMetrics,
+    meddling: Meddling,
 }
 
 impl Links {
@@ -178,21 +197,28 @@ impl Links {
         let (input, output) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;
-            outcome = self.write(output, unsent) => outcome,
+            outcome = self.write(output, self.meddling.tell(key, unsent)) => outcome,
             _ = must_go => Ok(()),
-            outcome = self.read(id, input) => outcome,
+            outcome = self.read(id, key, input) => outcome,
         };
         self.tell(id, Event::Closed).await;
         outcome
     }
 
-    async fn read(&self, seat: SeatId, mut input: impl AsyncRead + Unpin) -> Result<()> {
+    async fn read(
+        &self,
+        seat: SeatId,
+        key: SigningKey,
+        mut input: impl AsyncRead + Unpin,
+    ) -> Result<()> {
         loop {
             let next = frames::read(&mut input, TO_FEEDER_BYTES_MAX, async |_, _| {});
             let (message, bytes) = timeout(SILENCE_MAX, next).await??;
             self.metrics.messages_received.inc();
             self.metrics.bytes_received.inc_by(bytes as u64);
-            self.tell(seat, Event::Message(message)).await;
+            for message in self.meddling.hear(key, message) {
+                self.tell(seat, Event::Message(message)).await;
+            }
         }
     }
 

@@ -11,7 +11,6 @@ use std::io::Result;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
-use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -19,7 +18,7 @@ use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Invitation};
 use stillframe_config::Config;
 use stillframe_core::lattice::Certificate;
-use stillframe_core::message::guest::{KNOCK, ToGateway, ToGuest};
+use stillframe_core::message::guest::{KNOCK, ToGuest};
 use stillframe_core::{Gateway, GatewayOutput, Roster, SeatId, Site};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -31,6 +30,7 @@ pub(super) use self::hall::SILENCE_MAX;
 use self::hall::{Event, Hall, Payer, Seat};
 pub(super) use self::porch::Porch;
 use super::frames::PIECE_BYTES;
+use super::mischief::Meddler;
 use super::old::{self, OldGuests};
 use crate::daemon::lower_priority;
 use crate::files::Shares;
@@ -39,14 +39,6 @@ use crate::transport::Tls;
 
 /// Takes the sockets on which a guest has knocked.
 pub type Door = mpsc::Sender<std::net::TcpStream>;
-
-/// Stands between a correct gateway and its guests, so that a test can have it lie.
-pub trait Meddler: Send {
-    /// What the gateway is given in place of `message`.
-    fn hear(&mut self, seat: SeatId, message: ToGateway) -> Option<ToGateway>;
-    /// What is sent in place of `message`, and after how long.
-    fn tell(&mut self, seat: SeatId, message: ToGuest) -> (Vec<ToGuest>, Duration);
-}
 
 #[derive(Default)]
 pub(super) struct Bell(Notify);
@@ -76,7 +68,7 @@ pub struct GatewayThread {
     bell: Arc<Bell>,
     tls: TlsAcceptor,
     metrics: Metrics,
-    meddler: Option<Box<dyn Meddler>>,
+    meddler: Option<Box<dyn Meddler<SeatId>>>,
     nice: u8,
     files: Shares,
     pub old_guests: OldGuests,
@@ -87,7 +79,7 @@ impl GatewayThread {
         config: &Config,
         site: &Site,
         files: Shares,
-        meddler: Option<Box<dyn Meddler>>,
+        meddler: Option<Box<dyn Meddler<SeatId>>>,
         registry: &mut Registry,
     ) -> anyhow::Result<Self> {
         let metrics = Metrics {
@@ -181,7 +173,7 @@ impl GatewayThread {
                         set_payer(&seats, seat, &gateway);
                         let heard = match &mut meddler {
                             Some(meddler) => meddler.hear(seat, message),
-                            None => Some(message),
+                            None => vec![message],
                         };
                         heard.into_iter().for_each(|it| gateway.handle_message(seat, it, bytes));
                     }
@@ -203,12 +195,11 @@ impl GatewayThread {
                             (None, _) => {}
                             (Some(outbox), None) => _ = outbox.send((message, bytes)),
                             (Some(outbox), Some(meddler)) => {
-                                let (outbox, (told, delay)) =
-                                    (outbox.clone(), meddler.tell(seat, message));
+                                let (outbox, told) = (outbox.clone(), meddler.tell(seat, message));
                                 hall.tell(seat, Event::Sent(bytes));
                                 spawn_local(async move {
-                                    sleep(delay).await;
-                                    told.into_iter().try_for_each(|it| outbox.send((it, 0)).ok())
+                                    sleep(told.first()?.0).await;
+                                    told.into_iter().try_for_each(|it| outbox.send((it.1, 0)).ok())
                                 });
                             }
                         }

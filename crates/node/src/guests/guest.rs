@@ -27,6 +27,7 @@ use super::feeder::{FeederThread, accept};
 use super::last_seq::LastSeq;
 use super::link::{Arrival, Callee, Dialler, Link};
 use super::marks::Marks;
+use super::mischief::FeedMeddler;
 use super::routes::Routes;
 use super::start::Start;
 use crate::daemon::{PARTING, listen, lower_priority};
@@ -41,23 +42,28 @@ use crate::{clients, roster_file};
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
 
-type Mischief = Box<dyn FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)>>;
+type Mischief = Box<dyn FnMut(&ToGateway, &Roster) -> Option<Vec<(NodeId, Ask)>>>;
 
 /// Runs a light site or an observer until SIGINT or SIGTERM, or until it must stop.
 pub fn run_guest(config: GuestConfig) -> Result<()> {
-    run(config, None)
+    run(config, None, None)
 }
 
-/// [`run_guest`], for a test. With each of its asks it also sends those that `mischief` gives, each to its voter.
-/// It goes on whatever it finds in its slot.
+/// [`run_guest`], for a test. With each message it also sends the asks that `mischief` gives, each to its voter.
+/// For `None` it keeps the message back. It goes on whatever it finds in its slot.
 pub fn run_guest_with(
     config: GuestConfig,
-    mischief: impl FnMut(&Ask, &Roster) -> Vec<(NodeId, Ask)> + 'static,
+    meddler: Option<FeedMeddler>,
+    mischief: impl FnMut(&ToGateway, &Roster) -> Option<Vec<(NodeId, Ask)>> + 'static,
 ) -> Result<()> {
-    run(config, Some(Box::new(mischief)))
+    run(config, meddler, Some(Box::new(mischief)))
 }
 
-fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
+fn run(
+    config: GuestConfig,
+    meddler: Option<FeedMeddler>,
+    mischief: Option<Mischief>,
+) -> Result<()> {
     let GuestConfig { roster, me, keys, api, .. } = config.clone();
     let _span = tracing::error_span!("node", slot = me).entered();
     let signals = clients::Signals::catch()?;
@@ -83,7 +89,10 @@ fn run(config: GuestConfig, mischief: Option<Mischief>) -> Result<()> {
             &mut registry,
         );
         let wakers = [(); 2].map(|()| Waker::noop().clone());
-        feeding = Some(accept(listen(address, "followers")?, feeder.spawn(clock, wakers)?));
+        feeding = Some(accept(
+            listen(address, "followers")?,
+            feeder.meddled(meddler).spawn(clock, wakers)?,
+        ));
     }
     let (handle, inbox) = stillframe_api::channel(me, roster.clone(), metrics::renderer(registry));
     handle.set_secret_keys(keys.clone());
@@ -325,8 +334,9 @@ impl Driver {
                     note.set(padded.entry.seq);
                     self.start.iter_mut().for_each(|it| it.note_signed(padded.entry.seq));
                 }
-                self.make_mischief(&message);
-                if !self.links.get(&link).is_some_and(|it| it.send(message)) {
+                if self.make_mischief(&message)
+                    && !self.links.get(&link).is_some_and(|it| it.send(message))
+                {
                     self.core.handle_closed(link);
                     self.core.advance(now);
                 }
@@ -388,11 +398,13 @@ impl Driver {
         self.inbox.set_evidence(self.marks.shown());
     }
 
-    /// It goes on links that the core knows nothing of.
-    fn make_mischief(&mut self, message: &ToGateway) {
-        let (ToGateway::Ask(ask), Some(mischief)) = (message, &mut self.mischief) else { return };
-        let roster = self.core.roster();
-        for (voter, ask) in mischief(ask, roster) {
+    /// It goes on links that the core knows nothing of. Says whether `message` is to be sent.
+    fn make_mischief(&mut self, message: &ToGateway) -> bool {
+        let (Some(mischief), roster) = (&mut self.mischief, self.core.roster()) else {
+            return true;
+        };
+        let Some(asks) = mischief(message, roster) else { return false };
+        for (voter, ask) in asks {
             let (id, member) =
                 (LinkId::MAX - LinkId::from(voter), &roster.listing().members[usize::from(voter)]);
             let link = self
@@ -403,6 +415,7 @@ impl Driver {
                 self.links.remove(&id);
             }
         }
+        true
     }
 
     fn save_roster(&mut self) -> Result<()> {

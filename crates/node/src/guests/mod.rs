@@ -14,12 +14,14 @@ mod guest;
 mod last_seq;
 mod link;
 mod marks;
+mod mischief;
 mod old;
 mod routes;
 mod start;
 
 pub use self::admission::await_admission;
 pub use feeder::FeederThread;
-pub use gateway::{Door, GatewayThread, Meddler};
+pub use gateway::{Door, GatewayThread};
 pub use guest::{run_guest, run_guest_with};
+pub use mischief::{FeedMeddler, Intruder, Meddler, intrude};
 pub use old::OldGuests;

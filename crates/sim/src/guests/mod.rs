@@ -2,6 +2,7 @@
 //!
 //! They and the voters' gateways take a turn every [`TICK`]. A link keeps order, as TCP does.
 
+mod hostile;
 mod line;
 mod plans;
 mod promises;
@@ -17,7 +18,7 @@ use fastrand::Rng;
 use stillframe_core::lattice::Height;
 use stillframe_core::message::guest::{ToGateway, ToGuest};
 use stillframe_core::{GatewayOutput, LinkId, NodeId, SeatId, Site, Time, Tuning};
-use stillframe_liars::guests::LyingGateway;
+use stillframe_liars::guests::{Connection, LyingGateway};
 
 pub use self::line::Line;
 pub use self::plans::Crowd;
@@ -34,8 +35,9 @@ const TICK: Duration = ms(2);
 /// One connection, with what is on its way in each direction.
 struct Wire {
     visitor: usize,
-    /// A hostile guest's further connections have none, and it reads nothing from them.
+    /// A hostile guest's further connections have none. Only a follower reads those, under its own name for each.
     link: Option<LinkId>,
+    connection: Option<Connection>,
     port: Port,
     one_way: Duration,
     /// The life of the process that has taken it.
@@ -64,12 +66,13 @@ pub struct Guests {
 impl Guests {
     pub(crate) fn open_gateway(&mut self, pid: Pid, site: &Site, lies: bool) {
         let lie = self.rng.choice(&self.crowd.gateway_lies).filter(|_| lies).copied();
+        let liar = || lie.map(|lie| LyingGateway::new(lie, site.roster().clone()));
         let gateway = Server::Gateway(site.gateway(Waker::noop().clone()).into());
-        self.servers.insert(Port::Gateway(pid), (gateway, lie.map(LyingGateway::new)));
+        self.servers.insert(Port::Gateway(pid), (gateway, liar()));
         if self.visitors.iter().any(|it| it.machine.is_fed()) {
             let feeder = site.feeder(Waker::noop().clone(), from_fn(|_| self.rng.u8(..)));
             let feeder = Server::Feeder(feeder.into());
-            self.servers.insert(Port::Feeder(pid), (feeder, lie.map(LyingGateway::new)));
+            self.servers.insert(Port::Feeder(pid), (feeder, liar()));
         }
     }
 
@@ -77,7 +80,7 @@ impl Guests {
     fn open_feeder(&mut self, at: usize, tuning: &Tuning) {
         let visitor = &mut self.visitors[at];
         if let Some(feeder) = visitor.machine.feeder(tuning, Waker::noop().clone()) {
-            let liar = visitor.feed_lie.map(LyingGateway::new);
+            let liar = visitor.feed_lie.map(|lie| LyingGateway::new(lie, visitor.roster.clone()));
             self.servers.insert(Port::Follower(at), (Server::Feeder(feeder.into()), liar));
         }
     }
@@ -113,9 +116,12 @@ impl Guests {
         };
         let is_far = roster.is_follower(*id) && region(*id) != region(to);
         let one_way = *one_way + further + world.setup.geography.round_trip_far * is_far.into() / 2;
-        let (life, up, down) = Default::default();
+        let (life, up, down, connection) = Default::default();
         self.last_seat += 1;
-        self.wires.insert(self.last_seat, Wire { visitor, link, port, one_way, life, up, down });
+        self.wires.insert(
+            self.last_seat,
+            Wire { visitor, link, connection, port, one_way, life, up, down },
+        );
         self.last_seat
     }
 
@@ -153,10 +159,10 @@ impl Guests {
                 }
                 let bytes = length_of(&message);
                 let heard = match liar {
-                    Some(liar) => liar.hear(visitor.id, message),
-                    None => Some(message),
+                    Some(liar) => liar.hear(world.now, visitor.id, message),
+                    None => vec![message],
                 };
-                self.lies_told += usize::from(heard.is_none());
+                self.lies_told += usize::from(heard.is_empty());
                 heard.into_iter().for_each(|it| server.handle_message(host.now, *seat, it, bytes));
             }
         }
@@ -191,9 +197,10 @@ impl Guests {
                 let at = visitor.downlink.carry(at, bytes) + repair;
                 match (&mut *liar, message) {
                     (Some(liar), Some(truth)) => {
-                        let told = liar.tell(visitor.id, truth.clone());
-                        self.lies_told += usize::from(told != [truth] || !liar.delay().is_zero());
-                        wire.down.extend(told.into_iter().map(|it| (at + liar.delay(), Some(it))));
+                        let told = liar.tell(world.now, visitor.id, truth.clone());
+                        self.lies_told += usize::from(told != [(Duration::ZERO, truth)]);
+                        wire.down
+                            .extend(told.into_iter().map(|(delay, it)| (at + delay, Some(it))));
                     }
                     (_, message) => wire.down.push_back((at, message)),
                 }
@@ -207,10 +214,11 @@ impl Guests {
             let is_awake = now >= visitor.paused_until;
             while let Some((_, message)) = wire.down.pop_front_if(|(at, _)| *at <= now && is_awake)
             {
-                wire.link
-                    .into_iter()
-                    .zip([message])
-                    .for_each(|(link, it)| visitor.hear(now, link, it));
+                match (wire.link, wire.connection, &mut visitor.hostile) {
+                    (Some(link), ..) => visitor.hear(now, link, message),
+                    (_, Some(connection), Some(hostile)) => hostile.hear(connection, message),
+                    _ => {}
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ fn ensure(holds: bool, breach: &'static str) -> Verdict {
 impl Visitor {
     pub(super) fn judge(&mut self, world: &mut World, output: GuestOutput) {
         if let Err(breach) = self.check(world, &output)
-            && self.lie.is_none()
+            && !self.is_hostile()
         {
             world.watch.report(self.id, "guest", format!("{breach}: {output:?}"));
         }

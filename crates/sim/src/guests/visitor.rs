@@ -14,6 +14,7 @@ use stillframe_core::roster::SigningKey;
 use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 
+use super::hostile::Hostile;
 use super::{Guests, Line, Port, TICK, length_of};
 use crate::{World, any_ms};
 
@@ -55,6 +56,7 @@ pub struct Visitor {
     pub(super) lie: Option<GuestLie>,
     /// What it tells the followers that it feeds.
     pub(super) feed_lie: Option<GatewayLie>,
+    pub(super) hostile: Option<Hostile>,
     pub(super) machine: Guest,
     pub(super) life: u32,
     /// The last roster among its outputs.
@@ -62,7 +64,7 @@ pub struct Visitor {
     pub(super) open: BTreeMap<RequestId, Request>,
     /// The last view that its watches were given, in any life.
     pub(super) shown: Height,
-    keys: SecretKeys,
+    pub(super) keys: SecretKeys,
     last_request: RequestId,
     pub(super) has_news: bool,
 }
@@ -87,6 +89,7 @@ impl Visitor {
             paused_until: Time::ZERO,
             lie,
             feed_lie: None,
+            hostile: None,
             life: 0,
             roster: roster.clone(),
             machine: Guest::new(roster, id, keys.clone(), std::array::from_fn(|_| rng.u8(..))),
@@ -96,6 +99,11 @@ impl Visitor {
             last_request: 0,
             has_news: true,
         }
+    }
+
+    /// Nothing is promised to its clients.
+    pub fn is_hostile(&self) -> bool {
+        self.lie.is_some() || self.hostile.is_some()
     }
 
     pub fn upstream(&self) -> Option<NodeId> {
@@ -129,7 +137,7 @@ impl Visitor {
         let request = self
             .open
             .values()
-            .find(|it| it.began_at <= at && is_owed(self, it) && self.lie.is_none())?;
+            .find(|it| it.began_at <= at && is_owed(self, it) && !self.is_hostile())?;
         Some(format!("guest {} has not finished {request:?}", self.id))
     }
 
@@ -181,6 +189,7 @@ impl Guests {
             return;
         }
         self.add_requests(world, at);
+        self.turn_hostile(world, at);
         let visitor = &mut self.visitors[at];
         if std::mem::take(&mut visitor.has_news) || visitor.machine.deadline() <= world.now {
             visitor.machine.advance(world.now);
@@ -280,6 +289,11 @@ impl Guests {
         let visitor = &mut self.visitors[at];
         let (arrives_at, roster) = (world.now + visitor.one_way, visitor.machine.roster().clone());
         visitor.traffic = (visitor.traffic.0 + 1, visitor.traffic.1 + length_of(&message));
+        if message.entry().is_some()
+            && visitor.hostile.as_ref().is_some_and(|it| it.liar.lie.signs())
+        {
+            return;
+        }
         message.entry().inspect(|entry| world.watch.signed(&roster, entry));
         if let ToGateway::Ask(ask) = &message {
             for (lie, voter) in visitor.lie.into_iter().cycle().zip(roster.voters().iter()) {

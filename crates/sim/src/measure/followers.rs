@@ -6,7 +6,7 @@ use std::ops::Range;
 use stillframe_core::{NodeId, Time};
 
 use super::report::{quantile, table};
-use super::{CELLULAR, Options, THIN};
+use super::{CELLULAR, Cast, Options, THIN};
 use crate::World;
 use crate::guests::{Crowd, Guests, Line, Visitor, Wish};
 
@@ -36,6 +36,21 @@ impl Options {
             visitor.one_way = self.round_trip_near / 2 + lag;
             (visitor.uplink, visitor.downlink) = (line, line);
         }
+    }
+
+    /// The members that lie to each other lie to their followers too.
+    pub(super) fn corrupt_feeds(&self, world: &mut World, cast: &Cast) {
+        let Some(choice) = self.feed_lie.as_ref().filter(|_| self.followers > 0) else { return };
+        let count = self.liars.unwrap_or(world.roster.faults());
+        let any = world.rng.fork().choose_multiple(world.roster.voters().iter(), count);
+        let voters = if cast.is_empty() { any } else { cast.keys().copied().collect() };
+        let voters = voters.into_iter().collect();
+        world.turn_feed_liars(&choice.cast(
+            &world.roster,
+            &voters,
+            self.lying_followers,
+            self.seed,
+        ));
     }
 
     pub(super) fn load_followers(&self, world: &mut World) {
@@ -69,7 +84,8 @@ pub(super) fn report(guests: &Guests, span: Range<Time>, [before, after]: [Sent;
     for group in ["fibre", "cellular", "thin"] {
         for (name, wish) in [("scan", Wish::Scan), ("update", Wish::Update)] {
             let mut all = Vec::new();
-            for visitor in guests.visitors.iter().filter(|it| kind(it) == group) {
+            for visitor in guests.visitors.iter().filter(|it| kind(it) == group && !it.is_hostile())
+            {
                 let timed = visitor.waits.iter().filter(|it| it.0 == wish && span.contains(&it.1));
                 all.extend(timed.map(|(.., wait)| wait.as_secs_f64() * 1e3));
                 all.extend(

@@ -278,6 +278,7 @@ impl Options {
         if self.lie_late {
             world.run_for(honest_for)?;
         }
+        self.corrupt_feeds(world, &cast);
         if self.part_time > 0 {
             (!self.side_by_side).then(|| world.rng.shuffle(live));
             for pid in live.split_off(live.len().saturating_sub(self.part_time)) {

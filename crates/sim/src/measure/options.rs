@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use humantime::parse_duration;
 use stillframe_liars::Choice;
+use stillframe_liars::guests::FeedChoice;
 
 /// The machines and network of the fleet in `docs/performance.md`, as defaults for other options.
 const FLEET: &[(&str, &str)] = &[
@@ -223,8 +224,13 @@ pub struct Options {
     /// Have members lie from the start of the warm-up: `mixed`, or lies' names joined by `+`
     #[arg(long, conflicts_with = "dead")]
     pub(super) lie: Option<Choice>,
-    /// How many lie [default: f]
-    #[arg(long, requires = "lie")]
+    /// Those members, or else f, and --lying-followers tell these lies of the feed: `mixed`, `upstreams`, or names joined by `+`
+    #[arg(long)]
+    pub(super) feed_lie: Option<FeedChoice>,
+    #[arg(long, default_value_t = 0, requires = "feed_lie")]
+    pub(super) lying_followers: usize,
+    /// How many members lie [default: f]
+    #[arg(long)]
     pub(super) liars: Option<usize>,
     /// The lies, or the part time, begin with the measured span instead
     #[arg(long)]
