@@ -44,7 +44,12 @@ A model tester who wrote neither the page nor the code read each row against its
 | A thief, a false floor | The site's own key or node is faulty, and other sites' scans stay right |
 | A late update, an opening with `keep` | The update had no answer, so it may take effect at any later point |
 
-One thing is not on the page, since it is no assumption. A fleet that stays at wire version 8 keeps that version's bugs with two copies, as [the upgrade's steps](../docs/upgrades.md#a-rolling-upgrade) say.
+Another model tester later added two rows.
+
+| Row | Why it lies outside |
+|---|---|
+| Two copies under wire version 8 | It takes an operator who runs one key twice at once, so that the site signs against itself. Version 8 cannot change, and version 9 ends it, so no fix is outstanding. But every upgraded fleet passes through version 8, and one with no operator's key stays there. So it needs a trigger and a remedy, and stays in the README |
+| A guest whose folder lacks a mark | A mark is what one node has learned, and no promise says that a liar is marked. The guest has also started on less than it knew |
 
 ## What did not move
 

@@ -26,3 +26,18 @@ It starts as a new one after a boot, and no certificate covers marks, so its gat
 
 **What was left.** If only a liar had shown the proof, no correct process or disk had it after the boot. A model tester also showed that a guest which reached only a liar for 10 s gave the other voters up, and showed no mark.
 Both are [now fixed](../failing-closed.md#a-guest-that-can-save-no-mark): `guest_shows_a_mark_of_one_voter`, `guest_reaches_only_a_liar`.
+
+## A folder that is mended
+
+A model tester tried the fix at an observer, a light site and a follower, with each voter lying in turn. It held through reboots with no disk, and at the light site also with a full disk and after a change of the roster.
+It did not hold if the folder took files again at the next start. The guest then asks no quorum, and has no proof saved, so a lying gateway shows it the slot unmarked: `guest_loses_a_mark_it_never_saved`.
+
+A run that can write nothing leaves no trace, so this start looks like any other. Every cure costs more than a mark is worth:
+
+| Cure | Cost |
+|---|---|
+| Every guest asks a quorum at every start | 400 connections each among 600 voters, and none serves where most voters are behind NAT |
+| A guest that can save no proof shows no mark | It never warns of a liar, even when all its gateways are correct |
+| Marks are certified in the view | A new cell and a budget against floods of proofs |
+
+It is now [an assumption](../../docs/assumptions.md#disks-and-clocks-are-honest), with a guest's lost disk.
