@@ -74,8 +74,8 @@ def run(name: str, options: argparse.Namespace) -> int:
         lines += [f"The history {'breaks a rule' if broken else 'holds'}. Not level: {grown or 'nothing'}."]
         broken.update(f"growth of {it}" for it in grown)
         lines += figures
-    if name == "crashes" and not broken:
-        lacking += [f"the planted {rule}" for rule in planted.missed(events)]
+    if not broken:
+        lacking += [f"the planted {rule}" for rule in planted.missed(name, events)]
     result = (
         f"FAILED {dict(broken)}" if broken else f"NO VERDICT, it missed {lacking}" if lacking else "holds"
     )

@@ -14,6 +14,8 @@ class Plan:
     tcp_only: int = 0  # Voters whose firewalls drop UDP. With any, all paths also lose large packets.
     liars: int = 0
     lie: str = "mixed"  # As for `stillframe-liar`, or "gateway" for liars that lie to guests.
+    feed_lie: str = ""  # The liars tell this to followers too.
+    lying_followers: int = 0
     hostile: str = ""  # A lie for each of the last light sites.
     thin_kbit: int = 0  # The rate of the links that `thin` slows.
     round_trip_ms: int = 0
@@ -123,6 +125,18 @@ PLANS = {
         liars=2,
         lie="false-vote+phantom-vote+equivocate+fork+withhold-shares+recant",
         round_trip_ms=40,
+        gap=0.2,
+        needs="at follower, lies",
+    ),
+    "lying-feeds": Plan(
+        "restart cut pause move blackout wipe_guest old_guest",
+        followers=8,
+        light=1,
+        liars=2,
+        lie="false-vote+phantom-vote+sign-anything",
+        feed_lie="mixed",
+        lying_followers=4,
+        round_trip_ms=10,
         gap=0.2,
         needs="at follower, lies",
     ),

@@ -22,8 +22,8 @@ def set_back(events: Events, view: Event) -> None:
     view["slots"][0] = views(events)[0]["slots"][0]
 
 
-def mix_a_part(events: Events) -> None:
-    set_back(events, view := views(events)[-1])
+def mix_a_part(events: Events, view: Event) -> None:
+    set_back(events, view)
     view.update(choice=[0, 1], slots={slot: view["slots"][slot] for slot in (0, 1)})
 
 
@@ -62,7 +62,45 @@ def grant_again(events: Events) -> None:
     events["reserve"].append(grant | {"start": grant["end"] + 1, "end": grant["end"] + 2})
 
 
-PLANTS: dict[str, Callable[[Events], object]] = {
+def at_followers(calls: list[Event]) -> list[Event]:
+    return [it for it in calls if it["role"] == "follower"]
+
+
+def lose_a_followers_update(events: Events) -> None:
+    """Every view keeps that slot as it was before its last acknowledgment."""
+    last = at_followers([it for it in events["update"] if "ack" in it and "slots" not in it])
+    update = max((it for it in last if it["end"] < views(events)[-1]["start"]), key=itemgetter("end"))
+    slot, seq = update["slot"], update["ack"]["seq"]
+    shown = [it["slots"] for kind in ("scan", "update", "watch") for it in events[kind] if "slots" in it]
+    before = max(it[slot] for it in shown if slot in it and it[slot][0] < seq)
+    for slots in shown:
+        if slots.get(slot, before)[0] >= seq:
+            slots[slot] = before
+
+
+def stall_a_follower(events: Events) -> None:
+    for scan in at_followers(events["scan"]):
+        scan["status"] = 504
+
+
+def alter_a_fed_value(events: Events) -> None:
+    saved = {it["ack"]["seq"] for it in acks(events)}
+    slots = next(it["slots"] for it in at_followers(views(events)) if it["slots"][0][0] in saved)
+    slots[0] = slots[0][0], "other"
+
+
+Plants = dict[str, Callable[[Events], object]]
+FOLLOWER_PLANTS: Plants = {
+    "stale incomparable": lambda it: set_back(it, at_followers(views(it))[-1]),
+    "stale": lose_a_followers_update,
+    "two-values": alter_a_fed_value,
+    "forged": lambda it: at_followers(views(it))[-1]["slots"].update({0: (2**60, "other")}),
+    "mixed-part": lambda it: mix_a_part(it, at_followers(views(it))[-1]),
+    "round": lambda it: at_followers(views(it, "watch"))[0].update(round=2**60),
+    "slander": lambda it: at_followers(views(it))[-1].update(marked=[0]),
+    "stall": stall_a_follower,
+}
+PLANTS: Plants = {
     "shape": lambda it: views(it)[-1]["slots"].pop(0),
     "slander": lambda it: views(it)[-1].update(marked=[0]),
     "other-slot": lambda it: acks(it)[-1].update(role="observer"),
@@ -71,7 +109,7 @@ PLANTS: dict[str, Callable[[Events], object]] = {
     "stale incomparable round": lambda it: set_back(it, views(it)[-1]),
     "id": lambda it: views(it)[-1].update(id=views(it)[0]["id"]),
     "old-seq causality": lambda it: acks(it)[-1]["ack"].update(seq=2),
-    "mixed-part": mix_a_part,
+    "mixed-part": lambda it: mix_a_part(it, views(it)[-1]),
     "watch": lambda it: it["watch"].append(views(it, "watch")[-1] | {"slots": views(it)[0]["slots"]}),
     "two-values": lambda it: it["update"].append(acks(it)[-1] | {"value": "other"}),
     "forged": lambda it: views(it)[-1]["slots"].update({0: (2**60, "other")}),
@@ -101,9 +139,12 @@ PLANTS: dict[str, Callable[[Events], object]] = {
 }
 
 
-def missed(events: Events) -> list[str]:
+BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS}
+
+
+def missed(run: str, events: Events) -> list[str]:
     rules = []
-    for names, plant in PLANTS.items():
+    for names, plant in BY_RUN.get(run, {}).items():
         plant(spoilt := pickle.loads(pickle.dumps(events)))
         broken, _ = verdict(spoilt)
         rules += [name for name in names.split() if name not in broken]

@@ -206,6 +206,8 @@ class Fleet:
                 site.lie = ["--lying-gateway"]
         elif plan.liars:
             lie = [f"--lie={plan.lie}", f"--liars={plan.liars}", f"--seed={self.seed}"]
+            if plan.feed_lie:
+                lie += [f"--feed-lie={plan.feed_lie}", f"--lying-followers={plan.lying_followers}"]
             for slot in must(liar, *lie, "--dir", self.sites[0].folder, "--print-liars").split(","):
                 self.sites[int(slot)].lie = lie
         for site, name in zip(reversed(self.live("light")), plan.hostile.split(), strict=False):
