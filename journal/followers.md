@@ -84,6 +84,11 @@ Quicker rounds buy little, since more entries then miss their wave. No run has l
 **So 600 sites do not fit on one such machine,** as the roofline says. It is full, and makes about 2 rounds a second. `check` found failed calls in those runs, and no other broken promise.
 With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own. All followers unpack each view at the same moment, which is the likely cause. Feeding all from voters changed nothing in an earlier version.
 
+## 600 real sites
+
+**The question.** One machine cannot hold 600 sites, and the simulator has no TCP, no tunnel and no cost for a follower's work. Which stage of a follower's scan and acknowledgment misses its roofline on real links?
+Do quicker waves, a higher priority or a flatter tree of feeds help? That takes the mixed fleet's 150 machines, since a view's bytes and each voter's load follow from the number of sites.
+
 ## Checks
 
 The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. The same seed passes without followers.

@@ -102,7 +102,9 @@ impl Report {
         let of_kind = |kind| live().filter(move |node| timings.guests.kind(*node) == kind);
         let sites = of_kind(Kind::Voter).chain(of_kind(Kind::Follower));
         groups.insert("hot".into(), sites.filter(|it| workload.is_hot(*it)).collect());
-        groups.insert("followers".into(), of_kind(Kind::Follower).collect());
+        if args.group.is_empty() {
+            groups.insert("followers".into(), of_kind(Kind::Follower).collect());
+        }
         groups.insert("light".into(), of_kind(Kind::Light).collect());
         groups.insert("observers".into(), of_kind(Kind::Observer).collect());
         for group in &args.group {
@@ -112,6 +114,12 @@ impl Report {
         groups.retain(|_, nodes| !nodes.is_empty());
         let rest = live().filter(|node| groups.values().all(|group| !group.contains(node)));
         let rest = BTreeSet::from_iter(rest);
+        // Named groups, such as kinds of link, cut across roles. So the rest has both roles, and each is shown too.
+        if of_kind(Kind::Follower).any(|node| rest.contains(&node)) {
+            for (name, kind) in [("voters", Kind::Voter), ("followers", Kind::Follower)] {
+                groups.entry(name.into()).or_insert(&rest & &of_kind(kind).collect());
+            }
+        }
         let steal = Stolen::of(&timings.steal);
         let most_stolen = steal.as_ref().map(|it| &it.nodes).filter(|nodes| !nodes.is_empty());
 
