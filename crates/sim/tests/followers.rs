@@ -153,21 +153,10 @@ fn waits_on_a_thin_link() -> [Duration; 2] {
 
 #[test]
 fn a_thin_link_skips_views_and_queues_none() {
-    // A view in which every slot has changed much takes a second, if zstd packs it.
-    // A scan waits for the view that is under way, and the next. An update may wait for one before it is signed.
+    // A view takes about half a second. A scan waits for the one that is under way, and the next. An update may
+    // wait for one before it is signed. `journal/followers.md` has the arithmetic.
     let [scan, update] = waits_on_a_thin_link();
-    assert!(scan < ms(2500) && update < ms(3500), "{scan:?} and {update:?}");
-}
-
-/// As fields, a view takes about half a second. `journal/followers.md` has the arithmetic.
-#[test]
-#[should_panic(expected = "the link allows less")]
-fn known_issue_a_thin_follower_waits_longer_than_its_link_needs() {
-    let [scan, update] = waits_on_a_thin_link();
-    assert!(
-        scan < ms(1500) && update < ms(2500),
-        "the link allows less than {scan:?} and {update:?}"
-    );
+    assert!(scan < ms(1500) && update < ms(2500), "{scan:?} and {update:?}");
 }
 
 /// A change to the core may give the seed another course, and no script sets its case up yet.

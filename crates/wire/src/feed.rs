@@ -2,6 +2,8 @@
 //!
 //! These travel as [`guest`](crate::guest) messages, on connections that begin with this module's knock.
 
+use std::io::{Error, Read, Result, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
@@ -52,7 +54,11 @@ pub enum Down {
     /// Begins the subscription with this number, from its base or else from the empty view.
     Begin { number: u32, has_base: bool, receipt: u32 } = 1,
     /// The next cells, in rising order, in which a view differs from the last one. A receipt ends the view.
-    Cells { cells: Vec<Cell>, receipt: Option<u32> } = 2,
+    Cells {
+        #[borsh(serialize_with = "write_cells", deserialize_with = "read_cells")]
+        cells: Vec<Cell>,
+        receipt: Option<u32>,
+    } = 2,
     /// A certificate for one of the last [`VIEWS_KEPT`] views.
     Certified(Box<Certificate>, Beat) = 3,
     /// Answers to a poll, which name voters by id, and the height of the sender's snapshot.
@@ -76,33 +82,91 @@ pub struct Beat {
 }
 
 /// One cell of a view, with no signature: the view's hash proves it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cell {
     pub cell: NodeId,
     pub seq: Seq,
     pub body: CellBody,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CellBody {
     /// The cell is void, or unwritten if its seq is 0.
-    None = 0,
-    Whole(Bytes) = 1,
+    None,
+    Whole(Bytes),
     /// Compressed by zstd, with the cell's body in the last view as the dictionary.
-    Packed(Bytes) = 2,
+    Packed(Bytes),
     /// The fields in which it differs from that body, as `core::feed::fields` writes them.
-    Fields(Bytes) = 3,
+    Fields(Bytes),
 }
 
 impl Cell {
     /// About what it takes in a message.
     pub fn bytes(&self) -> usize {
-        let (CellBody::Whole(body) | CellBody::Packed(body) | CellBody::Fields(body)) = &self.body
-        else {
-            return size_of::<(NodeId, Seq)>();
+        4 + self.body.parts().1.len()
+    }
+}
+
+impl CellBody {
+    /// The number of its kind, and its bytes.
+    fn parts(&self) -> (u8, &[u8]) {
+        match self {
+            Self::None => (0, &[]),
+            Self::Whole(bytes) => (1, bytes),
+            Self::Packed(bytes) => (2, bytes),
+            Self::Fields(bytes) => (3, bytes),
+        }
+    }
+}
+
+/// A cell as it travels: how far its number and its seq are from the last cell's, and [`CellBody::parts`].
+/// Postcard writes small numbers in one byte, so a header takes about 4 bytes where Borsh's would take 15.
+type Row<'a> = (NodeId, i64, u8, &'a [u8]);
+
+fn write_cells(cells: &[Cell], writer: &mut impl Write) -> Result<()> {
+    let mut last: (NodeId, Seq) = (0, 0);
+    let rows = Vec::<Row>::from_iter(cells.iter().map(|it| {
+        let ((cell, seq), (kind, bytes)) =
+            (std::mem::replace(&mut last, (it.cell, it.seq)), it.body.parts());
+        (it.cell.wrapping_sub(cell), it.seq.wrapping_sub(seq).cast_signed(), kind, bytes)
+    }));
+    postcard::to_allocvec(&rows).map_err(Error::other)?.serialize(writer)
+}
+
+fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
+    let (all, mut last): (_, (NodeId, Seq)) = (Vec::<u8>::deserialize_reader(reader)?, (0, 0));
+    let rows: Vec<Row> = postcard::from_bytes(&all).map_err(Error::other)?;
+    let cell_of = |(step, rise, kind, bytes): Row| {
+        last = (last.0.wrapping_add(step), last.1.wrapping_add_signed(rise));
+        // A value may outlive the rest by far, and must not keep the whole message in memory.
+        let body = match (kind, Bytes::copy_from_slice(bytes)) {
+            (0, bytes) if bytes.is_empty() => CellBody::None,
+            (1, bytes) => CellBody::Whole(bytes),
+            (2, bytes) => CellBody::Packed(bytes),
+            (3, bytes) => CellBody::Fields(bytes),
+            _ => return Err(Error::other("a cell is of no known kind")),
         };
-        size_of::<(NodeId, Seq)>() + body.len()
+        Ok(Cell { cell: last.0, seq: last.1, body })
+    };
+    rows.into_iter().map(cell_of).collect()
+}
+
+#[test]
+fn cells_come_back_whole_and_neighbours_take_four_bytes_each() {
+    let message = |cells| Down::Cells { cells, receipt: Some(7) };
+    let cell = |(cell, seq, body)| Cell { cell, seq, body };
+    let odd = [
+        (NodeId::MAX, Seq::MAX, CellBody::Whole("a".into())),
+        (0, 0, CellBody::None),
+        (0, 1 << 63, CellBody::Packed(vec![1; 300].into())),
+    ];
+    let usual =
+        (0..600).map(|at| (at, (1 << 40) + Seq::from(at % 3), CellBody::Fields("b".into())));
+    for (message, bytes_max) in
+        [(message(odd.map(cell).into()), 350), (message(usual.map(cell).collect()), 600 * 5 + 20)]
+    {
+        let bytes = borsh::to_vec(&message).unwrap();
+        assert!(bytes.len() <= bytes_max, "{}", bytes.len());
+        assert_eq!(borsh::from_slice::<Down>(&bytes).unwrap(), message);
     }
 }

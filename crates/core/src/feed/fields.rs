@@ -3,6 +3,7 @@
 //! A **field** is a run of letters, digits and the signs of numbers. An edit skips to the first byte that differs,
 //! and replaces the rest of that field. A number of unchanged shape takes only the bits of its digits. For telemetry
 //! that is half of what zstd needs once most fields have changed, and several times as quick both ways.
+//! Bytes that are in no field, such as a binary header's, are overwritten in place.
 
 use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
 
@@ -13,6 +14,18 @@ const DIGITS_MAX: usize = 19;
 /// A number of another shape takes four bits for each of these, and for its end.
 const SYMBOLS: &[u8; 15] = b"0123456789.-+eE";
 const END: u8 = SYMBOLS.len() as u8;
+
+/// A hash or an id of unchanged length takes four bits for each of these.
+const HEX: &[u8; 16] = b"0123456789abcdef";
+/// Bytes are overwritten until this many in a row are unchanged.
+const UNCHANGED_MIN: usize = 3;
+
+/// How an edit is written. Each is that many zero bits and a one, so the commonest come first.
+const DIGITS: u32 = 0;
+const NUMBER: u32 = 1;
+const HEX_WORD: u32 = 2;
+const WORD: u32 = 3;
+const OVERWRITE: u32 = 4;
 
 type Writer = BitWriter<Vec<u8>, LittleEndian>;
 type Reader<'a> = BitReader<&'a [u8], LittleEndian>;
@@ -35,50 +48,80 @@ fn digit_bits(field: &[u8]) -> Option<u32> {
     (1..=DIGITS_MAX).contains(&digits).then(|| (10_u64.pow(digits as u32) - 1).ilog2() + 1)
 }
 
-/// `None` unless the two differ only in fields, and this saves half of `new`.
+/// After `skip` bytes that are the same, `new` replaces `old`.
+struct Edit<'a> {
+    skip: u32,
+    new: &'a [u8],
+    old: &'a [u8],
+    is_field: bool,
+}
+
+/// The first edit that `new` and `old` need, which must differ. `None` if they do not fall in step again.
+fn next_edit<'a>(new: &'a [u8], old: &'a [u8]) -> Option<Edit<'a>> {
+    let skip = common_prefix(new, old);
+    let (new, old, skip) = (&new[skip..], &old[skip..], skip as u32);
+    let (new_field, old_field) = (field(new), field(old));
+    let (new_end, old_end) = (new.get(new_field.len()), old.get(old_field.len()));
+    // Binary bytes can look like letters, but hardly ever end like a field.
+    let is_text = |it: &u8| it.is_ascii_punctuation() || it.is_ascii_whitespace();
+    if new_end == old_end && new_end.is_none_or(is_text) {
+        return Some(Edit { skip, new: new_field, old: old_field, is_field: true });
+    }
+    let is_in_step = |at: &usize| {
+        new[*at..].iter().take(UNCHANGED_MIN).eq(old[*at..].iter().take(UNCHANGED_MIN))
+    };
+    let length = (1..=new.len().min(old.len()).min(u8::MAX.into())).find(is_in_step)?;
+    Some(Edit { skip, new: &new[..length], old: &old[..length], is_field: false })
+}
+
+/// `None` unless the two have the same shape, and this saves half of `new`.
 pub(super) fn pack(new: &[u8], old: &[u8]) -> Option<Vec<u8>> {
     let (mut edits, mut new_rest, mut old_rest) = (Vec::new(), new, old);
-    loop {
-        let skip = common_prefix(new_rest, old_rest);
-        let (new_field, old_field) = (field(&new_rest[skip..]), field(&old_rest[skip..]));
-        (new_rest, old_rest) =
-            (&new_rest[skip + new_field.len()..], &old_rest[skip + old_field.len()..]);
-        if new_field.is_empty() && old_field.is_empty() {
-            break;
-        }
-        edits.push((skip as u32, new_field, old_field));
+    while new_rest != old_rest {
+        let edit = next_edit(new_rest, old_rest)?;
+        new_rest = &new_rest[edit.skip as usize + edit.new.len()..];
+        old_rest = &old_rest[edit.skip as usize + edit.old.len()..];
+        edits.push(edit);
     }
-    (new_rest.is_empty() && old_rest.is_empty()).then_some(())?;
     // Skips are in a Rice code, whose low part is as wide as their mean.
-    let skipped: u32 = edits.iter().map(|it| it.0).sum();
+    let skipped: u32 = edits.iter().map(|it| it.skip).sum();
     let width = (skipped / (edits.len() as u32).max(1)).max(1).ilog2();
     let mut bits = Writer::new(Vec::new());
     bits.write::<5, _>(width).and(bits.write::<16, _>(edits.len() as u32)).ok()?;
-    for (skip, new_field, old_field) in edits {
-        bits.write_unary::<0>(skip >> width).ok()?;
-        bits.write_var(width, skip & ((1 << width) - 1)).ok()?;
-        write_field(&mut bits, new_field, old_field).ok()?;
+    for edit in edits {
+        bits.write_unary::<0>(edit.skip >> width).ok()?;
+        bits.write_var(width, edit.skip & ((1 << width) - 1)).ok()?;
+        write_edit(&mut bits, &edit).ok()?;
     }
     bits.byte_align().ok()?;
     Some(bits.into_writer()).filter(|it| it.len() < new.len() / 2)
 }
 
 /// It fails on a word of over 255 bytes.
-fn write_field(bits: &mut Writer, new: &[u8], old: &[u8]) -> std::io::Result<()> {
+fn write_edit(bits: &mut Writer, &Edit { new, old, is_field, .. }: &Edit) -> std::io::Result<()> {
     let is_alike = |(a, b): (&u8, &u8)| a == b || a.is_ascii_digit() && b.is_ascii_digit();
-    let has_shape = new.len() == old.len() && new.iter().zip(old).all(is_alike);
-    let width = digit_bits(old).filter(|_| has_shape);
-    bits.write_bit(width.is_some())?;
-    if let Some(width) = width {
+    let is_as_long = is_field && new.len() == old.len();
+    let has_shape = is_as_long && new.iter().zip(old).all(is_alike);
+    let is_made_of = |symbols: &[u8]| new.iter().all(|it| symbols.contains(it));
+    let write_symbols = |bits: &mut Writer, symbols: &[u8]| {
+        let mut places = new.iter().flat_map(|byte| symbols.iter().position(|it| it == byte));
+        places.try_for_each(|at| bits.write::<4, _>(at as u8))
+    };
+    if let Some(width) = digit_bits(old).filter(|_| has_shape) {
         let digits = new.iter().filter(|it| it.is_ascii_digit());
-        return bits.write_var(width, digits.fold(0, |sum, it| sum * 10 + u64::from(it - b'0')));
-    }
-    let symbol = |byte: &u8| SYMBOLS.iter().position(|it| it == byte).map(|at| at as u8);
-    let symbols = Option::<Vec<_>>::from_iter(new.iter().map(symbol));
-    bits.write_bit(symbols.is_some())?;
-    match symbols {
-        Some(symbols) => symbols.into_iter().chain([END]).try_for_each(|it| bits.write::<4, _>(it)),
-        None => bits.write::<8, _>(new.len() as u32).and_then(|()| bits.write_bytes(new)),
+        bits.write_unary::<1>(DIGITS)?;
+        bits.write_var(width, digits.fold(0, |sum, it| sum * 10 + u64::from(it - b'0')))
+    } else if is_field && is_made_of(SYMBOLS) {
+        bits.write_unary::<1>(NUMBER)?;
+        write_symbols(bits, SYMBOLS)?;
+        bits.write::<4, _>(END)
+    } else if is_as_long && is_made_of(HEX) {
+        bits.write_unary::<1>(HEX_WORD)?;
+        write_symbols(bits, HEX)
+    } else {
+        bits.write_unary::<1>(if is_field { WORD } else { OVERWRITE })?;
+        bits.write::<8, _>(new.len() as u32)?;
+        bits.write_bytes(new)
     }
 }
 
@@ -90,33 +133,44 @@ pub(super) fn unpack(packed: &[u8], mut old: &[u8]) -> Option<Vec<u8>> {
         let skip =
             u64::from(bits.read_unary::<0>().ok()?) << width | bits.read_var::<u64>(width).ok()?;
         let (same, rest) = old.split_at_checked(skip.try_into().ok()?)?;
-        let old_field = field(rest);
         new.extend_from_slice(same);
-        read_field(&mut bits, &mut new, old_field)?;
-        old = &rest[old_field.len()..];
+        old = rest.get(read_edit(&mut bits, &mut new, field(rest))?..)?;
     }
     new.extend_from_slice(old);
     Some(new).filter(|it| it.len() <= BODY_BYTES_MAX)
 }
 
-/// Adds the field that replaces `old`. It is at most twice as long as its bits' bytes, or else as long as `old`.
-fn read_field(bits: &mut Reader, new: &mut Vec<u8>, old: &[u8]) -> Option<()> {
+/// Adds an edit's bytes, and says how many they replace. `old` is the field at that place. They are at most twice
+/// as many as their bits' bytes, or else as many as it has.
+fn read_edit(bits: &mut Reader, new: &mut Vec<u8>, old: &[u8]) -> Option<usize> {
     let start = new.len();
-    if bits.read_bit().ok()? {
-        let mut number: u64 = bits.read_var(digit_bits(old)?).ok()?;
-        new.extend_from_slice(old);
-        for digit in new[start..].iter_mut().rev().filter(|it| it.is_ascii_digit()) {
-            (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    match bits.read_unary::<1>().ok()? {
+        DIGITS => {
+            let mut number: u64 = bits.read_var(digit_bits(old)?).ok()?;
+            new.extend_from_slice(old);
+            for digit in new[start..].iter_mut().rev().filter(|it| it.is_ascii_digit()) {
+                (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+            }
         }
-    } else if bits.read_bit().ok()? {
-        while let Some(symbol) = SYMBOLS.get(usize::from(bits.read::<4, u8>().ok()?)) {
-            new.push(*symbol);
+        NUMBER => {
+            while let Some(symbol) = SYMBOLS.get(usize::from(bits.read::<4, u8>().ok()?)) {
+                new.push(*symbol);
+            }
         }
-    } else {
-        new.resize(start + usize::from(bits.read::<8, u8>().ok()?), 0);
-        bits.read_bytes(&mut new[start..]).ok()?;
+        HEX_WORD => {
+            for _ in old {
+                new.push(HEX[usize::from(bits.read::<4, u8>().ok()?)]);
+            }
+        }
+        kind @ (WORD | OVERWRITE) => {
+            let length = usize::from(bits.read::<8, u8>().ok()?);
+            new.resize(start + length, 0);
+            bits.read_bytes(&mut new[start..]).ok()?;
+            return Some(if kind == WORD { old.len() } else { length });
+        }
+        _ => return None,
     }
-    Some(())
+    Some(old.len())
 }
 
 #[cfg(test)]
@@ -166,6 +220,22 @@ mod tests {
         let [old, new] = [10_000, 99_000]
             .map(|from| text(&Vec::from_iter((from..from + 100).map(|it| it.to_string()))));
         assert!(pack(&new, &old).unwrap().len() <= 305);
+    }
+
+    #[test]
+    fn binary_bytes_are_overwritten_whatever_they_look_like() {
+        let rng = &mut ChaCha20Rng::from_seed([0; 32]);
+        let mut packed_count = 0;
+        for _ in 0..10_000 {
+            let [old, new] = [(); 2].map(|()| {
+                let fields = [any_field(rng), "7".into(), "8".into(), "9".into()];
+                [&u64::from(rng.next_u32() >> 12).to_le_bytes()[..], &text(&fields)].concat()
+            });
+            let Some(packed) = pack(&new, &old) else { continue };
+            assert_eq!(unpack(&packed, &old), Some(new));
+            packed_count += 1;
+        }
+        assert!(packed_count > 9700, "{packed_count}");
     }
 
     #[test]
