@@ -12,10 +12,11 @@ use crate::{NodeId, Roster};
 const ENTRY_BYTES: usize = size_of::<NodeId>() + size_of::<Seq>();
 const ZSTD_LEVEL: i32 = 3;
 
-/// The places of the voters' `entries`, and the packed ones of the rest, for a cut of `round`.
+/// The plain and the packed places of `entries`, for a cut of `round`. Only light sites' values and claims are packed,
+/// since that form has no room for a take's odd seq (R23).
 pub(super) fn name(roster: &Roster, round: Round, entries: &[Entry]) -> (Places, Bytes) {
     let (light, rest): (Vec<&Entry>, Vec<_>) =
-        entries.iter().partition(|it| roster.is_light(it.slot));
+        entries.iter().partition(|it| roster.is_light(it.slot) && !it.is_take());
     // Each entry's first bytes come first, and so on, so that the high ones make runs of zeros.
     let (mut planes, mut last) = (vec![0; light.len() * ENTRY_BYTES], 0);
     for (at, entry) in light.iter().enumerate() {

@@ -6,6 +6,7 @@
 mod cuts;
 mod large_values;
 mod light_copies;
+mod light_takes;
 mod owners;
 #[path = "../script/mod.rs"]
 mod script;
