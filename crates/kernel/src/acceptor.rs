@@ -10,7 +10,7 @@ use crate::lattice::{
     Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_annex, is_last,
     slot_of,
 };
-use crate::roster::Edit;
+use crate::roster::{Edit, first_round_at};
 use crate::{Certified, Filled, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
@@ -178,11 +178,12 @@ impl Acceptor {
     /// covered by it, or is never certified.
     fn forget(&mut self) {
         let (view, height) = (&self.snapshot.view, self.snapshot.height());
-        self.lock.retain(|sealed| self.voted > height && sealed.filled().raises(view));
+        let is_needed = |sealed: &Sealed| sealed.filled().raises(view) || is_proof(sealed, height);
+        self.lock.retain(|sealed| self.voted > height && is_needed(sealed));
         self.inherited.retain(|(voted, sealed)| *voted > height && sealed.filled().raises(view));
         self.seals.retain(|sealed| match sealed.warrant().cut() {
             Some(_) => !sealed.warrant().is_dead_in(height.round + 1),
-            None => sealed.filled().raises(view),
+            None => is_needed(sealed),
         });
         self.earlier.retain(|contents| contents.view.weight() > height.weight);
     }
@@ -201,6 +202,15 @@ impl Acceptor {
         seals.flat_map(|it| it.filled().entries()).for_each(|(entry, _)| _ = view.join(entry));
         view
     }
+}
+
+/// H3: whether it is a hand-over of takes alone, while the snapshot at `height` has no certificate. It raises
+/// nothing, but is all that can show a member that is behind that its roster has ended.
+fn is_proof(sealed: &Sealed, height: Height) -> bool {
+    let batch = sealed.filled().batch();
+    height.round == first_round_at(height.round)
+        && batch.joining().is_empty()
+        && !batch.entries().is_empty()
 }
 
 impl Kernel {
@@ -277,7 +287,8 @@ impl Kernel {
             let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.version(entry.cell()).seq;
             entries.filter(|entry| is_top(entry) && shown.join(entry)).count() > 0
         };
-        let lock = acceptor.live().filter(is_needed).cloned().collect();
+        let proof = acceptor.lock.iter().filter(|it| is_proof(it, acceptor.snapshot.height()));
+        let lock = acceptor.live().filter(is_needed).chain(proof).cloned().collect();
         let acceptor = &mut self.acceptor;
         (acceptor.lock, acceptor.last_ballot) = (lock, Some(ballot));
         acceptor.voted = acceptor.voted.max(ballot.height());

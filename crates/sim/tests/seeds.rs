@@ -248,13 +248,14 @@ fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
     [1389, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
 }
 
-/// The closed view has takes and no value, so those who enter the next roster keep no hand-over for the rest.
+/// The closed view has takes and no value, so its hand-over raises nothing in the next roster.
 #[test]
-#[should_panic(expected = "roster 1 never comes into force")]
-fn known_issue_a_change_before_the_first_value_can_stall() {
-    let mut plan = Plan::with_changes(200_123);
-    plan.setup.wire_version = 9;
-    passes(&plan);
+fn a_change_before_the_first_value_comes_into_force() {
+    for plan in
+        [Plan::with_changes(200_123), Plan::with_changes(200_158), Plan::with_rivals(200_457)]
+    {
+        passes(&with_takes(plan));
+    }
 }
 
 #[test]
