@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stillframe_cli::say;
-use stillframe_config::hosts::{Host, add_followers, add_guests, places};
+use stillframe_config::hosts::{Host, Place, add_followers, add_guests, places};
 use stillframe_config::{ApiSettings, OPERATOR_KEY_FILE};
 use stillframe_node::provision::{self, create_cluster};
 
@@ -18,7 +18,7 @@ pub struct Args {
     /// How many voters to make, all on loopback
     #[arg(long, required_unless_present = "hosts", conflicts_with = "hosts")]
     nodes: Option<usize>,
-    /// A table of the fleet's hosts, with the columns host, region and nodes
+    /// A table of the fleet's hosts, with the columns host, region, nodes and role
     #[arg(long, value_name = "FILE", conflicts_with_all = ["followers", "light", "observers"])]
     hosts: Option<PathBuf>,
     /// A table of the same form, with the hosts of followers
@@ -107,7 +107,9 @@ pub fn create(
     pools: &FirstPools,
 ) -> Result<()> {
     let mut all = places(voters, ports.peer_port)?;
-    let followers = add_followers(&mut all, followers, ports.peer_port)?;
+    all.sort_by_key(Place::follows);
+    add_followers(&mut all, followers, ports.peer_port)?;
+    let followers = all.iter().filter(|it| it.follows()).count();
     let (light, observers) = (add_guests(&mut all, light)?, add_guests(&mut all, observers)?);
     let roster = create_cluster(
         dir,

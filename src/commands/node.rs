@@ -1,14 +1,16 @@
 //! `stillframe node`.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stillframe_config::{Folder, Loaded};
 use stillframe_core::io::Halt;
-use stillframe_node::Twin;
+use stillframe_node::{NewRole, Twin};
 
 use crate::logging;
 
@@ -40,7 +42,16 @@ pub struct Args {
 
 pub fn run(args: &Args) -> ExitCode {
     let _log = logging::start(&args.log);
-    let outcome = serve(args).inspect_err(|error| tracing::error!("{error:#}"));
+    let (start_again, asked) = mpsc::channel();
+    // A program takes the priority of the thread that begins it, and this one's will have been lowered.
+    let successor = std::thread::spawn(move || asked.recv().map_or(Ok(()), |()| replace_program()));
+    let outcome = serve(args).or_else(|error| {
+        let news = error.downcast::<NewRole>()?;
+        tracing::info!("{news}");
+        start_again.send(())?;
+        successor.join().expect("a panic ends the process")
+    });
+    let outcome = outcome.inspect_err(|error| tracing::error!("{error:#}"));
     let code: u8 = match outcome {
         Ok(()) => 0,
         Err(error) if error.is::<Halt>() || error.is::<Twin>() => EXIT_HALTED,
@@ -51,6 +62,12 @@ pub fn run(args: &Args) -> ExitCode {
         std::process::exit(code.into());
     });
     code.into()
+}
+
+/// Starts this command again in the same process, so that whatever supervises it sees no exit.
+fn replace_program() -> Result<()> {
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot start again in the new role: start the node again")
 }
 
 pub fn die_with(parent: u32) -> Result<()> {

@@ -197,7 +197,7 @@ async fn a_site_that_was_demoted_serves_with_a_new_key() {
     cluster.grow().await;
     cluster.operate("roster demote 3").unwrap();
     cluster.submit_once_all_are_heard(0).await;
-    cluster.process(3).logs("it is now a light site").await;
+    cluster.process(3).logs("has made this site a light site").await;
     cluster.kill(3);
     let heir = cluster.new_site().0;
     cluster.operate(&format!("roster rekey 3 --key=node-{heir}/public.key")).unwrap();

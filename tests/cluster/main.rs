@@ -23,6 +23,7 @@ mod neighbours;
 mod old_rosters;
 mod operators;
 mod restarts;
+mod roles;
 mod rosters;
 mod slow_members;
 mod small_files;

@@ -525,7 +525,12 @@ def test_a_dead_sites_age_reads_like_a_live_ones(cluster: Cluster, page: Page) -
     expect(page.locator("#map [data-note='≥ 30 s']")).to_have_count(4)
 
 
-def test_a_demoted_voter_says_so(cluster: Cluster, page: Page) -> None:
+def test_a_demoted_voter_that_cannot_save_its_roster_says_so(
+    cluster: Cluster, page: Page
+) -> None:
+    file = cluster.home(2) / "roster.toml"
+    file.unlink()
+    file.mkdir()
     cluster.roster("demote", "2")
     cluster.roster("submit", f"--node={cluster.url(0)}", "--timeout-ms=30000")
     page.goto(cluster.url(2))

@@ -13,6 +13,7 @@ use stillframe_core::message::check_version;
 use stillframe_core::{NodeId, Roster, Tuning};
 
 use crate::listening::{self, LaterListen};
+use crate::role::{self, Role};
 use crate::{Address, ApiSettings, GuestConfig, ROSTER_FILE, Settings, keys, roster, text};
 
 pub const SECRET_KEY_FILE: &str = "secret.key";
@@ -133,7 +134,8 @@ impl Folder {
         }
         let (roster, fate) = roster::read_unproven(&self.roster())?;
         let own = keys::read_public(&self.public_key()).ok();
-        if own.is_some_and(|own| roster.guest_id(&own.signing).is_some()) {
+        let guest = own.and_then(|own| roster.guest_id(&own.signing));
+        if guest.is_some_and(|id| !roster.voters().contains(id)) {
             return Ok(());
         }
         let submitted = roster.earlier(roster.number() - fate.unsubmitted);
@@ -155,15 +157,23 @@ impl Folder {
     pub fn load_any(&self, overrides: &[String]) -> Result<Loaded> {
         let settings = self.read_settings(overrides)?;
         let keys = keys::read_secret(&self.secret_key())?;
-        let public = keys.public();
-        let (roster, fate) = roster::read_unproven(&self.roster())?;
-        let listed = Listed { roster: Arc::new(roster), fate, proof: None };
-        // A voter stays one until the change that makes it a light site has been submitted.
-        let is_guest = |id: &NodeId| listed.awaited_by(&public).keys(*id) != Some(&public);
-        Ok(match listed.roster.guest_id(&public.signing).filter(is_guest) {
+        let listed = self.read_listed()?;
+        Ok(match role::guest_id(&listed, &keys.public()) {
             Some(me) => Loaded::Guest(self.load_guest(settings, (me, keys), listed)?.into()),
             None => Loaded::Voter(self.load_voter(settings, keys, listed)?.into()),
         })
+    }
+
+    /// The role in which the holder of `keys` would start now. `None` for a guest that could not.
+    pub fn role(&self, keys: &PublicKeys) -> Option<Role> {
+        let listed = self.read_listed().ok()?;
+        let Some(id) = role::guest_id(&listed, keys) else { return Some(Role::Voter) };
+        Some(Role::of(&*role::guest_roster(&listed, id, keys)?, id))
+    }
+
+    fn read_listed(&self) -> Result<Listed> {
+        let (roster, fate) = roster::read_unproven(&self.roster())?;
+        Ok(Listed { roster: Arc::new(roster), fate, proof: None })
     }
 
     fn check_proofs_once(&self, roster: &Roster) -> Result<()> {
@@ -178,25 +188,19 @@ impl Folder {
         &self,
         settings: Settings,
         (me, keys): (NodeId, SecretKeys),
-        Listed { roster: last_signed, fate, .. }: Listed,
+        listed: Listed,
     ) -> Result<GuestConfig> {
-        let own = Some((&keys.public()).into());
-        let earlier =
-            (fate.in_force()..last_signed.number()).flat_map(|it| last_signed.earlier(it));
-        let mut rosters = earlier.map(Arc::new).chain([last_signed.clone()]);
-        let roster = rosters.find(|roster| roster.guest(me).map(|it| it.keys) == own);
-        let roster = roster
+        let roster = role::guest_roster(&listed, me, &keys.public())
             .with_context(|| format!("{} has retired this node's key", self.roster().display()))?;
         self.check_proofs_once(&roster)?;
-        let address = roster.location(me).map(|it| &it.address).filter(|it| !it.is_empty());
-        let address = address.map(|it| it.parse::<Address>()).transpose()?;
+        let address = roster.address(me).map(str::parse::<Address>).transpose()?;
         Ok(GuestConfig {
             bulk_nice: settings.peers.bulk_nice,
             is_fed: settings.peers.feed && roster.limits(me).is_none(),
             feed_listen: address.map(|it| settings.peers.listen.unwrap_or(it.listen())),
             tuning: settings.tuning(),
             roster,
-            last_signed,
+            last_signed: listed.roster,
             me,
             keys,
             api: settings.api,

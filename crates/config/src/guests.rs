@@ -39,6 +39,7 @@ pub(crate) enum GuestTable {
     Demote { slot: NodeId, limits: LimitsTable },
     Cap { bytes_per_second: u32 },
     Follow { follower: Vec<FollowerTable> },
+    Locate { slot: NodeId, address: String, region: String },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +74,9 @@ impl From<GuestTable> for GuestEdit {
             GuestTable::Limit { slots, limits } => Self::Limit(slots, limits_of(limits)),
             GuestTable::Demote { slot, limits } => Self::Demote(slot, limits_of(limits)),
             GuestTable::Cap { bytes_per_second } => Self::Cap(bytes_per_second),
+            GuestTable::Locate { slot, address, region } => {
+                Self::Locate(slot, Location { address, region })
+            }
             GuestTable::Follow { follower } => {
                 let follower_of = |FollowerTable { address, region, key }| Follower {
                     keys: keys_of(key),
@@ -99,6 +103,9 @@ impl From<GuestEdit> for GuestTable {
             GuestEdit::Limit(slots, limits) => Self::Limit { slots, limits: table(limits) },
             GuestEdit::Demote(slot, limits) => Self::Demote { slot, limits: table(limits) },
             GuestEdit::Cap(bytes_per_second) => Self::Cap { bytes_per_second },
+            GuestEdit::Locate(slot, Location { address, region }) => {
+                Self::Locate { slot, address, region }
+            }
             GuestEdit::Follow(all) => {
                 let row = |Follower { keys, location: Location { address, region } }| {
                     FollowerTable { address, region, key: key(keys) }

@@ -1,6 +1,7 @@
 //! A fleet's host list: a table of hosts, with their regions, nodes and labels, as a spreadsheet saves it.
 
 pub mod particulars;
+mod roles;
 mod skipped;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -32,12 +33,15 @@ pub struct Host {
     pub region: String,
     pub nodes: usize,
     pub labels: Labels,
+    /// Whether its sites are voters or followers, if the row says.
+    pub votes: Option<bool>,
 }
 
 impl Host {
     pub fn loopback(nodes: usize) -> Self {
         let name = Ipv4Addr::LOCALHOST.to_string();
-        Self { name, port: None, region: REGION_DEFAULT.into(), nodes, labels: Labels::new() }
+        let (region, labels) = (REGION_DEFAULT.into(), Labels::new());
+        Self { name, port: None, region, nodes, labels, votes: None }
     }
 }
 
@@ -71,11 +75,17 @@ pub struct Place {
     /// How many nodes come before it on its host.
     pub rank: u16,
     pub labels: Labels,
+    pub votes: Option<bool>,
 }
 
 impl Place {
     pub fn member(&self, keys: PublicKeys) -> Member {
         Member { keys, address: self.address.to_string(), region: self.region.clone() }
+    }
+
+    /// A new site votes unless its row says otherwise.
+    pub fn follows(&self) -> bool {
+        self.votes == Some(false)
     }
 
     /// What gives `slot` its labels, if it has any.
@@ -110,7 +120,13 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
                  or give each row a port"
             );
             let labels = labels::of_node(&host.labels, offset.into(), host.nodes);
-            places.push(Place { address, region: host.region.clone(), rank: *rank, labels });
+            places.push(Place {
+                address,
+                region: host.region.clone(),
+                rank: *rank,
+                labels,
+                votes: host.votes,
+            });
             *rank += 1;
         }
     }
@@ -144,7 +160,13 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
         let rank = ranks.entry(host.name.clone()).or_default();
         let address = Address { host: host.name.clone(), port: 0 };
         let labels = labels::of_node(&host.labels, index, host.nodes);
-        places.push(Place { address, region: host.region.clone(), rank: *rank, labels });
+        places.push(Place {
+            address,
+            region: host.region.clone(),
+            rank: *rank,
+            labels,
+            votes: Some(false),
+        });
         *rank += 1;
     }
     Ok(total)
@@ -259,11 +281,12 @@ pub fn parse(text: &str) -> Result<HostList> {
     let body = rows[heading.map_or(0, |at| at + 1)..].iter();
     let body =
         Vec::from_iter(body.filter(|(_, cells)| heading.is_none_or(|at| *cells != rows[at].1)));
-    let labels::Read { rows: labels, ignored, unfit, .. } =
+    let labels::Read { rows: mut labels, ignored, unfit, .. } =
         labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
-    let hosts = (body.iter().zip(labels))
-        .map(|((line, cells), labels)| {
-            host(&columns, cells, labels).with_context(|| format!("line {line}"))
+    let roles = roles::take(&mut labels, |at| body[at].0)?;
+    let hosts = (body.iter().zip(labels).zip(roles))
+        .map(|(((line, cells), labels), votes)| {
+            host(&columns, cells, labels, votes).with_context(|| format!("line {line}"))
         })
         .collect::<Result<Vec<_>>>()?;
     let host_column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
@@ -363,7 +386,12 @@ fn whole_number<T: std::str::FromStr>(cell: &str) -> Option<T> {
     cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell).parse().ok()
 }
 
-fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<Host> {
+fn host(
+    columns: &[Option<Column>],
+    cells: &[String],
+    labels: Labels,
+    votes: Option<bool>,
+) -> Result<Host> {
     if let Some(extra) = cells.iter().skip(columns.len()).find(|cell| !cell.is_empty()) {
         bail!("{extra:?} is in no column: begin the list with the headings host, region, nodes");
     }
@@ -389,5 +417,5 @@ fn host(columns: &[Option<Column>], cells: &[String], labels: Labels) -> Result<
     );
     let region = plain_region(region);
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
-    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels })
+    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels, votes })
 }

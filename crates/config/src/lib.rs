@@ -10,6 +10,7 @@ pub mod keys;
 mod labels;
 mod listening;
 mod pools;
+mod role;
 mod roster;
 mod settings;
 mod text;
@@ -18,6 +19,7 @@ pub use address::Address;
 pub use folder::{Config, Folder, Loaded, SECRET_KEY_FILE};
 pub use guests::GuestConfig;
 pub use listening::LaterListen;
+pub use role::Role;
 pub use roster::{
     OPERATOR_KEY_FILE, ROSTER_FILE, check_addresses, lists_roster, note_refused, note_submitted,
     parse_certificate, read_proof, read_roster, read_roster_and_fate, replace_proof,

@@ -100,6 +100,12 @@ enum EditTable {
         region: String,
         key: String,
     },
+    Promote {
+        slot: NodeId,
+        address: String,
+        region: String,
+        key: String,
+    },
     Operator {
         key: Operator,
     },
@@ -153,8 +159,7 @@ pub(crate) fn read_unproven(path: &Path) -> Result<(Roster, Fate)> {
 /// No two members may share an address. That of a retired one is free again.
 pub fn check_addresses(roster: &Roster) -> Result<()> {
     let mut holders = HashMap::new();
-    for slot in roster.peers().iter() {
-        let address = &roster.listing().members[usize::from(slot)].address;
+    for (slot, address) in roster.owners().iter().flat_map(|it| Some((it, roster.address(it)?))) {
         let address: Address = address.parse().with_context(|| format!("slot {slot}"))?;
         if let Some(first) = holders.insert(address.clone(), slot) {
             bail!("slots {first} and {slot} share the address {address}");
@@ -245,6 +250,9 @@ fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
         EditTable::Replace { slot, address, region, key } => {
             member(&address, region, &key).map(|member| Edit::Replace(slot, member))
         }
+        EditTable::Promote { slot, address, region, key } => {
+            member(&address, region, &key).map(|member| Edit::Promote(slot, member))
+        }
         EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
         EditTable::Label { slot, labels } => Ok(Edit::Label(slot, labels)),
         EditTable::Version { wire } => Ok(Edit::Version(wire)),
@@ -301,6 +309,9 @@ fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
         Edit::Retire(slot) => EditTable::Retire { slot },
         Edit::Replace(slot, Member { keys, address, region }) => {
             EditTable::Replace { slot, address, region, key: keys::format_public(&keys) }
+        }
+        Edit::Promote(slot, Member { keys, address, region }) => {
+            EditTable::Promote { slot, address, region, key: keys::format_public(&keys) }
         }
         Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
         Edit::Label(slot, labels) => EditTable::Label { slot, labels },

@@ -114,7 +114,7 @@ fn serve<P: Machine + Send>(
     // Reading the log took several times its size. Give that back before anything lasting is put in it.
     mimalloc::collect(true);
     let has_written = match &mut found {
-        Found::Records(records) => usage.vet(&mut log, records)?,
+        Found::Records(records) => usage.vet(&mut log, records, &config.roster)?,
         Found::Damage(_) => false,
     };
 

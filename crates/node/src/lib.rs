@@ -26,6 +26,7 @@ mod reads;
 mod refuge;
 mod report;
 mod requests;
+mod role;
 mod roster_file;
 mod roster_note;
 mod staging;
@@ -40,4 +41,5 @@ pub use daemon::{Meddlers, run, run_with, run_with_meddlers};
 pub use guests::{
     FeedMeddler, Intruder, Meddler, await_admission, intrude, run_guest, run_guest_with,
 };
+pub use role::NewRole;
 pub use transport::{Twin, can_dial_a_correct_one};

@@ -185,8 +185,13 @@ pub fn keep_evidence<'a>(
 }
 
 /// A new cluster's roster, which only `operator` can change.
-pub fn assemble(members: Vec<Member>, operator: &SecretKeys) -> Result<Roster> {
-    assemble_as(random(), members, Vec::new(), operator)
+pub fn assemble(
+    members: Vec<Member>,
+    followers: Vec<Follower>,
+    operator: &SecretKeys,
+) -> Result<Roster> {
+    let follow = (!followers.is_empty()).then_some(GuestEdit::Follow(followers));
+    assemble_as(random(), members, Vec::from_iter(follow), operator)
 }
 
 /// The pools, the labels and the wire version of a new cluster with these sites.
@@ -225,7 +230,6 @@ pub fn create_cluster(
     pools: Vec<Terms>,
 ) -> Result<Roster> {
     let listening = &places[..places.len() - guests.light - guests.observers];
-    let voters = &listening[..listening.len() - guests.followers];
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;
     let peers: HashSet<_> =
         listening.iter().map(|at| (&at.address.host, at.address.port)).collect();
@@ -261,7 +265,7 @@ pub fn create_cluster(
         replace_text(&dir.join(TABLE_FILE), &table)?;
         let mut sites = places[..places.len() - guests.observers].to_vec();
         let unnamed = Host::loopback(0).region;
-        for Place { region, labels, .. } in &mut sites[voters.len()..] {
+        for Place { region, labels, .. } in &mut sites[listening.len()..] {
             if *region != unnamed && is_label(region) && labels.len() < LABELS_MAX {
                 labels.insert(REGION.into(), region.clone());
             }

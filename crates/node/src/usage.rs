@@ -118,7 +118,7 @@ impl Usage {
 
     /// Leaves in `records`, which are those of `log`, what the core may believe. Returns whether a
     /// node wrote them.
-    pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>) -> Result<bool> {
+    pub fn vet(&self, log: &mut Log, records: &mut Vec<Vec<u8>>, roster: &Roster) -> Result<bool> {
         let Some(mut unused) = Unused::of(records) else {
             let has_written = !records.is_empty();
             let is_copy = has_written && (log.was_copy() || self.has_left_roster_of(records)?);
@@ -128,6 +128,10 @@ impl Usage {
         let (dir, data) = (self.folder.0.display(), self.folder.data());
         let data = data.display();
         records.clear();
+        // H4: a promoted site has used its key as a guest, so the log that came with the key is not true.
+        if unused.roster.is_empty() && roster.guest_id(&self.keys.public().signing).is_some() {
+            return Ok(false);
+        }
         if self.has_outlived(&unused)? {
             tracing::error!(
                 "{data} holds a log that no node has used, but this key has been in use since it \

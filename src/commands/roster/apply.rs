@@ -15,6 +15,7 @@ use stillframe_core::roster::Edit;
 use stillframe_core::{NodeId, Roster};
 
 use super::idle_guests::{self, stays};
+use super::roles::unseated_by;
 use super::signed::Signed;
 use super::{Operator, names, submit};
 use crate::commands::port;
@@ -24,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[group(id = "apply")]
 pub struct Apply {
-    /// A table of all voters' hosts, with the columns host, region, name and any labels
+    /// A table of all voters' and followers' hosts, with the columns host, region, role, name and any labels
     pub hosts: PathBuf,
     /// A folder with the public.key of each new or re-keyed site, renamed HOST.key or HOST-PORT.key
     #[arg(long, value_name = "DIR")]
@@ -33,7 +34,7 @@ pub struct Apply {
     /// present port, or 11400 on a new host]
     #[arg(long, value_parser = port())]
     pub peer_port: Option<u16>,
-    /// Retire the voters that the table lacks
+    /// Retire the voters that the table lacks, and the followers too if it has roles
     #[arg(long)]
     pub retire: bool,
     /// How long one step may wait for sites to come up
@@ -73,7 +74,7 @@ impl Apply {
              Run the same command again once it serves"
         );
         edits.sort_by_key(|edit| match edit {
-            Edit::Retire(slot) if slot == asked => 2,
+            _ if unseated_by(roster, edit) == Some(*asked) => 2,
             Edit::Replace(slot, new) if slot == asked && roster.keys(*slot) != Some(&new.keys) => 2,
             Edit::Retire(slot) if live.as_ref().is_some_and(|it| !it.contains(slot)) => 0,
             _ => 1,
@@ -96,7 +97,7 @@ impl Apply {
             let number = next.number();
             ensure!(
                 number <= status.roster || !next.previous().is_some_and(has_left),
-                "that node has been retired, or has lost its key: run the same command with --node \
+                "that node votes no more, or has lost its key: run the same command with --node \
                  at a site that stays"
             );
             let step = async || attempt(operator, &self.connection, &next, &roster).await;

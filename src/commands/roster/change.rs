@@ -9,15 +9,16 @@ use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
 use stillframe_core::roster::pools::Cause;
-use stillframe_core::roster::{Edit, Member, OperatorKey, RosterError};
+use stillframe_core::roster::{Edit, GuestEdit, Location, Member, OperatorKey, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
 use super::admit::Admit;
 use super::apply::Apply;
-use super::guests::{self, Limit, Limiting};
+use super::guests::{self, Limit};
 use super::labels::{self, Label};
 use super::restart::{Choice, Views};
+use super::roles::{self, Demote, Promote};
 use super::signed::Signed;
 use super::sites::{Sites, outline, outline_operator};
 use super::version::Switch;
@@ -28,7 +29,7 @@ const LEFT_OUT: &str = "LEFT OUT";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make the voters those of a host list: plan safe steps, sign them, and put them in force
+    /// Make the voters and followers those of a host list: plan safe steps, sign them, and put them in force
     Apply {
         #[command(flatten)]
         apply: Apply,
@@ -37,8 +38,11 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
-    /// Give new voters a slot each
+    /// Give new voters or followers a slot each
     Add {
+        /// They do not vote. In a table of hosts, the column role can say so for each
+        #[arg(long)]
+        follower: bool,
         /// One site's public.key
         #[arg(long, value_name = "FILE", required_unless_present = "hosts")]
         #[arg(conflicts_with = "hosts", requires = "address")]
@@ -79,12 +83,17 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
-    /// Make a voter a light site, with the same slot and key
+    /// Make voters followers or light sites, with the same slots, keys and claims
     Demote {
-        /// A slot, or its site's name
-        slot: String,
         #[command(flatten)]
-        limits: Limiting,
+        demote: Demote,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Make a follower a voter, with the same slot, key and claims
+    Promote {
+        #[command(flatten)]
+        promote: Promote,
         #[command(flatten)]
         signing: Signing,
     },
@@ -264,6 +273,7 @@ fn sign(command: &Command) -> Result<()> {
     | Command::Label { signing, .. }
     | Command::Limit { signing, .. }
     | Command::Demote { signing, .. }
+    | Command::Promote { signing, .. }
     | Command::Retire { signing, .. }
     | Command::Rekey { signing, .. }
     | Command::Move { signing, .. }
@@ -465,17 +475,18 @@ fn edits(
             ensure!(!edits.is_empty(), "give --free-from, for a roster that has a pool");
             Ok(edits)
         }
-        Command::Add { key: Some(key), address: Some(address), region, .. } => {
+        Command::Add { key: Some(key), address: Some(address), region, follower, .. } => {
             let (keys, region) = (keys::read_public(key)?, choose_region(roster, region)?);
-            Ok(vec![Edit::Add(Member { keys, address: address.to_string(), region })])
+            Ok(vec![roles::addition(
+                Member { keys, address: address.to_string(), region },
+                !follower,
+            )])
         }
-        Command::Add { sites, .. } => {
+        Command::Add { sites, follower, .. } => {
             let mut edits = Vec::new();
             for (slot, (place, site)) in (roster.slots() as NodeId..).zip(sites.read()?) {
-                edits.push(Edit::Add(Member {
-                    region: choose_region(roster, &Some(site.region))?,
-                    ..site
-                }));
+                let site = Member { region: choose_region(roster, &Some(site.region))?, ..site };
+                edits.push(roles::addition(site, place.votes.unwrap_or(!follower)));
                 edits.extend(place.label(slot));
             }
             Ok(edits)
@@ -483,9 +494,8 @@ fn edits(
         Command::Admit { admit, word, .. } => rated(admit.edits(roster, remarks)?, word),
         Command::Label { label, word, .. } => rated(label.edits(roster)?, word),
         Command::Limit { limit, .. } => limit.edits(roster),
-        Command::Demote { slot, limits, .. } => {
-            Ok(vec![guests::demotion(names::slot(roster, slot)?, limits)])
-        }
+        Command::Demote { demote, .. } => demote.edits(roster),
+        Command::Promote { promote, .. } => Ok(vec![promote.edit(roster)?]),
         Command::Retire { slots, .. } => {
             let slots = slots.iter().map(|text| names::slots(roster, text));
             Ok(guests::retirements(roster, &slots.collect::<Result<Vec<_>>>()?))
@@ -495,7 +505,10 @@ fn edits(
             let (slot, key) = slot.as_ref().zip(key.as_ref()).context("give a slot and --key")?;
             let (slot, keys) = (&names::slot(roster, slot)?, keys::read_public(key)?);
             if roster.guest(*slot).is_some() {
-                ensure!(address.is_none(), "a light site or an observer has no address");
+                ensure!(
+                    address.is_none(),
+                    "a light site or an observer has no address, and `roster move` moves a follower"
+                );
                 Ok(vec![guests::rekeying(*slot, &keys)])
             } else {
                 ensure!(roster.keys(*slot) != Some(&keys), RosterError::SpentKey(*slot));
@@ -505,6 +518,12 @@ fn edits(
         Command::Move { slot, address, region, .. } => {
             let region = region.as_ref().map(|_| choose_region(roster, region)).transpose()?;
             let slot = names::slot(roster, slot)?;
+            if let Some(old) = roster.location(slot) {
+                let address = address.as_ref().map_or(old.address.clone(), Address::to_string);
+                let new = Location { address, region: region.unwrap_or(old.region.clone()) };
+                ensure!(new != *old, "slot {slot} is there already");
+                return Ok(vec![Edit::Guests(GuestEdit::Locate(slot, new))]);
+            }
             ensure!(
                 roster.guest(slot).is_none(),
                 "{slot} is a light site or an observer. It only dials out, so it moves with no change of the roster"
@@ -572,6 +591,10 @@ fn summary(old: &Roster, new: &Roster, remarks: &str) -> String {
     for (slot, member) in new.listing().seated().filter(|(slot, _)| new.guest(*slot).is_none()) {
         let line = match old.listing().members.get(usize::from(slot)) {
             None => format!("is added: {}{}", outline(member), names::outline_labels(new, slot)),
+            Some(_) if old.guest(slot).is_some() && new.keys(slot).is_some() => {
+                format!("votes from now on: {}", outline(member))
+            }
+            Some(_) if old.guest(slot).is_some() => continue,
             Some(was) if old.keys(slot).is_some() && new.keys(slot).is_none() => {
                 format!("is retired: {}", outline(was))
             }

@@ -24,12 +24,17 @@ pub struct Args {
 }
 
 pub fn run(Args { sites, out, pools }: &Args) -> Result<()> {
-    let (places, members): (Vec<_>, _) = sites.read()?.into_iter().unzip();
+    let mut sites = sites.read()?;
+    sites.sort_by_key(|(place, _)| place.follows());
+    let (places, mut members): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
+    let followers = members.split_off(places.partition_point(|it| !it.follows()));
+    let followers = followers.into_iter().map(super::roles::follower).collect();
     let key_path = out.with_file_name(OPERATOR_KEY_FILE);
     ensure!(!out.exists(), "{} exists, and will not be overwritten", out.display());
     let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
     let (pools, operator) = (pools.terms()?, load(&key_path)?);
-    let roster = assemble(members, &operator)?.founded(founding(&places, pools), &operator)?;
+    let roster =
+        assemble(members, followers, &operator)?.founded(founding(&places, pools), &operator)?;
     write_roster(out, &roster)?;
     say!("{} describes {}.", out.display(), describe(&roster));
     say!("Put a copy in every node's folder, as {ROSTER_FILE}.");

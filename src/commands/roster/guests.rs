@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use stillframe_config::keys;
 use stillframe_core::crypto::PublicKeys;
-use stillframe_core::roster::{Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, RosterError};
+use stillframe_core::roster::{
+    Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, Location, RosterError,
+};
 use stillframe_core::{NodeId, Roster};
 
 /// This many guests' keys fit in one change.
@@ -93,10 +95,6 @@ impl Limit {
     }
 }
 
-pub fn demotion(slot: NodeId, limits: &Limiting) -> Edit {
-    Edit::Guests(GuestEdit::Demote(slot, limits.applied_to(Limits::default())))
-}
-
 /// Retires voters and guests alike.
 pub fn retirements(roster: &Roster, ranges: &[RangeInclusive<NodeId>]) -> Vec<Edit> {
     let (guests, voters): (Vec<_>, Vec<_>) =
@@ -137,10 +135,17 @@ fn name(roster: &Roster, id: NodeId, guest: &Guest) -> String {
     format!("{} {}", if guest.limits.is_some() { "slot" } else { "observer" }, roster.title(id))
 }
 
-fn outline(guest: &Guest) -> String {
-    let kind = guest.limits.map_or(String::new(), |Limits { value_bytes, gap_ms }| {
-        format!("a light site, {value_bytes} bytes every {gap_ms} ms, ")
-    });
+fn outline(roster: &Roster, id: NodeId, guest: &Guest) -> String {
+    let kind = match (roster.location(id), guest.limits) {
+        (Some(Location { region, .. }), _) => {
+            let at = roster.address(id).map_or(String::new(), |it| format!(" at {it}"));
+            format!("a follower{at} in {region:?}, ")
+        }
+        (_, Some(Limits { value_bytes, gap_ms })) => {
+            format!("a light site, {value_bytes} bytes every {gap_ms} ms, ")
+        }
+        _ => String::new(),
+    };
     kind + &outline_key(&guest.keys.signing)
 }
 
@@ -150,7 +155,7 @@ pub fn listing(roster: &Roster) -> String {
         format!(
             "  {}: {}{}\n",
             name(roster, id, guest),
-            outline(guest),
+            outline(roster, id, guest),
             super::names::outline_labels(roster, id)
         )
     };
@@ -169,21 +174,28 @@ fn total(roster: &Roster) -> Option<String> {
 /// Lines on what has become of the guests, other than those that are admitted.
 pub fn differences(old: &Roster, new: &Roster) -> String {
     let changed = old.guests().flat_map(|(id, was)| match new.guest(id) {
-        None => Some(format!("  {} is retired: {}\n", name(old, id, was), outline(was))),
-        Some(is) if is == was => None,
+        None if new.voters().contains(id) => None,
+        None => Some(format!("  {} is retired: {}\n", name(old, id, was), outline(old, id, was))),
+        Some(is) if is == was && old.location(id) == new.location(id) => None,
         Some(is) => Some(format!(
             "  {} was {}\n    and is {}\n",
             name(new, id, is),
-            outline(was),
-            outline(is)
+            outline(old, id, was),
+            outline(new, id, is)
         )),
     });
     let demoted = new.guests().filter(|(id, _)| old.voters().contains(*id));
-    let demoted =
-        demoted.map(|(id, is)| format!("  slot {id} votes no more, and is {}\n", outline(is)));
-    let counts =
-        [("Light sites", Roster::light_sites as fn(&_) -> _), ("Observers", Roster::observers)];
+    let demoted = demoted
+        .map(|(id, is)| format!("  slot {id} votes no more, and is {}\n", outline(new, id, is)));
+    let added = new.guests().filter(|(id, _)| new.is_follower(*id) && !old.owners().contains(*id));
+    let added = added
+        .map(|(id, is)| format!("  {} is added: {}\n", name(new, id, is), outline(new, id, is)));
+    let counts = [
+        ("Followers", Roster::followers as fn(&_) -> _),
+        ("Light sites", Roster::light_sites),
+        ("Observers", Roster::observers),
+    ];
     let counts = counts.into_iter().filter(|(_, count)| count(old) + count(new) > 0);
     let counts = counts.map(|(name, count)| format!("{name}: {} -> {}\n", count(old), count(new)));
-    changed.chain(demoted).chain(total(new)).chain(counts).collect()
+    changed.chain(demoted).chain(added).chain(total(new)).chain(counts).collect()
 }

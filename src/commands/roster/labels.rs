@@ -10,7 +10,7 @@ use stillframe_config::hosts::particulars::{self, Listed, Particulars};
 use stillframe_config::hosts::plain_region;
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::labels::{NAME, REGION};
-use stillframe_core::roster::{Edit, GuestEdit, Member, RosterError};
+use stillframe_core::roster::{Edit, GuestEdit, Location, Member, RosterError};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::names;
@@ -138,13 +138,19 @@ pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Ed
         *region = spelling_of(region, roster);
     }
     let mut edits = Vec::new();
-    // A voter's region is no label, and it always has one.
+    // A voter's or a follower's region is no label, and it always has one.
     if roster.voters().contains(slot)
         && let Some(region) = labels.remove(REGION)
     {
         let old = &roster.listing().members[usize::from(slot)];
         let is_other = plain_region(&region) != plain_region(&old.region);
         edits.extend(is_other.then(|| Edit::Replace(slot, Member { region, ..old.clone() })));
+    }
+    if let Some(old) = roster.location(slot)
+        && let Some(region) = labels.remove(REGION)
+        && plain_region(&region) != plain_region(&old.region)
+    {
+        edits.push(Edit::Guests(GuestEdit::Locate(slot, Location { region, ..old.clone() })));
     }
     edits.extend((labels != *roster.labels(slot)).then_some(Edit::Label(slot, labels)));
     edits

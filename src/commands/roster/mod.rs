@@ -13,6 +13,7 @@ mod pass;
 mod pending;
 mod plan;
 mod restart;
+mod roles;
 mod sales;
 mod shared;
 mod signed;

@@ -1,4 +1,4 @@
-//! The changes that make a roster's voters those of a host list, in steps that each leave a margin.
+//! The changes that make a roster's voters and followers those of a host list, in steps that each leave a margin.
 
 use std::collections::BTreeSet;
 
@@ -8,9 +8,11 @@ use stillframe_config::{Address, check_addresses};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::members::Members;
 use stillframe_core::roster::labels::NAME;
-use stillframe_core::roster::{Edit, Member};
+use stillframe_core::roster::{Edit, GuestEdit, Location, Member};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
+use super::guests;
+use super::roles::{self, unseated_by};
 use super::sites::Site;
 
 /// What a signed change takes besides its edits, at most.
@@ -28,21 +30,23 @@ pub fn edits(
     let has_names = sites.iter().any(|it| it.place.labels.contains_key(NAME));
     // Sites move first, since a new one may take an address that they leave.
     let (mut edits, mut additions, mut missing) = (Vec::new(), Vec::new(), Vec::new());
+    // Voters leave last, so that there are never fewer than at the start or the end.
+    let (mut promotions, mut demotions) = (Vec::new(), Vec::new());
     let mut new_slots = roster.slots() as NodeId..;
     for (Site { place, keys, key_file, keeps_port }, slot) in sites.iter().zip(&slots) {
         let place = &Place { region: spelling_of(&place.region, roster), ..place.clone() };
         let Some(slot) = *slot else {
             missing.extend(keys.is_none().then_some(key_file.as_str()));
-            additions.extend(keys.clone().map(|keys| Edit::Add(place.member(keys))));
+            let site = keys.clone().map(|keys| place.member(keys));
+            additions.extend(site.map(|site| roles::addition(site, !place.follows())));
             additions.extend(new_slots.next().and_then(|slot| place.label(slot)));
             continue;
         };
-        let old = &roster.listing().members[usize::from(slot)];
         // Key files are named by address, so one may be left from the site that had the address before.
         let name = place.labels.get(NAME).filter(|it| roster.name(slot) != Some(it));
         let is_left_out = |id: &NodeId| !slots.contains(&Some(*id));
         let mut namesakes =
-            roster.voters().iter().filter(|id| name.is_some_and(|it| roster.name(*id) == Some(it)));
+            listed(roster).filter(|id| name.is_some_and(|it| roster.name(*id) == Some(it)));
         if let Some(other) = namesakes.find(is_left_out) {
             bail!(
                 "nothing was changed: the row of {} has the name of slot {}, but {key_file} is the \
@@ -52,17 +56,44 @@ pub fn edits(
                 roster.title(slot)
             );
         }
-        // The folder may still have a key that `roster rekey` has replaced.
-        let keys = keys.clone().filter(|keys| !roster.has_ever_listed(&keys.signing));
-        let mut new = place.member(keys.unwrap_or(old.keys.clone()));
-        if *keeps_port {
+        let old = roles::location(roster, slot);
+        let mut new = Location { address: place.address.to_string(), region: place.region.clone() };
+        if *keeps_port && !old.address.is_empty() {
             let port = old.address.parse::<Address>()?.port;
             new.address = Address { port, ..place.address.clone() }.to_string();
         }
         if plain_region(&new.region) == plain_region(&old.region) {
             new.region.clone_from(&old.region);
         }
-        edits.extend((new != *old).then_some(Edit::Replace(slot, new)));
+        // The folder may still have a key that `roster rekey` has replaced.
+        let fresh = keys.clone().filter(|it| {
+            !roster.has_ever_listed(&it.signing) && roster.guest_id(&it.signing).is_none()
+        });
+        let own = keys.clone().filter(|it| roster.contact(slot) == Some(it.into()));
+        let own = own.or_else(|| roles::voting_keys(roster, slot));
+        let has_voted = roster.voters().contains(slot);
+        let votes = place.votes.unwrap_or(has_voted);
+        ensure!(
+            fresh.is_none() || votes == has_voted,
+            "nothing was changed: slot {} would get another role, and the new key in {key_file}. \
+             Change one at a time",
+            roster.title(slot)
+        );
+        let member =
+            |keys| Member { keys, address: new.address.clone(), region: new.region.clone() };
+        match (has_voted, votes) {
+            (true, true) if fresh.is_none() && new == old => {}
+            (true, true) => edits.extend(fresh.or(own).map(|it| Edit::Replace(slot, member(it)))),
+            (true, false) => demotions.push(Edit::Guests(GuestEdit::Locate(slot, new))),
+            (false, true) => {
+                missing.extend(own.is_none().then_some(key_file.as_str()));
+                promotions.extend(own.map(|it| Edit::Promote(slot, member(it))));
+            }
+            (false, false) => {
+                edits.extend(fresh.map(|it| guests::rekeying(slot, &it)));
+                edits.extend((new != old).then_some(Edit::Guests(GuestEdit::Locate(slot, new))));
+            }
+        }
         let mut labels = place.labels.clone();
         labels.extend(roster.name(slot).filter(|_| !has_names).map(|it| (NAME.into(), it.into())));
         if labels != *roster.labels(slot) {
@@ -71,13 +102,16 @@ pub fn edits(
     }
     ensure!(
         missing.is_empty(),
-        "new sites need these public keys in the folder that --keys names: {}",
+        "new sites and new voters need these public keys in the folder that --keys names: {}",
         missing.join(", ")
     );
-    edits.append(&mut additions);
-    for slot in roster.voters().iter().filter(|slot| !slots.contains(&Some(*slot))) {
+    edits.extend([promotions, additions, demotions].concat());
+    // A list with no roles may be meant to hold only the voters.
+    let has_roles = sites.iter().any(|it| it.place.votes.is_some());
+    let expected = listed(roster).filter(|slot| has_roles || !roster.is_follower(*slot));
+    for slot in expected.filter(|slot| !slots.contains(&Some(*slot))) {
         match retires {
-            true => edits.push(Edit::Retire(slot)),
+            true => edits.extend(guests::retirements(roster, &[slot..=slot])),
             false => {
                 *remarks += &format!(
                     "  slot {} is not in the list, and stays unless you give --retire\n",
@@ -89,6 +123,11 @@ pub fn edits(
     Ok(edits)
 }
 
+/// The slots that a host list has rows for.
+fn listed(roster: &Roster) -> impl Iterator<Item = NodeId> {
+    roster.owners().iter().filter(|slot| roster.keeps_beat(*slot))
+}
+
 /// `region` as the voters have it, if any is there. Nodes compare regions byte for byte.
 pub fn spelling_of(region: &str, roster: &Roster) -> String {
     let voters = roster.voters().iter().map(|id| &roster.listing().members[usize::from(id)]);
@@ -97,21 +136,21 @@ pub fn spelling_of(region: &str, roster: &Roster) -> String {
     known.into_iter().find(|it| plain_region(it) == plain).unwrap_or(region).into()
 }
 
-/// The voter that each site already is: the one with its key, or else its name, or else its address.
+/// The voter or follower that each site already is: the one with its key, or else its name, or else its address.
 fn pair_up(roster: &Roster, sites: &[Site]) -> Vec<Option<NodeId>> {
-    let member = |slot: NodeId| -> &Member { &roster.listing().members[usize::from(slot)] };
     let addresses = Vec::from_iter(sites.iter().map(|site| site.place.address.to_string()));
     let signs: [&dyn Fn(usize, NodeId) -> bool; 3] = [
-        &|at, slot| sites[at].keys.as_ref() == Some(&member(slot).keys),
+        &|at, slot| {
+            sites[at].keys.as_ref().is_some_and(|it| roster.contact(slot) == Some(it.into()))
+        },
         &|at, slot| {
             sites[at].place.labels.get(NAME).is_some_and(|it| roster.name(slot) == Some(it))
         },
-        &|at, slot| addresses[at] == member(slot).address,
+        &|at, slot| roster.address(slot) == Some(&addresses[at]),
     ];
     // Two sites may share a name.
     let both = |at, slot| signs[1](at, slot) && signs[2](at, slot);
-    let (mut slots, mut free): (_, Members) =
-        (vec![None; sites.len()], roster.voters().to_members());
+    let (mut slots, mut free): (_, Members) = (vec![None; sites.len()], listed(roster).collect());
     for is_same in [signs[0], &both, signs[1], signs[2]] {
         for (at, slot) in slots.iter_mut().enumerate().filter(|(_, slot)| slot.is_none()) {
             *slot = free.iter().find(|slot| is_same(at, *slot));
@@ -134,9 +173,11 @@ pub fn steps(roster: &Roster, mut edits: &[Edit], operator: &SecretKeys) -> Resu
         };
         let mut bytes = CHANGE_HEAD_BYTES;
         // A joining site learns of its place from the voters that it knows, so they leave later.
-        let first_new =
-            edits.iter().position(|it| matches!(it, Edit::Add(_))).unwrap_or(edits.len());
-        let most = (first_new..edits.len()).find(|at| matches!(edits[*at], Edit::Retire(_)));
+        let first_new = edits
+            .iter()
+            .position(|it| matches!(it, Edit::Add(_) | Edit::Promote(..)))
+            .unwrap_or(edits.len());
+        let most = (first_new..edits.len()).find(|at| unseated_by(&last, &edits[*at]).is_some());
         let most =
             most.filter(|most| follow(*most).map_or(true, |it| check_addresses(&it).is_ok()));
         // A step moves only as many sites as may be at a wrong address. Two that swap go together.

@@ -9,14 +9,14 @@ use stillframe_config::hosts::{HostList, Place, places};
 use stillframe_config::{Address, keys};
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::labels::NAME;
-use stillframe_core::roster::{Edit, Member, OperatorKey};
+use stillframe_core::roster::{Edit, GuestEdit, Member, OperatorKey};
 use stillframe_core::{NodeId, Roster};
 
 use crate::commands::{PEER_PORT_DEFAULT, port, read_hosts_for};
 
 #[derive(clap::Args)]
 pub struct Sites {
-    /// A table of hosts, with the columns host, region and nodes
+    /// A table of hosts, with the columns host, region, nodes and role
     #[arg(long, value_name = "FILE", requires = "keys")]
     hosts: Option<PathBuf>,
     /// A folder with each site's public.key, renamed HOST.key, or HOST-PORT.key where a host has
@@ -53,8 +53,12 @@ impl List {
         edits: &[Edit],
         live: Option<&[NodeId]>,
     ) -> Result<()> {
-        for edit in edits {
-            let Edit::Retire(slot) = edit else { continue };
+        let retired = edits.iter().flat_map(|edit| match edit {
+            Edit::Retire(slot) => std::slice::from_ref(slot),
+            Edit::Guests(GuestEdit::Retire(slots)) => slots,
+            _ => &[],
+        });
+        for slot in retired {
             let title = roster.title(*slot);
             if let Some(line) = self.unread {
                 bail!(
@@ -102,10 +106,9 @@ impl Sites {
     }
 }
 
-/// Gives each place that is `portless` the lowest port that a voter on its host has, and no row names.
+/// Gives each place that is `portless` the lowest port that a site on its host has, and no row names.
 fn keep_ports(places: &mut [Place], portless: &[bool], roster: &Roster) {
-    let addresses =
-        roster.voters().iter().map(|id| &roster.listing().members[usize::from(id)].address);
+    let addresses = roster.owners().iter().flat_map(|id| roster.address(id));
     let mut free = Vec::from_iter(addresses.flat_map(|it| it.parse::<Address>()));
     free.retain(|it| !places.iter().zip(portless).any(|(at, lacks)| !lacks && at.address == *it));
     free.sort_by_key(|it| it.port);
@@ -126,7 +129,10 @@ pub fn read(
     let files = folder.map(files_by_name).transpose()?.unwrap_or_default();
     let is_known = |host: &str| {
         let mut members = known.iter().flat_map(|it| &it.listing().members);
+        let mut followers =
+            known.iter().flat_map(|it| it.guests().flat_map(|(id, _)| it.address(id)));
         members.any(|it| it.address.starts_with(&format!("{host}:")))
+            || followers.any(|it| it.starts_with(&format!("{host}:")))
             || files.keys().any(|it| it.strip_prefix(host).is_some_and(ends_key_file))
     };
     let HostList { hosts, unread, .. } = read_hosts_for(hosts, known, is_known)?;

@@ -12,7 +12,7 @@ use stillframe_core::NodeId;
 use stillframe_core::roster::labels::{LABEL_CHARACTERS_MAX, NAME, REGION, is_label};
 use stillframe_core::roster::pools::{Amount, Pools};
 
-use super::{Column, Row, SEPARATORS, composed, plain_region, rows, whole_number};
+use super::{Column, Row, SEPARATORS, composed, plain_region, roles, rows, whole_number};
 use crate::{Address, labels, text};
 
 const SLOT: &str = "slot";
@@ -141,11 +141,13 @@ pub fn parse(text: &str, pools: &Pools) -> Result<(Vec<Listed>, Vec<String>)> {
         );
         meanings.push(meaning);
     }
-    let read = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
+    let mut read = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
     if let Some((key, row)) = read.unfit.iter().find(|(key, _)| !labels::is_private(key)) {
         let line = row.map_or(heading_line, |row| body[row].0);
         bail!("line {line}: {}. A site has 16 labels at most", unfit(key));
     }
+    // Only `roster apply` changes roles.
+    roles::take(&mut read.rows, |at| body[at].0)?;
     let mut sites = Vec::new();
     for ((line, cells), given) in body.iter().zip(read.rows) {
         let mut labels =

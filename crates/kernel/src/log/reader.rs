@@ -85,7 +85,10 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
         match (at, borsh::from_slice(record).ok()?) {
             (0, Record::Born) if records.len() == 1 => {
                 // H4: a member that was in an earlier roster enters this one with what that left.
-                let is_new = roster.arrival_of(roster.keys(me)?) == Some(roster.number());
+                // A promoted site has signed as a guest, which no log records.
+                let keys = roster.keys(me)?;
+                let is_new = roster.arrival_of(keys) == Some(roster.number())
+                    && roster.guest_id(&keys.signing).is_none();
                 return is_new.then(|| Stored::genesis(roster, true));
             }
             (0, Record::Checkpoint(state, held)) => (states, shards) = (vec![*state], held),

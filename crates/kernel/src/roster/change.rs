@@ -41,6 +41,8 @@ pub enum Edit {
     Version(u16),
     /// A setting that all members share gets this value.
     Setting(String, String),
+    /// The slot's guest becomes a voter. It keeps its signing and exchange keys, and adds a voting key.
+    Promote(NodeId, Member),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -135,7 +137,7 @@ impl Edition {
         };
         let (edits, spent) = (std::mem::take(&mut edition.listing.guests), edition.spent_keys());
         for edit in &edits {
-            if let GuestEdit::Demote(slot, _) = edit {
+            if let GuestEdit::Demote(slot, _) | GuestEdit::Locate(slot, _) = edit {
                 return Err(RosterError::NoLightSite(*slot));
             }
             edition.edit_guests(edit, 0, |key| spent.contains(key))?;
@@ -149,7 +151,10 @@ impl Edition {
     /// f stays as high as the size allows, unless it was set lower.
     pub fn propose(&self, edits: Vec<Edit>) -> Change {
         let voters = edits.iter().fold(self.voters.len(), |voters, edit| match edit {
-            Edit::Add(_) => voters + 1,
+            Edit::Add(_) | Edit::Promote(..) => voters + 1,
+            Edit::Guests(GuestEdit::Locate(slot, _)) if self.voters.contains(*slot) => {
+                voters.saturating_sub(1)
+            }
             Edit::Retire(_) | Edit::Guests(GuestEdit::Demote(..)) => voters.saturating_sub(1),
             Edit::Replace(..)
             | Edit::Operator(_)
@@ -182,12 +187,16 @@ impl Edition {
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
         self.count_owners();
         self.note_tenures();
-        if !self.guests.followers.is_empty() && self.wire_version < super::FOLLOWERS_FROM_VERSION {
+        // A release of an earlier version cannot read a history that has ever had one.
+        if !self.guests.locations.is_empty() && self.wire_version < super::FOLLOWERS_FROM_VERSION {
             return Err(RosterError::TooOldForFollowers);
         }
         self.digest = change.digest();
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());
+        let has_promotion = change.edits.iter().any(|it| matches!(it, Edit::Promote(..)));
+        // H4: a promoted site has no log, and it takes two others to catch up from.
+        let needed = if has_promotion { needed.max(2) } else { needed };
         if staying < needed {
             return Err(RosterError::TooFewStay { staying, needed });
         }
@@ -248,6 +257,7 @@ impl Edition {
                 self.voters.insert(members.len() as NodeId);
                 members.push(new.clone());
             }
+            Edit::Promote(slot, new) => self.promote(*slot, new)?,
             Edit::Operator(key) => self.operator = Some(*key),
             Edit::Restart { .. } => self.pools.doubt(number, &Cause::Disaster),
             Edit::Guests(edit) => self.edit_guests(edit, number, |key| spent.contains(key))?,
@@ -263,7 +273,9 @@ impl Edition {
     pub fn arrivals(&self) -> impl Iterator<Item = (u32, &Member)> {
         let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
             change.edits.iter().filter_map(|edit| match edit {
-                Edit::Add(member) | Edit::Replace(_, member) => Some((change.number, member)),
+                Edit::Add(member) | Edit::Replace(_, member) | Edit::Promote(_, member) => {
+                    Some((change.number, member))
+                }
                 Edit::Retire(_)
                 | Edit::Operator(_)
                 | Edit::Restart { .. }

@@ -34,7 +34,7 @@ impl Roster {
         self.edition.guests.followers.contains(slot)
     }
 
-    /// Whether the slot's owner is a follower, or was one until it was retired.
+    /// Whether the slot's owner is a follower, or has been one.
     pub fn has_followed(&self, slot: NodeId) -> bool {
         self.edition.guests.locations.contains_key(&slot)
     }
@@ -51,6 +51,13 @@ impl Roster {
     /// `None` unless the slot's owner is a follower.
     pub fn location(&self, slot: NodeId) -> Option<&Location> {
         self.edition.guests.locations.get(&slot).filter(|_| self.is_follower(slot))
+    }
+
+    /// Where the slot's voter or follower listens, if anywhere.
+    pub fn address(&self, slot: NodeId) -> Option<&str> {
+        let member = self.keys(slot).map(|_| &self.listing().members[usize::from(slot)].address);
+        let follower = || self.location(slot).map(|it| &it.address).filter(|it| !it.is_empty());
+        member.or_else(follower).map(String::as_str)
     }
 
     /// The longest value that the slot's owner may sign (G5).

@@ -81,6 +81,8 @@ pub enum GuestEdit {
     Cap(u32) = 5,
     /// Each gets the next slot.
     Follow(Vec<Follower>) = 6,
+    /// The slot's owner, whatever its role, is a follower at that place. It keeps its key.
+    Locate(NodeId, Location) = 7,
 }
 
 /// One roster's guests.
@@ -95,7 +97,7 @@ pub(super) struct Guests {
     wave_bytes: u64,
     /// The light sites' limits again, by slot, since a voter looks them up for every entry.
     limits: Vec<Option<Limits>>,
-    /// Every follower that there has been, and the slots of those that are not retired.
+    /// The last place of every site that has been a follower, and the slots of those that still are.
     pub locations: BTreeMap<NodeId, Location>,
     pub followers: Members,
 }
@@ -161,40 +163,75 @@ impl Edition {
                 for Follower { keys, location } in followers {
                     let slot = self.new_slot()?;
                     list_new(self, slot, *keys, Some(FOLLOWER_LIMITS))?;
-                    self.guests.locations.insert(slot, location.clone());
+                    self.locate(slot, location);
                 }
+            }
+            GuestEdit::Locate(slot, location) => {
+                let site = match self.guest(*slot) {
+                    Ok(site) if site.limits.is_some() => site,
+                    _ => self.unseat(*slot, since)?,
+                };
+                self.list_guest(*slot, Some(Guest { limits: Some(FOLLOWER_LIMITS), ..site }));
+                self.locate(*slot, location);
             }
             GuestEdit::Rekey(id, keys) => list_new(self, *id, *keys, self.guest(*id)?.limits)?,
             GuestEdit::Retire(ids) => {
                 for id in ids {
                     self.guest(*id)?;
                     self.list_guest(*id, None);
+                    self.guests.followers.remove(*id);
                 }
             }
             GuestEdit::Limit(slots, limits) => {
                 for slot in slots {
                     let site = self.guest(*slot).ok().filter(|it| it.limits.is_some());
-                    let site = site.filter(|_| !self.guests.locations.contains_key(slot));
+                    let site = site.filter(|_| !self.guests.followers.contains(*slot));
                     let site = site.ok_or(RosterError::NoLightSite(*slot))?;
                     self.list_guest(*slot, Some(Guest { limits: Some(checked(*limits)?), ..site }));
                 }
             }
-            GuestEdit::Demote(slot, _) if !self.voters.contains(*slot) => {
-                return Err(RosterError::NoMember(*slot));
-            }
             GuestEdit::Demote(slot, limits) => {
-                self.voters.remove(*slot);
-                self.staying.remove(*slot);
-                let keys = (&self.listing.members[usize::from(*slot)].keys).into();
-                self.list_guest(
-                    *slot,
-                    Some(Guest { keys, limits: Some(checked(*limits)?), since }),
-                );
+                let site = self.unseat(*slot, since)?;
+                self.list_guest(*slot, Some(Guest { limits: Some(checked(*limits)?), ..site }));
             }
             GuestEdit::Cap(0) => return Err(RosterError::BadLimits),
             GuestEdit::Cap(bytes_per_second) => self.guests.bytes_per_second = *bytes_per_second,
         }
         Ok(())
+    }
+
+    /// Takes the slot's vote away. Returns its owner as a guest that has no limits yet.
+    fn unseat(&mut self, slot: NodeId, since: u32) -> Result<Guest, RosterError> {
+        if !self.voters.contains(slot) {
+            return Err(RosterError::NoMember(slot));
+        }
+        self.voters.remove(slot);
+        self.staying.remove(slot);
+        Ok(Guest {
+            keys: (&self.listing.members[usize::from(slot)].keys).into(),
+            limits: None,
+            since,
+        })
+    }
+
+    /// H4: it is not among those that stay. Its key is the same, so its claims are in no doubt.
+    pub(super) fn promote(&mut self, slot: NodeId, member: &Member) -> Result<(), RosterError> {
+        if !self.guests.followers.contains(slot) {
+            return Err(RosterError::NoFollower(slot));
+        }
+        if self.guest(slot)?.keys != (&member.keys).into() {
+            return Err(RosterError::OtherKey(slot));
+        }
+        self.guests.listed.remove(&slot);
+        self.guests.followers.remove(slot);
+        self.voters.insert(slot);
+        self.listing.members[usize::from(slot)] = member.clone();
+        Ok(())
+    }
+
+    fn locate(&mut self, slot: NodeId, location: &Location) {
+        self.guests.locations.insert(slot, location.clone());
+        self.guests.followers.insert(slot);
     }
 
     fn guest(&self, id: NodeId) -> Result<Guest, RosterError> {
@@ -230,10 +267,8 @@ impl Edition {
         let largest = |(slot, it): (NodeId, Limits)| {
             usize::from(it.value_bytes) + self.claims_bytes(slot) + LIGHT_ENTRY_BYTES
         };
-        let counted = light().filter(|(slot, _)| !self.guests.locations.contains_key(slot));
+        let counted = light().filter(|(slot, _)| !self.guests.followers.contains(*slot));
         self.guests.wave_bytes = counted.map(largest).sum::<usize>() as u64;
-        let followers = self.guests.locations.keys().filter(|it| self.owners.contains(**it));
-        self.guests.followers = followers.copied().collect();
         let mut limits = Vec::new();
         for (slot, its) in light() {
             limits.resize(slot.into(), None);

@@ -39,10 +39,11 @@ impl Roster {
         self.edition.labels.get(&slot).unwrap_or(&NONE)
     }
 
-    /// One of a site's labels. Under [`REGION`], a site that has no such label has the region in which it votes.
+    /// One of a site's labels. Under [`REGION`], a site that has no such label has the region in which it votes or follows.
     pub fn label(&self, slot: NodeId, heading: &str) -> Option<&str> {
-        let member = self.listing().members.get(usize::from(slot)).filter(|_| heading == REGION);
-        let region = member.map(|it| &it.region).filter(|it| !it.is_empty());
+        let member = self.listing().members.get(usize::from(slot)).map(|it| &it.region);
+        let region = self.location(slot).map(|it| &it.region).or(member);
+        let region = region.filter(|it| heading == REGION && !it.is_empty());
         self.labels(slot).get(heading).or(region).map(String::as_str)
     }
 

@@ -110,6 +110,10 @@ pub enum RosterError {
     NoMember(NodeId),
     #[error("{0} is no light site or observer: it votes, is retired, or was never given out")]
     NoGuest(NodeId),
+    #[error("slot {0} is not a follower's")]
+    NoFollower(NodeId),
+    #[error("slot {0} has another key, and a promotion keeps it")]
+    OtherKey(NodeId),
     #[error("slot {0} is not a light site's")]
     NoLightSite(NodeId),
     #[error(
@@ -117,7 +121,8 @@ pub enum RosterError {
     )]
     BadLimits,
     #[error(
-        "followers need wire version {FOLLOWERS_FROM_VERSION}: `stillframe roster version` changes that"
+        "followers need wire version {FOLLOWERS_FROM_VERSION}, which `stillframe roster version` puts \
+         in force. A fleet that has had one cannot go back"
     )]
     TooOldForFollowers,
     #[error("a cluster can admit only {} observers in its life", NodeId::MAX - FIRST_OBSERVER)]
@@ -334,7 +339,7 @@ impl Roster {
         self.peers().contains(slot).then(|| &self.listing().members[usize::from(slot)].keys)
     }
 
-    /// The number of the first roster that listed `keys`.
+    /// The number of the first roster that listed `keys` as a voter's.
     pub fn arrival_of(&self, keys: &PublicKeys) -> Option<u32> {
         self.edition.arrivals().find(|(_, member)| member.keys == *keys).map(|(number, _)| number)
     }
@@ -358,7 +363,9 @@ impl Roster {
         for SignedChange { change, .. } in self.changes() {
             for edit in &change.edits {
                 match edit {
-                    Edit::Add(member) => _ = keys.insert(member.keys.signing),
+                    Edit::Add(member) | Edit::Promote(_, member) => {
+                        keys.insert(member.keys.signing);
+                    }
                     // A move replaces a member too, and keeps its keys.
                     Edit::Replace(slot, member) if keys.insert(member.keys.signing) => {
                         since.insert(*slot, Round::from(change.number) << ROUND_BITS);
@@ -416,10 +423,7 @@ impl Roster {
     /// waits for no site that a change brought and that has written nothing in `view`, as one that
     /// has never run. It is never less than a quorum.
     pub fn muster_size(&self, present: &Members, view: &View) -> usize {
-        let is_untried = |slot: &NodeId| {
-            let arrival = self.keys(*slot).and_then(|keys| self.arrival_of(keys));
-            arrival > Some(number_at(view.seq(*slot)))
-        };
+        let is_untried = |slot: &NodeId| self.votes_since(*slot) > Some(number_at(view.seq(*slot)));
         // With fewer than a quorum the answer makes no difference, and it takes time.
         let absent = self.voters().iter().filter(|slot| !present.contains(*slot));
         let excused = absent.filter(|_| present.len() >= self.quorum()).filter(is_untried).count();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::{Edition, Listing, Roster, quorum_of};
+use super::{Edition, Listing, NodeId, Roster, quorum_of};
 use crate::crypto::Digest;
 
 /// The Ed25519 key by which a member's connections are known.
@@ -11,10 +11,19 @@ pub type SigningKey = [u8; 32];
 
 #[derive(Clone)]
 pub struct Past {
-    /// The numbers of the rosters that list each key as a voter's.
-    pub tenures: BTreeMap<SigningKey, Range<u32>>,
+    pub tenures: BTreeMap<SigningKey, Tenure>,
     /// By roster number.
     pub sizes: Vec<Size>,
+}
+
+/// The numbers of the rosters that list a key as a voter's. Each promotion begins a further run of them.
+#[derive(Clone, Default)]
+pub struct Tenure(Vec<Range<u32>>);
+
+impl Tenure {
+    pub fn contains(&self, number: &u32) -> bool {
+        self.0.iter().any(|run| run.contains(number))
+    }
 }
 
 #[derive(Clone)]
@@ -40,6 +49,11 @@ impl Roster {
         self.edition.arrivals().any(|(_, member)| member.keys.signing == *key)
     }
 
+    /// The number of the roster from which the slot's voter has been one without a break.
+    pub fn votes_since(&self, slot: NodeId) -> Option<u32> {
+        Some(self.edition.tenures.of_keys.get(&self.keys(slot)?.signing)?.0.last()?.start)
+    }
+
     pub fn past(&self) -> Past {
         let size = |(digest, &(voters, faults)): (Digest, &(usize, u16))| {
             let faults = usize::from(faults);
@@ -53,7 +67,7 @@ impl Roster {
 /// It is read off each edition as that is made, so that only [`Edition::apply`] need know what an edit does.
 #[derive(Clone, Default)]
 pub(super) struct Tenures {
-    of_keys: BTreeMap<SigningKey, Range<u32>>,
+    of_keys: BTreeMap<SigningKey, Tenure>,
     /// The voters and the f of each roster.
     counts: Vec<(usize, u16)>,
 }
@@ -64,10 +78,13 @@ impl Edition {
         let key = |slot| members[usize::from(slot)].keys.signing;
         let present = BTreeSet::from_iter(self.voters.iter().map(key));
         for (_, tenure) in self.tenures.of_keys.iter_mut().filter(|it| !present.contains(it.0)) {
-            tenure.end = tenure.end.min(*number);
+            tenure.0.iter_mut().for_each(|run| run.end = run.end.min(*number));
         }
         for key in present {
-            self.tenures.of_keys.entry(key).or_insert(*number..u32::MAX);
+            let tenure = self.tenures.of_keys.entry(key).or_default();
+            if !tenure.contains(number) {
+                tenure.0.push(*number..u32::MAX);
+            }
         }
         self.tenures.counts.push((self.voters.len(), *faults));
     }

@@ -98,6 +98,7 @@ fn a_tenure_is_the_rosters_that_list_the_key_whatever_slots_light_sites_took() {
     let light = |id| GuestEdit::Admit(vec![(&keys(id, 0)).into()], Some(limits));
     let mut rosters = vec![Roster::stand_in_with(7, 1, vec![light(7)]).0];
     for edit in [
+        Edit::Version(FOLLOWERS_FROM_VERSION),
         Edit::Add(member(8, 0)),
         Edit::Guests(light(9)),
         Edit::Add(member(10, 0)),
@@ -106,6 +107,10 @@ fn a_tenure_is_the_rosters_that_list_the_key_whatever_slots_light_sites_took() {
         Edit::Replace(10, member(10, 6)),
         Edit::Replace(0, Member { region: "moved".into(), ..member(0, 0) }),
         Edit::Guests(GuestEdit::Demote(11, limits)),
+        Edit::Guests(GuestEdit::Locate(1, Location::default())),
+        Edit::Guests(GuestEdit::Locate(9, Location::default())),
+        Edit::Promote(9, member(9, 0)),
+        Edit::Promote(1, member(1, 0)),
     ] {
         let last = &rosters[rosters.len() - 1];
         let change = last.propose(vec![edit]).sign(&SecretKeys::from_seed(&[0; 32]));
@@ -118,4 +123,46 @@ fn a_tenure_is_the_rosters_that_list_the_key_whatever_slots_light_sites_took() {
         assert_eq!(BTreeSet::from_iter(listed), tenured.map(|(key, _)| *key).collect());
         assert_eq!(size.spare, roster.voters().len() - roster.quorum());
     }
+}
+
+#[test]
+fn a_promoted_site_keeps_its_key_and_counts_as_new() {
+    let member = |id, generation| Member {
+        keys: SecretKeys::stand_in(id, generation).public(),
+        address: format!("member-{id}:1"),
+        region: String::new(),
+    };
+    let after = |roster: &Roster, edits| {
+        roster.follow(&[roster.propose(edits).sign(&SecretKeys::from_seed(&[0; 32]))])
+    };
+    let demotion = |slot| Edit::Guests(GuestEdit::Locate(slot, Location::default()));
+    let first = Roster::stand_in(7, 1).0;
+    assert_eq!(after(&first, vec![demotion(6)]).unwrap_err(), RosterError::TooOldForFollowers);
+    let version = Edit::Version(FOLLOWERS_FROM_VERSION);
+    let four = after(&first, vec![version, demotion(4), demotion(5), demotion(6)]).unwrap();
+    assert_eq!((four.voters().len(), four.followers(), four.faults()), (4, 3, 1));
+
+    let promoting =
+        |slot, generation| after(&four, vec![Edit::Promote(slot, member(slot, generation))]);
+    assert_eq!(promoting(3, 0).unwrap_err(), RosterError::NoFollower(3));
+    assert_eq!(promoting(6, 1).unwrap_err(), RosterError::OtherKey(6));
+    let five = promoting(6, 0).unwrap();
+    assert!(five.voters().contains(6) && !five.staying().contains(6) && five.guest(6).is_none());
+    assert_eq!((five.votes_since(6), five.votes_since(0)), (Some(2), Some(0)));
+    assert_eq!(five.rekeyed(), []);
+
+    let all = Vec::from_iter((4..7).map(|slot| Edit::Promote(slot, member(slot, 0))));
+    assert_eq!(
+        after(&four, all.clone()).unwrap_err(),
+        RosterError::TooFewStay { staying: 4, needed: 5 }
+    );
+    let alone = after(&four, (1..4).map(demotion).collect()).unwrap();
+    assert_eq!(
+        after(&alone, all[..1].into()).unwrap_err(),
+        RosterError::TooFewStay { staying: 1, needed: 2 }
+    );
+
+    let gone = after(&four, vec![Edit::Guests(GuestEdit::Retire(vec![4, 5, 6]))]).unwrap();
+    let back = after(&gone, vec![Edit::Version(FIRST_WIRE_VERSION)]);
+    assert_eq!(back.unwrap_err(), RosterError::TooOldForFollowers);
 }

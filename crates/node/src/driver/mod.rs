@@ -12,7 +12,7 @@ use std::task::Waker;
 
 use anyhow::Result;
 use stillframe_api::Clock;
-use stillframe_config::Config;
+use stillframe_config::{Config, Role};
 use stillframe_core::handover::Tidings;
 use stillframe_core::lattice::{Equivocation, Round};
 use stillframe_core::members::Members;
@@ -36,6 +36,7 @@ use crate::post::{Parcel, Post};
 use crate::reads::ForReads;
 use crate::report::Reporter;
 use crate::requests::Requests;
+use crate::role;
 use crate::roster_file::RosterFile;
 use crate::transport::Greeter;
 
@@ -168,6 +169,9 @@ impl<P: Machine> Driver<P> {
         }
         while let Some(certificate) = self.roster_file.poll_proof() {
             self.requests.inbox.set_in_force(certificate);
+            if self.reporter.is_demoted() {
+                role::check(&self.config.folder, &self.config.keys, &Role::Voter)?;
+            }
         }
         Ok(())
     }
@@ -305,6 +309,7 @@ impl<P: Machine> Driver<P> {
         self.requests.inbox.set_roster(roster.clone());
         let (me, number) = (self.config.me, roster.number());
         if roster.guest(me).is_some_and(|it| it.keys.signing == self.config.keys.public().signing) {
+            self.roster_file.save(roster);
             return self.reporter.demote();
         }
         if roster.keys(me) != self.config.roster.keys(me) {

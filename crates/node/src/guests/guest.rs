@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Result;
 use prometheus_client::registry::Registry;
 use stillframe_api::{Clock, Command, Inbox, Purpose};
-use stillframe_config::GuestConfig;
 use stillframe_config::keys::random;
+use stillframe_config::{GuestConfig, Role};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Certificate, Equivocation};
 use stillframe_core::members::Members;
@@ -37,7 +37,7 @@ use crate::holder::HolderNote;
 use crate::metrics::{self, DiskMetrics, PeerMetrics, RequestMetrics, StatusMetrics};
 use crate::report::Reporter;
 use crate::transport::Tls;
-use crate::{clients, roster_file};
+use crate::{clients, role, roster_file};
 
 /// A gateway that sends faster than the guest checks is held back by TCP.
 const ARRIVALS_MAX: usize = 4;
@@ -106,11 +106,7 @@ fn run(
         metrics: peers,
         routes: Routes::new(config.folder.addresses()).into(),
     };
-    let role = match roster.limits(me) {
-        _ if roster.is_follower(me) => "follower",
-        Some(_) => "light site",
-        None => "observer",
-    };
+    let role = Role::of(&roster, me).name();
     tracing::info!(version = env!("CARGO_PKG_VERSION"), role, clients = %api.listen, "started");
 
     let (last_seq, noted) = roster.limits(me).map(|_| LastSeq::open(&config.folder)).unzip();
@@ -354,7 +350,7 @@ impl Driver {
             GuestOutput::Advanced(snapshot) => self.inbox.advanced(snapshot),
             GuestOutput::Expected(values) => self.inbox.expect(values),
             GuestOutput::Rejoined(round) => self.inbox.rejoined(round),
-            GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate),
+            GuestOutput::Roster(roster, certificate) => self.change_roster(roster, *certificate)?,
             GuestOutput::Marks(proofs) => self.show_marks(proofs),
             GuestOutput::Halt(_) if self.mischief.is_some() => {}
             GuestOutput::Halt(cause) => return Err(cause.into()),
@@ -427,17 +423,21 @@ impl Driver {
     }
 
     /// The file is written before any answer under the new roster, so that no start goes back behind one.
-    fn change_roster(&mut self, roster: Arc<Roster>, certificate: Certificate) {
+    fn change_roster(&mut self, roster: Arc<Roster>, certificate: Certificate) -> Result<()> {
         self.unsaved = Some((roster.clone(), certificate));
         self.save_roster().unwrap_or_else(roster_file::warn_unsaved);
-        let GuestConfig { me, roster: first, .. } = &self.config;
+        let GuestConfig { me, roster: first, folder, keys, .. } = &self.config;
         tracing::info!(number = roster.number(), "under another roster");
         if roster.contact(*me) != first.contact(*me) {
             self.reporter.retire();
+        } else if Role::of(&roster, *me) != Role::of(first, *me) {
+            role::check(folder, keys, &Role::of(first, *me))?;
+            tracing::warn!("this site has another role: restart it with the new roster.toml");
         }
         self.canvass.abandon();
         self.recall_marks();
         self.inbox.set_roster(roster);
         self.learn_addresses();
+        Ok(())
     }
 }
