@@ -14,6 +14,8 @@ use crate::{Message, NodeId, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
 pub(super) const NOTE_GAP: Duration = Duration::from_millis(20);
+/// The gap before a peer is told the same again doubles at most so often.
+const DOUBLINGS_MAX: u32 = 5;
 /// The most of the roster's history that a peer is sent, or has checked.
 const HISTORY_BYTES_PER_SECOND: u32 = 128 << 10;
 const EARLY_MAX: usize = 64;
@@ -36,8 +38,19 @@ pub(super) struct News {
     later: BTreeMap<Digest, SignedChange>,
     /// How far each peer has been sent a history that takes several notes.
     told_up_to: BTreeMap<NodeId, u32>,
+    told: BTreeMap<NodeId, Told>,
     allowed_at: BTreeMap<(NodeId, Favour), Time>,
     pub gossip_at: Time,
+}
+
+/// What a peer was last told in full. Each of its messages draws that again, which would fill a thin link
+/// while it fetches the hand-over.
+#[derive(Clone, Copy)]
+struct Told {
+    /// The peer's roster, and whether the proof was a certificate.
+    gist: (u32, bool),
+    repeats: u32,
+    at: Time,
 }
 
 impl News {
@@ -169,7 +182,10 @@ impl Site {
     /// Shows `peer`, who is under roster number `theirs`, that a later one is in force.
     pub(super) fn tell(&mut self, peer: NodeId, theirs: u32) {
         let roster = self.retirement.as_ref().map_or(self.roster(), |it| &it.roster).clone();
-        if theirs >= roster.number() || !self.allows(peer, Favour::Tell) {
+        let (gist, now) = ((theirs, self.in_force().is_some()), self.node.base.cx.now);
+        let same = self.news.told.get(&peer).copied().filter(|it| it.gist == gist);
+        let is_soon = same.is_some_and(|it| now < it.at + NOTE_GAP * (1 << it.repeats));
+        if theirs >= roster.number() || is_soon || !self.allows(peer, Favour::Tell) {
             return;
         }
         let proof = self.in_force().map(|(_, certificate)| certificate.clone());
@@ -193,8 +209,11 @@ impl Site {
             let hand_over = hand_over.cloned().map(Box::new);
             if changes.len() < rest.len() {
                 self.news.told_up_to.insert(peer, first + changes.len() as u32);
-                self.send(vec![peer], Note::Changes(changes));
-            } else if is_unnamed || ends_theirs {
+                return self.send(vec![peer], Note::Changes(changes));
+            }
+            let repeats = same.map_or(0, |it| DOUBLINGS_MAX.min(it.repeats + 1));
+            self.news.told.insert(peer, Told { gist, repeats, at: now });
+            if is_unnamed || ends_theirs {
                 let word = self.kernel().word_of_entry();
                 self.send(vec![peer], Note::Unnamed { changes, proof, hand_over, word });
             } else {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stillframe_core::handover::Note;
 use stillframe_core::lattice::View;
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::ValueKind;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -42,7 +43,7 @@ fn left_behind(members: usize) -> (World, Message) {
 
 /// The same, if only so many `writers` have saved one.
 fn left_behind_by(members: usize, writers: usize) -> (World, Message) {
-    let mut world = World::new(Setup::new(members));
+    let mut world = World::new(Setup { wire_version: WIRE_VERSION, ..Setup::new(members) });
     world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES));
     world.start_all();
     world.run_for(ms(1000)).unwrap();
