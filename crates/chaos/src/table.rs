@@ -17,6 +17,8 @@ impl Figures {
     pub fn new(whole: &Value, late: &Value, lies_told: u64) -> Self {
         let number = |value: &Value| value.as_f64().unwrap_or(f64::INFINITY);
         let waits = |report: &Value, figure: &str| {
+            // Followers are a group of their own.
+            let report = Some(&report["pooled"]).filter(|it| !it.is_null()).unwrap_or(report);
             ["scan", "acknowledgment"].map(|operation| number(&report[operation][figure]))
         };
         let ([a, b], [c, d]) = (waits(whole, "p99_ms"), waits(late, "p99_ms"));

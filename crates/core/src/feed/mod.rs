@@ -25,5 +25,5 @@ mod tray;
 mod window;
 
 pub use feeder::Feeder;
-pub(crate) use stream::{Received, Stream};
+pub(crate) use stream::{Received, Stream, bytes_of};
 pub(crate) use tray::{SharedTray, draft_of};

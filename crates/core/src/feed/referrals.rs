@@ -3,7 +3,10 @@
 //! Only followers that have proved quick are offered, so slow ones end up as leaves. A subscriber that will not
 //! move is still fed, since its last upstreams may have been liars. One that skips views is not asked: its link has no
 //! room for a second stream, and a follower would have forgotten its base.
+//!
+//! A follower to which subscribers fail to move is probably behind NAT. It is offered last, and referred first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::gateway::SeatId;
@@ -13,7 +16,7 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// With fewer for each feeder, the followers would form a line.
 const KEPT_MIN: usize = 2;
 /// A subscriber is given this long to move.
-const REFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const REFER_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// One subscriber's part of the upload.
 #[derive(Default)]
@@ -23,6 +26,8 @@ pub(super) struct Share {
     /// Whether it has skipped several views on end in that time.
     pub has_skipped: bool,
     referred_at: Option<Time>,
+    /// One that has failed to move before may be refusing, so that says nothing more of those that it is offered.
+    has_stayed: bool,
 }
 
 pub(super) struct Subscriber<'a> {
@@ -37,6 +42,10 @@ pub(super) struct Referrals {
     reviewed_at: Time,
     /// The kept subscribers get newcomers in turn.
     count: usize,
+    /// Whom each seat that has yet to move was offered.
+    offered: BTreeMap<SeatId, NodeId>,
+    /// How many have failed to move to each follower, since one last did.
+    misses: BTreeMap<NodeId, u32>,
 }
 
 impl Referrals {
@@ -53,12 +62,15 @@ impl Referrals {
         let span = now - std::mem::replace(&mut self.reviewed_at, now);
         let mut left = span.as_secs_f64() * bytes_per_second as f64;
         let mut all = Vec::from_iter(all);
+        self.note_moves(now, &mut all);
         // Those that cannot move come off the budget first.
         for it in all.extract_if(.., |it| it.share.has_skipped) {
             left -= it.share.bytes as f64;
             (it.share.bytes, it.share.has_skipped) = (0, false);
         }
-        all.sort_by_key(|it| !it.can_feed);
+        let misses = |id: NodeId| self.misses.get(&id).copied().unwrap_or_default();
+        all.sort_by_key(|it| (!it.can_feed, misses(it.id)));
+        let fewest = all.first().map(|it| misses(it.id));
         let (mut kept, mut feeders, mut referred) = (0, Vec::new(), Vec::new());
         for Subscriber { seat, id, can_feed, share } in all {
             let bytes = std::mem::take(&mut share.bytes);
@@ -68,13 +80,28 @@ impl Referrals {
             left -= bytes as f64;
             if kept < KEPT_MIN || left >= 0.0 || feeders.is_empty() {
                 kept += 1;
-                feeders.extend(can_feed.then_some(id));
+                feeders.extend((can_feed && Some(misses(id)) == fewest).then_some(id));
             } else {
                 (share.referred_at, self.count) = (Some(now), self.count + 1);
                 referred.push((seat, feeders[self.count % feeders.len()]));
             }
         }
+        self.offered.extend(referred.iter().copied());
         referred
+    }
+
+    fn note_moves(&mut self, now: Time, all: &mut [Subscriber]) {
+        self.offered.retain(|seat, offered| {
+            let Some(Subscriber { share, .. }) = all.iter_mut().find(|it| it.seat == *seat) else {
+                self.misses.remove(offered);
+                return false;
+            };
+            let has_time = share.referred_at.is_some_and(|at| now < at + REFER_AGAIN_AFTER);
+            if !has_time && !std::mem::replace(&mut share.has_stayed, true) {
+                *self.misses.entry(*offered).or_default() += 1;
+            }
+            has_time
+        });
     }
 }
 

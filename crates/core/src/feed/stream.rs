@@ -21,6 +21,10 @@ pub(crate) struct Received {
     pub values: Filled,
 }
 
+pub(crate) fn bytes_of(view: &Contents) -> usize {
+    view.values().iter().map(|it| it.len()).sum()
+}
+
 #[derive(Default)]
 pub(crate) struct Stream {
     /// The last few whole views, newest first.
@@ -29,19 +33,26 @@ pub(crate) struct Stream {
     /// What has come of the next, and the same unpacked.
     cells: Vec<Cell>,
     items: Vec<Arc<Held>>,
+    /// What the values of the last view take, with those cells in it.
+    bytes: usize,
 }
 
 impl Stream {
     pub fn from_base(base: Option<Arc<Contents>>) -> Self {
-        Self { views: base.into_iter().collect(), ..Self::default() }
+        let bytes = base.as_deref().map_or(0, bytes_of);
+        Self { bytes, views: base.into_iter().collect(), ..Self::default() }
     }
 
     pub fn views(&self) -> impl Iterator<Item = &Arc<Contents>> {
         self.views.iter()
     }
 
-    /// `None` if no view can have these cells next.
-    pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>) -> Option<()> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// `None` if no view can have these cells next, or if its values outgrow the `room`.
+    pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>, room: usize) -> Option<()> {
         for change in cells {
             let Cell { cell, seq, .. } = change;
             let old = self.views.front().map_or(&[][..], |it| it.body(cell));
@@ -58,6 +69,9 @@ impl Stream {
             let is_next = self.cells.last().is_none_or(|last| last.cell < cell);
             (is_next && can_hold(roster, cell, value.as_deref().unwrap_or_default()))
                 .then_some(())?;
+            self.bytes =
+                self.bytes.saturating_sub(old.len()) + value.as_ref().map_or(0, |it| it.len());
+            (self.bytes <= room).then_some(())?;
             self.items.push(match value {
                 Some(value) => Held::new(Published { slot: cell, seq, signature: [0; 64], value })?,
                 None => Held::void(cell, seq),

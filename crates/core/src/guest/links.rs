@@ -36,11 +36,18 @@ pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
     hash_of("gateway", &(guest, voter))
 }
 
-/// A follower tries the voters of its own region first. Every third is another, in case that region is down.
-fn near_first(roster: &Roster, me: NodeId, order: Vec<NodeId>) -> VecDeque<NodeId> {
-    let region = |voter: &NodeId| Some(&roster.listing().members[usize::from(*voter)].region);
-    let is_near = |voter: &NodeId| region(voter) == roster.location(me).map(|it| &it.region);
-    let (mut near, mut far): (VecDeque<_>, VecDeque<_>) = order.into_iter().partition(is_near);
+fn is_near(roster: &Roster, me: NodeId, voter: NodeId) -> bool {
+    let region = &roster.listing().members[usize::from(voter)].region;
+    roster.location(me).is_some_and(|it| it.region == *region)
+}
+
+/// The order in which a guest tries the voters. A follower tries those of its own region first, but every third is
+/// another, in case that region is down.
+pub(crate) fn order_of(roster: &Roster, me: NodeId) -> VecDeque<NodeId> {
+    let mut order = Vec::from_iter(roster.voters().iter());
+    order.sort_by_cached_key(|voter| distance(me, *voter));
+    let (mut near, mut far): (VecDeque<_>, VecDeque<_>) =
+        order.into_iter().partition(|voter| is_near(roster, me, *voter));
     let next = |turn: usize| match turn % 3 {
         2 => far.pop_front().or_else(|| near.pop_front()),
         _ => near.pop_front().or_else(|| far.pop_front()),
@@ -62,6 +69,8 @@ struct Link {
 pub(crate) struct Links {
     /// The voter to dial next is at the front.
     order: VecDeque<NodeId>,
+    /// Those of a follower's own region, in their first order.
+    near: Vec<NodeId>,
     /// The voters that have ever answered a dial, in the same way.
     reached: VecDeque<NodeId>,
     /// The first is asked first, and the rest are spares.
@@ -89,9 +98,8 @@ impl Links {
 
     /// Takes the voters of `roster`, and closes every link but `kept`, if that is to one of them.
     pub fn move_to(&mut self, roster: &Roster, me: NodeId, kept: Option<LinkId>) {
-        let mut order = Vec::from_iter(roster.voters().iter());
-        order.sort_by_cached_key(|voter| distance(me, *voter));
-        self.order = near_first(roster, me, order);
+        self.order = order_of(roster, me);
+        self.near = self.order.iter().copied().filter(|it| is_near(roster, me, *it)).collect();
         self.reached.retain(|voter| roster.voters().contains(*voter));
         let is_to_voter = |id: &LinkId| {
             self.open.iter().any(|it| it.id == *id && roster.voters().contains(it.voter))
@@ -205,6 +213,27 @@ impl Links {
                 _ => self.dial_next(now),
             }
         }
+    }
+
+    pub fn has_near(&self) -> bool {
+        !self.near.is_empty()
+    }
+
+    pub fn is_near(&self, id: LinkId) -> bool {
+        self.voter(id).is_some_and(|voter| self.near.contains(&voter))
+    }
+
+    /// Dials the first near voter that has no link and is not shunned, if there is one.
+    pub fn dial_near(&mut self, now: Time, is_shunned: impl Fn(NodeId) -> bool) -> Option<LinkId> {
+        let is_free =
+            |id: &&NodeId| !is_shunned(**id) && self.open.iter().all(|it| it.voter != **id);
+        let voter =
+            *self.near.iter().find(is_free).filter(|_| self.open.len() < self.dialled_max())?;
+        // A search need not come to it again until it has tried the rest.
+        self.order.retain(|it| *it != voter);
+        self.order.push_back(voter);
+        self.open_link(now, voter);
+        Some(self.last_id)
     }
 
     /// Dials a voter that has answered before, if one has no link.

@@ -43,7 +43,8 @@ struct Wire {
     /// The life of the process that has taken it.
     life: Option<u32>,
     up: VecDeque<(Time, ToGateway)>,
-    /// `None` is the end of the connection.
+    /// What has yet to reach the visitor's own line, and what has. `None` is the end of the connection.
+    coming: VecDeque<(Time, Option<ToGuest>)>,
     down: VecDeque<(Time, Option<ToGuest>)>,
 }
 
@@ -116,11 +117,11 @@ impl Guests {
         };
         let is_far = roster.is_follower(*id) && region(*id) != region(to);
         let one_way = *one_way + further + world.setup.geography.round_trip_far * is_far.into() / 2;
-        let (life, up, down, connection) = Default::default();
+        let (life, up, coming, down, connection) = Default::default();
         self.last_seat += 1;
         self.wires.insert(
             self.last_seat,
-            Wire { visitor, link, connection, port, one_way, life, up, down },
+            Wire { visitor, link, connection, port, one_way, life, up, coming, down },
         );
         self.last_seat
     }
@@ -134,19 +135,19 @@ impl Guests {
     fn deliver_to_gateways(&mut self, world: &World) {
         for (seat, wire) in self.wires.iter_mut().filter(|(_, it)| !it.up.is_empty()) {
             let host = wire.port.host(world, &self.visitors);
-            let visitor = &mut self.visitors[wire.visitor];
-            if wire
-                .port
-                .voter()
-                .is_some_and(|pid| self.crowd.hidden.contains(world.processes[pid].id))
-            {
+            let callee = match wire.port {
+                Port::Follower(at) => self.visitors[at].id,
+                Port::Gateway(pid) | Port::Feeder(pid) => world.processes[pid].id,
+            };
+            if self.crowd.hidden.contains(callee) {
                 continue;
             }
+            let visitor = &mut self.visitors[wire.visitor];
             let is_alive = host.is_up && wire.life.is_none_or(|life| life == host.life);
             let Some((server, liar)) = self.servers.get_mut(&wire.port).filter(|_| is_alive) else {
                 // A machine that has lost power says nothing until it is back.
                 if host.is_up && wire.up.pop_front().is_some() {
-                    wire.down.push_back((world.now + wire.one_way, None));
+                    wire.coming.push_back((world.now + wire.one_way, None));
                 }
                 continue;
             };
@@ -192,17 +193,15 @@ impl Guests {
                     }
                 };
                 let at = uplink.send(world.now, bytes) + wire.one_way;
-                let visitor = &mut self.visitors[wire.visitor];
-                let repair = visitor.downlink.repair(&mut self.rng, bytes, wire.one_way * 2);
-                let at = visitor.downlink.carry(at, bytes) + repair;
+                let visitor = &self.visitors[wire.visitor];
                 match (&mut *liar, message) {
                     (Some(liar), Some(truth)) => {
                         let told = liar.tell(world.now, visitor.id, truth.clone());
                         self.lies_told += usize::from(told != [(Duration::ZERO, truth)]);
-                        wire.down
+                        wire.coming
                             .extend(told.into_iter().map(|(delay, it)| (at + delay, Some(it))));
                     }
-                    (_, message) => wire.down.push_back((at, message)),
+                    (_, message) => wire.coming.push_back((at, message)),
                 }
             }
         }
@@ -211,6 +210,11 @@ impl Guests {
     fn deliver_to_visitors(&mut self, now: Time) {
         for wire in self.wires.values_mut() {
             let visitor = &mut self.visitors[wire.visitor];
+            while let Some((at, message)) = wire.coming.pop_front_if(|(at, _)| *at <= now) {
+                let bytes = message.as_ref().map_or(0, length_of);
+                let repair = visitor.downlink.repair(&mut self.rng, bytes, wire.one_way * 2);
+                wire.down.push_back((visitor.downlink.carry(at, bytes) + repair, message));
+            }
             let is_awake = now >= visitor.paused_until;
             while let Some((_, message)) = wire.down.pop_front_if(|(at, _)| *at <= now && is_awake)
             {

@@ -46,7 +46,7 @@ pub struct Crowd {
     pub guest_lies: Vec<GuestLie>,
     /// Each lying voter's gateway tells one of these.
     pub gateway_lies: Vec<GatewayLie>,
-    /// The voters that no guest's dial reaches.
+    /// The voters and followers that no guest's dial reaches.
     pub hidden: Members,
 }
 

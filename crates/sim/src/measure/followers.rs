@@ -111,7 +111,15 @@ pub(super) fn report(guests: &Guests, span: Range<Time>, [before, after]: [Sent;
             [mean(|it| it.0), mean(|it| it.1), each.iter().map(|it| it.1).fold(0.0, f64::max)];
         costs.add_row([name.into()].into_iter().chain(figures.map(|it| format!("{it:.1}"))));
     }
-    format!("{waits}\n\n{costs}\nfollowers by hops from a voter: {:?}\n\n", depths(guests))
+    let correct = guests.visitors.iter().filter(|it| kind(it) == "fibre" && !it.is_hostile());
+    let slowest =
+        correct.flat_map(|it| it.waits.iter().map(|(wish, at, wait)| (*wait, it.id, *at, *wish)));
+    let slowest = slowest.filter(|it| span.contains(&it.2)).max_by_key(|it| it.0);
+    let slowest = slowest.map(|(_, id, at, wish)| {
+        format!("the slowest on fibre: {wish:?} at {id}, from {at:.3?}\n")
+    });
+    let (slowest, depths) = (slowest.unwrap_or_default(), depths(guests));
+    format!("{waits}\n{slowest}\n{costs}\nfollowers by hops from a voter: {depths:?}\n\n")
 }
 
 fn depths(guests: &Guests) -> BTreeMap<usize, usize> {

@@ -16,6 +16,7 @@ use crate::guest::pace::WAIT_MAX;
 use crate::lattice::{Round, Seq, has_seq, may_cut};
 use crate::message::feed::Up;
 use crate::samples::Samples;
+use crate::spread::LARGE_BYTES_MIN;
 
 /// For the work at both ends. To miss a wave costs a whole period, so a tenth of one is added for jitter.
 const MARGIN: Duration = Duration::from_millis(3);
@@ -23,7 +24,7 @@ const MARGIN: Duration = Duration::from_millis(3);
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 const SLACK: Duration = Duration::from_millis(150);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
-/// If this many views come without its entry, the fault is the gateway's, and not the fleet's or the link's.
+/// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
 const PASSED_OVER_AFTER: u32 = 4;
 
 /// A wait for the slot to rise, or else for the round to end.
@@ -33,7 +34,8 @@ struct Wait {
     seq: Seq,
     round: Round,
     began_at: Time,
-    /// How many views have come since.
+    /// How many views of new rounds have come since, leaving out those that were on their way as it was sent.
+    /// One counts twice if no round was skipped, since it cannot then have been long in coming.
     views: u32,
     repeated_at: Time,
     repeats: u32,
@@ -43,6 +45,8 @@ struct Wait {
 #[derive(Default)]
 pub(super) struct Entries {
     sign_at: Time,
+    /// That of its highest view, at its last turn.
+    round: Round,
     /// Its last entry, until a view covers that.
     uncovered: Option<Arc<Held>>,
     wait: Option<Wait>,
@@ -64,7 +68,6 @@ impl Entries {
     ) {
         let wave_in = if wave_in >= trip / 2 { wave_in } else { wave_in + period };
         let at = now + wave_in.min(WAVE_IN_MAX).saturating_sub(trip / 2 + MARGIN + period / 10);
-        self.wait.iter_mut().for_each(|it| it.views += 1);
         // Rounds that come sooner than was said must not put it off for ever.
         self.sign_at = if self.sign_at > now { self.sign_at.min(at) } else { at };
     }
@@ -81,6 +84,12 @@ impl Entries {
         if let Some(wait) = self.wait.take_if(has_ended) {
             had_entry.then(|| self.to_end.add(cx.now - wait.began_at));
             self.ended += 1;
+        }
+        let rounds = round.saturating_sub(std::mem::replace(&mut self.round, round));
+        if let Some(wait) =
+            self.wait.as_mut().filter(|it| cx.now > it.repeated_at + gateways.trip())
+        {
+            wait.views += u32::from(rounds > 0) + u32::from(rounds == 1);
         }
         let has_rejoined = cx.kernel.is_past_earlier_lives();
         if has_rejoined && !cx.kernel.has_updates() || !has_seq(round + 1) {
@@ -119,14 +128,18 @@ impl Entries {
         let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
         let Some(wait) = &mut self.wait else { return false };
         let is_lost = !cx.links.is_open(wait.link);
-        if !is_lost && !cx.is_due(late_at(wait)) {
+        let is_passed_over = wait.views >= PASSED_OVER_AFTER;
+        // Only a large value may have to wait for its turn. For others, no gateway can teach a longer wait.
+        let is_small =
+            self.uncovered.as_ref().is_some_and(|it| it.value().len() <= LARGE_BYTES_MIN);
+        if !(is_lost || is_passed_over && is_small || cx.is_due(late_at(wait))) {
             return false;
         }
-        let is_passed_over = wait.views >= PASSED_OVER_AFTER;
         if is_passed_over || wait.repeats >= STRIKES_MAX {
             gateways.strike(wait.link, STRIKES_MAX);
         }
-        let (views, repeats) = (if is_passed_over { 0 } else { wait.views }, wait.repeats + 1);
+        let (views, repeats) =
+            (if is_passed_over { 0 } else { wait.views }, wait.repeats + u32::from(!is_lost));
         *wait = Wait { views, repeated_at: cx.now, repeats, link: gateway, ..*wait };
         cx.is_due(late_at(wait));
         // A relay passes each seq on only once. But each new take would put the first write off (R23).

@@ -1,32 +1,55 @@
-//! Keeps links to two voters, and replaces one that falls silent or keeps failing the follower.
+//! Keeps links to two voters, and replaces one that falls silent, keeps failing the follower, or is far off.
+//!
+//! One that still answers is closed only once its successor has, so a wrong guess costs a handshake and no wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
-use crate::Time;
-use crate::context::doubled;
+use crate::context::{Budget, doubled};
 use crate::message::feed::Up;
 use crate::samples::Samples;
+use crate::{NodeId, Time};
 
 const KEPT: usize = 2;
 /// Pings time the way to a voter, keep it open through NAT, and show whether the upstream lags.
 const PING_EVERY: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_secs(8);
-/// More voters are dialled after this long. With one link, the follower looks for a second ever more rarely.
-const DIAL_AFTER: Duration = Duration::from_millis(250);
+/// More voters are dialled after this long and the trips of a handshake. With one link, the follower looks for
+/// a second ever more rarely.
+const DIAL_AFTER: Duration = Duration::from_millis(150);
+const HANDSHAKE_TRIPS: u32 = 4;
 /// A gateway is replaced once it has failed this many times more than it has served.
 pub(super) const STRIKES_MAX: u32 = 3;
 /// When the whole fleet is slow, handshakes must not slow it further.
-const REPLACE_EVERY: Duration = Duration::from_secs(1);
+const REPLACEMENT_COSTS: Duration = Duration::from_secs(1);
+const REPLACEMENTS_SAVED: u32 = 6;
+/// What a poll should take beyond the way to the gateway, until gateways have shown otherwise.
+const POLL_GUESS: Duration = Duration::from_millis(50);
+const POLL_SLACK: Duration = Duration::from_millis(10);
+/// Until it has timed a trip, it allows this long for each.
+const TRIP_GUESS: Duration = Duration::from_millis(75);
+/// A follower with a far voter dials a near one after this long, and then ever more rarely.
+const HOMING_AFTER: Duration = Duration::from_millis(500);
+const HOMING_GAP_MAX: Duration = Duration::from_secs(16);
+/// It dials no near voter by choice for this long after leaving it, or after a dial that went unanswered.
+const LEFT_FOR: Duration = Duration::from_secs(30);
+const UNANSWERED_FOR: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 struct Gateway {
     link: LinkId,
+    voter: NodeId,
     pinged_at: Time,
+    ping_at: Time,
     awaits_pong: bool,
     /// The first ping waits for the handshake, so it times nothing.
     has_answered: bool,
+    was_ready: bool,
     strikes: u32,
+    polls: Samples<5>,
 }
 
 #[derive(Default)]
@@ -38,7 +61,19 @@ pub(super) struct Gateways {
     trips: Samples<5>,
     dial_at: Time,
     dials: u32,
-    replace_at: Time,
+    replacements: Budget,
+    /// How long gateways take over a poll, and the last that has been timed.
+    standard: Standard<3>,
+    timed: Option<LinkId>,
+    /// About the longest that a poll has taken of late, and whether both voters have left one unanswered for longer.
+    longest: Duration,
+    are_mute: bool,
+    /// Answers may then wait behind views.
+    is_link_full: bool,
+    shunned_until: BTreeMap<NodeId, Time>,
+    /// Its last dial for a nearer voter, and how many it has made since it was last at home for long.
+    homing: (LinkId, Time),
+    homings: u32,
 }
 
 impl Gateways {
@@ -46,9 +81,11 @@ impl Gateways {
         &self.ready
     }
 
-    /// The link for polls and entries: if possible, one that carries no views.
-    pub fn choose(&self, upstreams: &Upstreams) -> Option<LinkId> {
-        self.ready.iter().copied().min_by_key(|link| upstreams.is_feeding(*link))
+    /// The link for polls and entries: if possible, one that has not failed, is near, and carries no views.
+    pub fn choose(&self, cx: &Context, upstreams: &Upstreams) -> Option<LinkId> {
+        self.ready.iter().copied().min_by_key(|it| {
+            (self.has_failed(*it), !cx.links.is_near(*it), upstreams.is_feeding(*it))
+        })
     }
 
     /// The usual round trip to a gateway.
@@ -65,10 +102,21 @@ impl Gateways {
         self.all.iter_mut().find(|it| it.link == link)
     }
 
+    /// How long a dial should take, up to its first pong.
+    fn handshake(&self) -> Duration {
+        let trip = if self.trips.is_empty() { TRIP_GUESS } else { self.least_trip() };
+        DIAL_AFTER + trip * HANDSHAKE_TRIPS
+    }
+
+    fn has_failed(&self, link: LinkId) -> bool {
+        self.all.iter().any(|it| it.link == link && it.strikes >= STRIKES_MAX)
+    }
+
     pub fn handle_pong(&mut self, now: Time, link: LinkId) {
         let Some(gateway) = self.find(link).filter(|it| it.awaits_pong) else { return };
         let trip = gateway.has_answered.then(|| now - gateway.pinged_at);
         (gateway.awaits_pong, gateway.has_answered) = (false, true);
+        gateway.ping_at = if trip.is_some() { gateway.pinged_at + PING_EVERY } else { now };
         trip.into_iter().for_each(|trip| self.trips.add(trip));
     }
 
@@ -78,68 +126,168 @@ impl Gateways {
             .for_each(|it| it.strikes = (it.strikes + strikes).min(STRIKES_MAX));
     }
 
-    pub fn note_served(&mut self, link: LinkId) {
-        self.find(link).into_iter().for_each(|it| it.strikes = it.strikes.saturating_sub(1));
+    /// Neither voter has answered a poll that is this old.
+    pub fn note_unanswered(&mut self, age: Duration) {
+        self.are_mute |= age > self.longest * 3 / 2;
+    }
+
+    /// `link` was the first to answer a poll, and `took` so long. That counts against it if others have done much better.
+    pub fn note_served(&mut self, now: Time, link: LinkId, took: Duration) {
+        (self.longest, self.are_mute) = (took.max(self.longest * 15 / 16), false);
+        let expected = self.standard.expected(now, POLL_GUESS + self.trip() * 2);
+        let is_link_full = self.is_link_full;
+        let Some(Gateway { strikes, polls, .. }) = self.find(link) else { return };
+        let is_slow = !is_link_full && took > expected * 2 + POLL_SLACK;
+        *strikes = if is_slow { STRIKES_MAX.min(*strikes + 1) } else { strikes.saturating_sub(1) };
+        polls.add(took);
+        let Some(usual) = (polls.len() >= STRIKES_MAX as usize).then(|| polls.usual()) else {
+            return;
+        };
+        match self.timed.replace(link) == Some(link) {
+            true => self.standard.improve(usual),
+            false => self.standard.add(now, usual),
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context, upstreams: &Upstreams) {
-        self.close_failed(cx, upstreams);
-        let answered = Vec::from_iter(cx.links.ids().filter(|link| cx.links.is_answered(*link)));
-        if answered.len() > self.ready.len() {
-            (self.dial_at, self.dials) = Default::default();
+        self.is_link_full = upstreams.is_skipping();
+        self.close_silent(cx);
+        self.ready.retain(|link| cx.links.is_answered(*link));
+        for link in Vec::from_iter(cx.links.ids().filter(|link| !self.ready.contains(link))) {
+            // If the follower's own link is what holds answers up, those come before a newcomer's pong.
+            let has_ponged = self.find(link).is_some_and(|it| it.has_answered);
+            if cx.links.is_answered(link) && (has_ponged || self.ready.len() < KEPT) {
+                (self.dial_at, self.dials) = Default::default();
+                self.ready.push(link);
+                self.close_surplus(cx, upstreams);
+                let is_kept = self.ready.contains(&link);
+                self.find(link).into_iter().for_each(|it| it.was_ready = is_kept);
+            }
         }
-        self.ready.retain(|link| answered.contains(link));
-        let new = Vec::from_iter(answered.into_iter().filter(|link| !self.ready.contains(link)));
-        self.ready.extend(new.into_iter().take(KEPT - self.ready.len()));
-        if self.ready.len() >= KEPT.min(cx.kernel.roster().voters().len()) {
-            let spare = Vec::from_iter(cx.links.ids().filter(|link| !self.ready.contains(link)));
-            spare.into_iter().for_each(|link| cx.links.close(link));
-        } else if cx.is_due(self.dial_at.max(cx.links.may_dial_at())) {
-            cx.links.dial(cx.now, None);
-            self.dials += u32::from(!self.ready.is_empty());
-            self.dial_at = cx.now + doubled(DIAL_AFTER, self.dials / 4, SILENCE_MAX);
-            cx.is_due(self.dial_at);
+        let kept = KEPT.min(cx.kernel.roster().voters().len());
+        let has_other = cx.kernel.roster().voters().len() > self.ready.len();
+        if self.ready.len() < kept {
+            self.dial(cx, Time::ZERO);
+        } else if self.failed(upstreams).is_some() && has_other {
+            self.dial(cx, self.replacements.ready_at(REPLACEMENT_COSTS * REPLACEMENTS_SAVED));
+        } else if let Some(failed) = self.failed(upstreams) {
+            // There is no other voter, but the fault may be the connection's.
+            if cx.is_due(self.replacements.ready_at(Duration::ZERO)) {
+                self.replacements.spend(cx.now, REPLACEMENT_COSTS);
+                self.are_mute = false;
+                cx.links.close(failed);
+            }
+        } else {
+            self.go_home(cx);
         }
         self.ping(cx);
     }
 
     /// One that feeds is left to the [`Upstreams`], since a view can take long on a thin link.
-    fn close_failed(&mut self, cx: &mut Context, upstreams: &Upstreams) {
-        for Gateway { link, pinged_at, awaits_pong, strikes, .. } in &self.all {
-            let Some(heard_at) = cx.links.heard_at(*link) else { continue };
-            let has_failed = *strikes >= STRIKES_MAX && !upstreams.is_feeding(*link);
-            if *awaits_pong && cx.is_due(heard_at.max(*pinged_at) + SILENCE_MAX) {
-                cx.links.close(*link);
-            } else if has_failed && cx.is_due(self.replace_at) {
-                self.replace_at = cx.now + REPLACE_EVERY;
+    fn failed(&self, upstreams: &Upstreams) -> Option<LinkId> {
+        let has_failed = |link: &LinkId| self.are_mute || self.has_failed(*link);
+        self.ready.iter().copied().filter(has_failed).find(|it| !upstreams.is_feeding(*it))
+    }
+
+    /// A third voter has answered. It replaces one that has failed, or one that is further off.
+    fn close_surplus(&mut self, cx: &mut Context, upstreams: &Upstreams) {
+        let &[first, second, new] = &self.ready[..] else { return };
+        let is_further = |it: &LinkId| {
+            cx.links.is_near(new) && !cx.links.is_near(*it) && !upstreams.is_arriving(*it)
+        };
+        let surplus =
+            self.failed(upstreams).or([first, second].into_iter().find(is_further)).unwrap_or(new);
+        if std::mem::take(&mut self.are_mute) {
+            [first, second].into_iter().for_each(|link| self.strike(link, STRIKES_MAX));
+        }
+        self.ready.retain(|link| *link != surplus);
+        cx.links.close(surplus);
+    }
+
+    /// Dials the first near voter that it has not tried of late.
+    fn dial_near(&mut self, cx: &mut Context) -> Option<LinkId> {
+        self.forget_closed(cx);
+        let is_shunned = |voter| self.shunned_until.get(&voter).is_some_and(|at| cx.now < *at);
+        cx.links.dial_near(cx.now, is_shunned)
+    }
+
+    /// A dial that goes unanswered is followed by ever more, to any voter.
+    fn dial(&mut self, cx: &mut Context, allowed_at: Time) {
+        if !cx.is_due(allowed_at.max(self.dial_at).max(cx.links.may_dial_at())) {
+            return;
+        }
+        // Their pongs are overdue.
+        let is_mute = |link: &LinkId| cx.links.is_answered(*link) && !self.ready.contains(link);
+        Vec::from_iter(cx.links.ids().filter(is_mute))
+            .into_iter()
+            .for_each(|it| cx.links.close(it));
+        let is_first = self.dial_at == Time::ZERO;
+        (self.ready.len() == KEPT).then(|| self.replacements.spend(cx.now, REPLACEMENT_COSTS));
+        if !is_first || self.dial_near(cx).is_none() {
+            cx.links.dial(cx.now, None);
+        }
+        self.dials += u32::from(!self.ready.is_empty());
+        self.dial_at = cx.now + doubled(self.handshake(), self.dials / 4, SILENCE_MAX);
+        cx.is_due(self.dial_at);
+    }
+
+    /// It has the links that it needs, but an outage or a liar may have left it with a far one.
+    fn go_home(&mut self, cx: &mut Context) {
+        (self.dial_at, self.dials) = Default::default();
+        let handshake = self.handshake() * 2;
+        let (dial, dialled_at) = self.homing;
+        let is_needless = |link: &LinkId| {
+            !self.ready.contains(link) && (*link != dial || cx.now >= dialled_at + handshake)
+        };
+        Vec::from_iter(cx.links.ids().filter(is_needless))
+            .into_iter()
+            .for_each(|it| cx.links.close(it));
+        let is_away = cx.links.has_near() && self.ready.iter().any(|it| !cx.links.is_near(*it));
+        let gap = |homings| doubled(HOMING_AFTER, homings / 2, HOMING_GAP_MAX);
+        if !is_away && cx.now > dialled_at + LEFT_FOR {
+            self.homings = 0;
+        } else if is_away && cx.is_due(dialled_at + gap(self.homings)) {
+            // A handshake is left its time.
+            if !cx.links.is_open(dial) || self.ready.contains(&dial) {
+                self.homing = (self.dial_near(cx).unwrap_or_default(), cx.now);
+                self.homings += u32::from(self.homing.0 > 0);
+            }
+            cx.is_due(cx.now + gap(self.homings));
+        }
+    }
+
+    fn forget_closed(&mut self, cx: &Context) {
+        for gone in self.all.extract_if(.., |it| !cx.links.is_open(it.link)) {
+            let span = if gone.was_ready { LEFT_FOR } else { UNANSWERED_FOR };
+            self.shunned_until.insert(gone.voter, cx.now + span);
+        }
+    }
+
+    fn close_silent(&mut self, cx: &mut Context) {
+        for Gateway { link, pinged_at, .. } in self.all.iter().filter(|it| it.awaits_pong) {
+            if cx
+                .links
+                .heard_at(*link)
+                .is_some_and(|at| cx.is_due(at.max(*pinged_at) + SILENCE_MAX))
+            {
                 cx.links.close(*link);
             }
         }
     }
 
     fn ping(&mut self, cx: &mut Context) {
-        self.all.retain(|it| cx.links.is_open(it.link));
+        self.forget_closed(cx);
         for link in Vec::from_iter(cx.links.ids()) {
-            let old = self.find(link);
-            if old
-                .as_ref()
-                .is_some_and(|it| it.awaits_pong || !cx.is_due(it.pinged_at + PING_EVERY))
-            {
-                continue;
+            if let (None, Some(voter)) = (self.find(link), cx.links.voter(link)) {
+                self.all.push(Gateway { link, voter, ..Gateway::default() });
             }
-            let (pinged_at, awaits_pong) = (cx.now, true);
-            match old {
-                Some(old) => *old = Gateway { pinged_at, awaits_pong, ..*old },
-                None => self.all.push(Gateway {
-                    link,
-                    pinged_at,
-                    awaits_pong,
-                    has_answered: false,
-                    strikes: 0,
-                }),
+        }
+        for gateway in &mut self.all {
+            if !gateway.awaits_pong && cx.is_due(gateway.ping_at) {
+                (gateway.pinged_at, gateway.awaits_pong) = (cx.now, true);
+                cx.send(gateway.link, Up::Ping { roster: cx.kernel.roster().number() });
+                cx.is_due(cx.now + SILENCE_MAX);
             }
-            cx.send(link, Up::Ping { roster: cx.kernel.roster().number() });
-            cx.is_due(cx.now + SILENCE_MAX);
         }
     }
 }

@@ -9,6 +9,7 @@
 //! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
 //! | `upstreams` | whom it takes views from, and when it moves |
+//! | `standard` | how long it expects either to take |
 //! | `polls` | when it polls, and when it asks again |
 //! | `entries` | when it signs, and when it sends again |
 
@@ -16,6 +17,7 @@ mod entries;
 mod gateways;
 mod host;
 mod polls;
+mod standard;
 mod upstreams;
 
 use std::sync::Arc;
@@ -196,11 +198,11 @@ impl Follower {
             _ if !cx.links.is_open(link) => {}
             Down::Pong(height) => {
                 self.gateways.handle_pong(cx.now, link);
-                self.upstreams.note_height(cx, link, height);
+                self.upstreams.note_height(cx, link, height, None);
             }
             Down::Tags { nonce, parts, height } => {
-                self.upstreams.note_height(cx, link, height);
                 self.polls.handle_tags(cx, &mut self.gateways, link, nonce, &parts);
+                self.upstreams.note_height(cx, link, height, Some(nonce));
                 self.serve_scans(cx);
             }
             Down::Marks(proofs) => cx.kernel.take_marks(proofs)?,
@@ -219,11 +221,9 @@ impl Follower {
         let contents = stream.certify(&certificate.ballot)?;
         if certificate.height() > cx.kernel.height() {
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
-            let [wave_in, period] = [beat.wave_in_micros, beat.period_micros]
-                .map(|it| Duration::from_micros(it.into()));
+            let (wave_in, period) = self.upstreams.note_higher(cx, contents, beat);
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
             self.entries.note_beat(cx.now, (wave_in, period), self.gateways.trip());
-            self.upstreams.base = Some(contents);
         }
         self.upstreams.note_certificate(cx, link, certificate.height());
         Some(())
@@ -244,7 +244,7 @@ impl Follower {
         self.wants_poll |= wants_poll;
         gateways.advance(cx, upstreams);
         upstreams.advance(cx, gateways, std::mem::take(closed));
-        if let Some(gateway) = gateways.choose(upstreams) {
+        if let Some(gateway) = gateways.choose(cx, upstreams) {
             self.wants_poll |= may_write && entries.advance(cx, gateways, gateway);
             polls.advance(cx, gateways, gateway, std::mem::take(&mut self.wants_poll));
         }

@@ -33,19 +33,22 @@ const HEDGE_COSTS: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: u32 = 4;
 /// Further off, a lost packet costs more than a whole poll does. So each poll goes to both voters at once.
 const NEAR_TRIP_MAX: Duration = Duration::from_millis(40);
-/// From this repeat on, each counts against the gateway, even if no other does better.
+/// From this call for a round on, each counts against the gateway, even if no other does better.
 const BLAMED_FROM: u32 = 3;
 
 struct Poll {
     nonce: Nonce,
     began_at: Time,
-    /// The gateway that it asked first, and whether the other had it as soon.
+    /// The gateway that it asked first and when, and whether the other had it as soon.
     link: LinkId,
+    asked_at: Time,
     is_doubled: bool,
     singly: bool,
     /// When it was last sent, or a quorum answered.
     since: Time,
     repeats: u32,
+    /// How often it was repeated at gateways that have been closed since.
+    earlier_repeats: u32,
     is_answered: bool,
     answered_at: Time,
 }
@@ -58,6 +61,7 @@ pub(super) struct Polls {
     is_wanted: bool,
     singly_until: Time,
     hedges: Budget,
+    newest_link: LinkId,
     to_answer: Samples<9>,
     /// From then to the view, for the polls that had to wait for one.
     to_settle: Samples<9>,
@@ -102,14 +106,17 @@ impl Polls {
         }
         if !poll.is_answered && cx.kernel.fresh_from(nonce).is_some() {
             // A rival's win times only the rival, or a gateway could teach the follower to wait.
-            self.to_answer.add(cx.now - if link == poll.link { poll.began_at } else { poll.since });
-            let was_late = !poll.is_doubled || poll.since > poll.began_at;
+            let took = cx.now - if link == poll.link { poll.asked_at } else { poll.since };
+            self.to_answer.add(took);
+            let was_late = !poll.is_doubled || poll.since > poll.asked_at;
             (poll.is_answered, poll.answered_at, poll.since, poll.repeats) =
                 (true, cx.now, cx.now, 0);
-            if link == poll.link {
-                gateways.note_served(link)
-            } else if was_late {
-                gateways.strike(poll.link, 1)
+            if link == poll.link || !was_late {
+                gateways.note_served(cx.now, link, took);
+            } else {
+                // The fleet is not slow, so hedges need no sparing.
+                self.hedges = Budget::default();
+                gateways.strike(poll.link, STRIKES_MAX - 1);
             }
         }
     }
@@ -138,10 +145,12 @@ impl Polls {
                 nonce,
                 began_at: cx.now,
                 link: gateway,
+                asked_at: cx.now,
                 is_doubled: gateways.least_trip() > NEAR_TRIP_MAX,
                 singly,
                 since: cx.now,
                 repeats: 0,
+                earlier_repeats: 0,
                 is_answered: false,
                 answered_at: Time::ZERO,
             };
@@ -150,8 +159,28 @@ impl Polls {
             self.open.push_back(poll);
             self.is_wanted = false;
         }
+        self.ask_successor(cx, gateways, gateway);
         self.hedge(cx, gateways);
         self.call_round(cx, gateways, gateway);
+    }
+
+    /// A new gateway takes over the polls that are late or lost, and gets the newest.
+    fn ask_successor(&mut self, cx: &mut Context, gateways: &Gateways, gateway: LinkId) {
+        let newest = gateways.links().last().copied().unwrap_or(gateway);
+        let is_new = std::mem::replace(&mut self.newest_link, newest) != newest;
+        let gateway = if is_new { newest } else { gateway };
+        let unanswered =
+            Vec::from_iter(self.open.iter_mut().rev().take_while(|it| !it.is_answered));
+        let is_lost = |it: &&mut Poll| !cx.links.is_open(it.link) || is_new && it.repeats > 0;
+        let mut lost = if unanswered.iter().any(is_lost) { unanswered } else { Vec::new() };
+        for poll in &mut lost {
+            (poll.link, poll.asked_at, poll.since) = (gateway, cx.now, cx.now);
+            poll.earlier_repeats += std::mem::take(&mut poll.repeats);
+        }
+        if let Some((newest, oldest)) = lost.first().zip(lost.last()) {
+            cx.send(gateway, newest.message(oldest.earlier_repeats));
+            self.hedges = Budget::default();
+        }
     }
 
     /// If the oldest poll with no answer is late, both voters get the newest, which serves the same scans.
@@ -161,18 +190,13 @@ impl Polls {
         let wait = (usual * 3 / 2 + SLACK) * if is_spent { 4 } else { 1 };
         let oldest = self.open.iter_mut().rev().take_while(|it| !it.is_answered).last();
         let Some(poll) = oldest else { return };
-        let is_lost = poll.repeats == 0 && !cx.links.is_open(poll.link);
-        let Some(repeats) = poll.repeat_if_late(cx, if is_lost { Duration::ZERO } else { wait })
-        else {
-            return;
-        };
+        let Some(repeats) = poll.repeat_if_late(cx, wait) else { return };
+        let repeats = repeats + poll.earlier_repeats;
+        (poll.is_doubled || repeats > 1).then(|| gateways.note_unanswered(cx.now - poll.asked_at));
         (!is_spent).then(|| self.hedges.spend(cx.now, HEDGE_COSTS));
         let newest = self.open.back_mut().expect("it has an oldest");
         newest.since = cx.now;
-        for link in gateways.links().to_vec() {
-            cx.send(link, newest.message(repeats - 1));
-            gateways.strike(link, (repeats >= BLAMED_FROM).into());
-        }
+        gateways.links().iter().for_each(|link| cx.send(*link, newest.message(repeats - 1)));
     }
 
     /// A poll that has its answer and no view needs the round to end. It is asked again too, since liars among its

@@ -1,7 +1,9 @@
 //! Whom a follower takes its views from, and when it moves.
 //!
-//! It leaves an upstream that still answers only for a **rival** that has done better. A rival is a voter that says
-//! that it is ahead, or a follower that the upstream has referred to. So a false word costs some bytes and no wait.
+//! There is one judgment of an upstream: whether it delivers a view soon after a poll has shown that the view exists.
+//! If not, the other voter **races** it, and takes its place on delivering. So does a follower that the upstream
+//! has referred to. A false word therefore costs some bytes and no wait, and nothing that an upstream does can
+//! teach the follower to wait longer: only its rivals are timed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,22 +11,32 @@ use std::time::Duration;
 use stillframe_kernel::Contents;
 
 use super::gateways::Gateways;
+use super::standard::Standard;
 use super::{Context, GuestOutput, LinkId, Links};
 use crate::context::{Budget, doubled};
-use crate::feed::{Received, Stream};
+use crate::feed::{Received, Stream, bytes_of};
+use crate::guest::coming::UNPROVEN_BYTES_MAX;
 use crate::guest::pace::WAIT_MAX;
-use crate::lattice::Height;
-use crate::message::feed::{Cell, Up};
+use crate::lattice::{Height, Round};
+use crate::message::Nonce;
+use crate::message::feed::{Beat, Cell, Up};
 use crate::samples::Samples;
 use crate::{NodeId, Time};
 
-const LAG_SLACK: Duration = Duration::from_millis(100);
-/// The time in which a view is arriving may be the link's, and a rival would only share that. So this much of it is no lag.
-const ARRIVING_MAX: Duration = Duration::from_secs(3);
-/// Each rival that fails leaves the next twice as long, so that any view can come in the end.
+const LAG_SLACK: Duration = Duration::from_millis(50);
+/// The time in which a view is arriving may be the link's, and a rival would only share that. Thin links are
+/// long ones, so this many round trips of it are no lag. A view of one piece cannot be seen to arrive, but
+/// skipped rounds tell the same.
+const ARRIVING_TRIPS_MAX: u32 = 4;
+/// When the whole fleet is slow, races must not slow it further.
+const RACE_COSTS: Duration = Duration::from_secs(2);
+const RACES_SAVED: u32 = 6;
+/// Every second rival that fails leaves the next twice as long, so that any view can come in the end.
 const RACE_MAX: Duration = Duration::from_secs(600);
 /// After two followers have failed it, it stays with voters for about this long.
 const BAD_FOLLOWER_COSTS: Duration = Duration::from_secs(60);
+/// One that never began may be behind NAT, and has cost no wait.
+const VAIN_DIAL_COSTS: Duration = Duration::from_secs(5);
 
 struct Upstream {
     link: LinkId,
@@ -34,37 +46,63 @@ struct Upstream {
     /// What it has said that it holds, until the upstream has begun.
     base: Option<Arc<Contents>>,
     stream: Option<Stream>,
+    has_delivered: bool,
     /// For how long views have been arriving in all, up to their last piece, and when that came if more are to follow.
     arriving: (Duration, Option<Time>),
 }
 
-/// That a voter's snapshot is of `height`.
+/// A voter's word that a certificate exists.
 #[derive(Clone, Copy)]
 struct Claim {
     link: LinkId,
+    /// That of its own snapshot, and the poll that it has answered.
     height: Height,
+    poll: Option<Nonce>,
     at: Time,
     /// [`Upstream::arriving`] then.
     arriving: Duration,
+}
+
+impl Claim {
+    /// A gateway can understate its own height, to cover for the upstream, but not a quorum's votes. Those prove a
+    /// certificate of the round before. Further answers may lower that.
+    fn height(&self, cx: &Context) -> Height {
+        let voted = self.poll.and_then(|nonce| cx.kernel.fresh_from(nonce)).unwrap_or_default();
+        self.height.max(Height { round: voted.round.saturating_sub(1), weight: 0 })
+    }
 }
 
 struct Rival {
     upstream: Upstream,
     /// It wins with a certificate that is this high.
     goal: Height,
+    began_at: Time,
+    /// It would have won by then on a free link, so it is given up if the upstream delivers later than that.
+    fair_at: Time,
     ends_at: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Upstreams {
-    /// The follower's highest view.
-    pub base: Option<Arc<Contents>>,
+    /// The follower's highest view, and what its values take.
+    base: Option<Arc<Contents>>,
+    base_bytes: usize,
     current: Option<Upstream>,
     rival: Option<Rival>,
-    /// The oldest that the follower has yet to reach, and how long the last few took.
+    /// The oldest that the follower has yet to reach.
     claim: Option<Claim>,
-    lags: Samples<9>,
+    /// The goal of the last rival and how long it had, if it failed and the upstream is still behind that.
+    lost_race: Option<(Height, Duration)>,
+    /// How long voters have taken in their races.
+    standard: Standard<2>,
+    races: Budget,
     failed_rivals: u32,
+    /// How many upstreams have needed more room, since the last certificate.
+    overflows: u32,
+    /// The last round that has ended and when, and how long the last few took.
+    round: (Round, Time),
+    periods: Samples<5>,
+    is_skipping: bool,
     bad_followers: Budget,
 }
 
@@ -88,6 +126,16 @@ impl Upstreams {
 
     pub fn is_feeding(&self, link: LinkId) -> bool {
         self.all().any(|it| it.link == link)
+    }
+
+    /// Whether to close that link now would waste a part of a view, or a subscription that has brought none yet.
+    pub fn is_arriving(&self, link: LinkId) -> bool {
+        self.all().any(|it| it.link == link && (it.arriving.1.is_some() || !it.has_delivered))
+    }
+
+    /// Whether its last view has skipped a round, as on a link that is full.
+    pub fn is_skipping(&self) -> bool {
+        self.is_skipping
     }
 
     pub fn stream(&mut self, link: LinkId) -> Option<&mut Stream> {
@@ -115,39 +163,83 @@ impl Upstreams {
         cells: Vec<Cell>,
         is_last: bool,
     ) -> Option<Option<Received>> {
+        // Nothing proves a view until it has all come. Each upstream that needs more room leaves the next twice as much.
+        let room = self.base_bytes * 2 + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
         let Some(Upstream { stream: Some(stream), arriving, .. }) = self.find(link) else {
             return Some(None);
         };
         *arriving =
             (arriving.0 + cx.now - arriving.1.unwrap_or(cx.now), (!is_last).then_some(cx.now));
-        stream.add(cx.kernel.roster(), cells)?;
+        if stream.add(cx.kernel.roster(), cells, room).is_none() {
+            self.overflows += u32::from(stream.bytes() > room);
+            return None;
+        }
         if is_last { stream.end_view(cx.kernel.roster()).map(Some) } else { Some(None) }
     }
 
-    /// The voter at `link` says that its snapshot is of this height.
-    pub fn note_height(&mut self, cx: &Context, link: LinkId, height: Height) {
-        if height > cx.kernel.height() && !self.is_feeding(link) {
-            let arriving = self.arriving();
-            self.claim.get_or_insert(Claim { link, height, at: cx.now, arriving });
+    /// The voter at `link` says that its snapshot is of this height, and may have answered a poll.
+    pub fn note_height(&mut self, cx: &Context, link: LinkId, height: Height, poll: Option<Nonce>) {
+        let height = if self.is_feeding(link) { Height::default() } else { height };
+        let claim = Claim { link, height, poll, at: cx.now, arriving: self.arriving() };
+        if claim.height(cx) > cx.kernel.height() {
+            self.claim.get_or_insert(claim);
         }
+    }
+
+    /// The follower has taken `contents` as its highest view. Returns when the next wave leaves and how far apart
+    /// waves are, but no more of `beat` than the last rounds bear out.
+    pub fn note_higher(
+        &mut self,
+        cx: &Context,
+        contents: Arc<Contents>,
+        beat: Beat,
+    ) -> (Duration, Duration) {
+        (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
+        let (round, (last, ended_at)) = (cx.kernel.height().round, self.round);
+        if round > last {
+            self.periods.add((cx.now - ended_at) / (round - last).try_into().unwrap_or(u32::MAX));
+            (self.round, self.is_skipping) = ((round, cx.now), round > last + 1);
+        }
+        let believe = |micros: u32| Duration::from_micros(micros.into()).min(self.periods.usual());
+        (believe(beat.wave_in_micros), believe(beat.period_micros))
     }
 
     /// `link` has brought a certificate of this height. It is true, or no higher than the follower's.
     pub fn note_certificate(&mut self, cx: &mut Context, link: LinkId, height: Height) {
-        let met = self.claim.take_if(|it| it.height <= height);
-        if let Some(rival) = self.rival.take_if(|it| it.upstream.link == link && it.goal <= height)
-        {
-            (self.failed_rivals, self.claim) = (0, None);
+        self.find(link).into_iter().for_each(|it| it.has_delivered = true);
+        let met = self.claim.take_if(|it| it.height(cx) <= cx.kernel.height());
+        // A follower must keep up with the upstream, besides.
+        let has_won = |it: &mut Rival| {
+            it.upstream.link == link
+                && it.goal <= height
+                && (it.upstream.is_voter || height == cx.kernel.height())
+        };
+        if let Some(rival) = self.rival.take_if(has_won) {
             let has_lagged = rival.upstream.is_voter;
-            if let Some(old) = self.current.replace(rival.upstream) {
-                self.unsubscribe(cx, old, has_lagged);
+            if has_lagged {
+                self.standard.add(cx.now, cx.now - rival.began_at);
+                (self.failed_rivals, self.claim, self.lost_race) = (0, None, None);
             }
-        } else if let Some(Claim { at, .. }) = met {
-            self.lags.add(cx.now - at);
-            if let Some(needless) = self.rival.take_if(|it| it.upstream.is_voter) {
-                self.unsubscribe(cx, needless.upstream, false);
-            }
+            let old = self.current.replace(rival.upstream);
+            return old.into_iter().for_each(|old| self.unsubscribe(cx, old, has_lagged));
         }
+        // A rival that has had its chance shows that the link or the fleet is slow.
+        let has_lost = |it: &mut Rival| it.goal <= height && it.fair_at <= cx.now;
+        self.rival.take_if(has_lost).into_iter().for_each(|rival| self.give_up(cx, rival));
+        if let Some((_, took)) = self.lost_race.take_if(|(goal, _)| *goal <= height) {
+            self.standard.add(cx.now, took);
+        } else if met.is_some() && self.rival.is_none() {
+            self.failed_rivals = self.failed_rivals.saturating_sub(1);
+        }
+    }
+
+    fn give_up(&mut self, cx: &mut Context, Rival { upstream, goal, began_at, .. }: Rival) {
+        if upstream.is_voter {
+            // Its claim may have been false.
+            (self.claim, self.lost_race) = (None, Some((goal, cx.now - began_at)));
+            self.failed_rivals += 1;
+        }
+        self.unsubscribe(cx, upstream, true);
     }
 
     pub fn handle_referral(&mut self, cx: &mut Context, link: LinkId, other: NodeId) {
@@ -163,7 +255,8 @@ impl Upstreams {
             cx.links.outputs.push_back(GuestOutput::Dial { link, voter: other });
             cx.send(link, Up::Ping { roster: cx.kernel.roster().number() });
             let (upstream, goal) = (self.subscribe(cx, link, other), cx.kernel.height());
-            self.rival = Some(Rival { upstream, goal, ends_at: cx.now + WAIT_MAX * 2 });
+            let (began_at, ends_at) = (cx.now, cx.now + WAIT_MAX * 2);
+            self.rival = Some(Rival { upstream, goal, began_at, fair_at: ends_at, ends_at });
         }
     }
 
@@ -177,13 +270,15 @@ impl Upstreams {
             number,
             base,
             stream: None,
+            has_delivered: false,
             arriving: Default::default(),
         }
     }
 
     fn unsubscribe(&mut self, cx: &mut Context, upstream: Upstream, is_to_blame: bool) {
         if !upstream.is_voter {
-            is_to_blame.then(|| self.bad_followers.spend(cx.now, BAD_FOLLOWER_COSTS));
+            let cost = if upstream.stream.is_some() { BAD_FOLLOWER_COSTS } else { VAIN_DIAL_COSTS };
+            is_to_blame.then(|| self.bad_followers.spend(cx.now, cost));
             cx.links.outputs.push_back(GuestOutput::Close(upstream.link));
         } else if is_to_blame || upstream.arriving.1.is_some() {
             // Nothing else stops the rest of a view.
@@ -196,6 +291,8 @@ impl Upstreams {
     /// The upstream at `link`, if it is one, has lied or has gone.
     pub fn leave(&mut self, cx: &mut Context, link: LinkId) {
         let rival = self.rival.take_if(|it| it.upstream.link == link).map(|it| it.upstream);
+        // A rival that hangs up on its own false claim must not leave that to the next.
+        self.claim.take_if(|it| it.link == link && rival.is_some());
         if let Some(upstream) = self.current.take_if(|it| it.link == link).or(rival) {
             self.unsubscribe(cx, upstream, true);
         }
@@ -211,10 +308,10 @@ impl Upstreams {
         let gone = self.all().filter(|it| it.is_voter && !cx.links.is_open(it.link));
         let gone = Vec::from_iter(gone.map(|it| it.link).chain(closed));
         gone.into_iter().for_each(|link| self.leave(cx, link));
-        self.claim.take_if(|it| !cx.links.is_open(it.link));
-        if let Some(Rival { upstream, .. }) = self.rival.take_if(|it| cx.is_due(it.ends_at)) {
-            self.failed_rivals += u32::from(upstream.is_voter);
-            self.unsubscribe(cx, upstream, true);
+        let own = cx.kernel.height();
+        self.claim.take_if(|it| it.height(cx) <= own);
+        if let Some(rival) = self.rival.take_if(|it| cx.is_due(it.ends_at)) {
+            self.give_up(cx, rival);
             return cx.go_on_soon();
         }
         if self.current.is_none() {
@@ -224,24 +321,37 @@ impl Upstreams {
                 Some(rival) => Some(rival.upstream),
                 None => spare.map(|(link, voter)| self.subscribe(cx, link, voter)),
             };
-            self.claim = None;
+            (self.claim, self.lost_race) = (None, None);
         }
         self.race(cx, gateways);
     }
 
-    /// Has the voter that says that it is ahead race the upstream, once that has lagged for long.
+    /// Has the other voter race the upstream, once that is late.
     fn race(&mut self, cx: &mut Context, gateways: &Gateways) {
-        let (Some(Claim { link, height, at, arriving }), None) = (self.claim, &self.rival) else {
-            return;
-        };
-        let earned = self.arriving().saturating_sub(arriving).min(ARRIVING_MAX);
-        let patience =
-            LAG_SLACK + (gateways.trip() + self.lags.usual().max(self.lags.newest())) * 2;
-        if let Some(voter) = cx.links.voter(link).filter(|_| cx.is_due(at + patience + earned)) {
-            let ends_at = cx.now + doubled(WAIT_MAX, self.failed_rivals, RACE_MAX);
-            self.rival =
-                Some(Rival { upstream: self.subscribe(cx, link, voter), goal: height, ends_at });
-            cx.is_due(ends_at);
-        }
+        let is_racing = self.rival.as_ref().is_some_and(|it| it.upstream.is_voter);
+        let Some(claim) = self.claim.filter(|_| !is_racing) else { return };
+        // A claim that it cannot meet is then held against the voter that made it.
+        let others = gateways.links().iter().copied().filter(|it| !self.is_feeding(*it));
+        let Some(link) = others.min_by_key(|link| *link != claim.link) else { return };
+        let (trip, expected) =
+            (gateways.least_trip(), self.standard.expected(cx.now, Duration::ZERO));
+        let (patience, earned_max) = (LAG_SLACK + (trip + expected) * 2, trip * ARRIVING_TRIPS_MAX);
+        let arrived_for = self.arriving().saturating_sub(claim.arriving);
+        let earned = if self.is_skipping { earned_max } else { arrived_for.min(earned_max) };
+        let was_late = self.lost_race.is_some();
+        let due_at = (claim.at + (patience + earned) * u32::from(!was_late))
+            .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
+        let Some(voter) = cx.links.voter(link).filter(|_| cx.is_due(due_at)) else { return };
+        // A referral, perhaps to the dead, must not stand in the way.
+        self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
+        self.lost_race = None;
+        self.races.spend(cx.now, RACE_COSTS);
+        let allowed = LAG_SLACK + patience.max(self.standard.newest() * 2) + earned_max;
+        let (began_at, ends_at) =
+            (cx.now, cx.now + doubled(allowed, self.failed_rivals / 2, RACE_MAX));
+        let (upstream, goal) = (self.subscribe(cx, link, voter), claim.height(cx));
+        let fair_at = cx.now + LAG_SLACK + trip * 2;
+        self.rival = Some(Rival { upstream, goal, began_at, fair_at, ends_at });
+        cx.is_due(ends_at);
     }
 }

@@ -1,0 +1,157 @@
+//! What the lies of the feed cost correct followers. `stillframe-sim measure --feed-lie NAME` measures larger fleets.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use stillframe_core::members::Members;
+use stillframe_core::{NodeId, Time};
+use stillframe_liars::guests::{FeedCast, FeedChoice, FeedLie, GatewayLie};
+use stillframe_sim::guests::{Crowd, Guests, Visitor, Wish};
+use stillframe_sim::load::{Load, ValueKind};
+use stillframe_sim::network::Geography;
+use stillframe_sim::{Setup, World, ms};
+
+const LOAD: Load = Load {
+    updates_per_second: 20.0,
+    scans_per_second: 5.0,
+    values: ValueKind::Random(100),
+    impatience: 0.0,
+};
+
+/// Voters and followers under load in two regions 20 ms apart, three seconds after their start.
+fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
+    let geography = Geography { regions: 2, round_trip_near: ms(1), round_trip_far: ms(20) };
+    let mut setup = Setup { geography, ..Setup::new(voters) };
+    setup.tuning.feed_bytes_per_second = feed_bytes_per_second;
+    let mut world = World::new(setup);
+    world.admit_guests(Crowd { followers_load: LOAD, per_second: 5.0, adjacent: Some(1), ..crowd });
+    world.guests.iter_mut().flat_map(|it| &mut it.visitors).for_each(|it| it.one_way = ms(1));
+    world.clients.loads.fill(LOAD);
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    world
+}
+
+fn crowd(followers: NodeId) -> Crowd {
+    Crowd { followers, ..Crowd::default() }
+}
+
+fn guests(world: &World) -> &Guests {
+    world.guests.as_ref().unwrap()
+}
+
+/// Runs for so long, and until every call has its answer. Returns the sorted waits of correct followers' scans and updates.
+fn run(world: &mut World, span: Duration) -> [Vec<Duration>; 2] {
+    let since = world.now();
+    world.run_for(span).unwrap();
+    world.serve_guests().unwrap();
+    [Wish::Scan, Wish::Update].map(|wish| waits(&guests(world).visitors, wish, since))
+}
+
+fn waits(all: &[Visitor], wish: Wish, since: Time) -> Vec<Duration> {
+    let calls = all.iter().filter(|it| !it.is_hostile()).flat_map(|it| &it.waits);
+    let mut waits = Vec::from_iter(calls.filter(|it| it.0 == wish && it.1 >= since).map(|it| it.2));
+    waits.sort_unstable();
+    waits
+}
+
+fn p99(waits: &[Duration]) -> Duration {
+    waits[waits.len() * 99 / 100]
+}
+
+fn cast(world: &World, lies: &str, voters: &[NodeId], followers: usize) -> FeedCast {
+    let voters = Members::from_iter(voters.iter().copied());
+    lies.parse::<FeedChoice>().unwrap().cast(&world.roster, &voters, followers, 0)
+}
+
+fn upstreams(world: &World) -> Vec<NodeId> {
+    guests(world).visitors.iter().map(|it| it.upstream().unwrap()).collect()
+}
+
+#[test]
+fn f_lying_voters_and_a_fifth_of_the_followers_cost_a_few_moves_and_then_little() {
+    let choice = FeedChoice { by_followers: Vec::new(), ..FeedChoice::mixed() };
+    choice.names().into_par_iter().for_each(|lie| {
+        let mut world = fleet(10, crowd(20), 0);
+        let calm = run(&mut world, ms(1000)).map(|it| p99(&it));
+        world.turn_feed_liars(&cast(&world, &lie, &[0, 3, 7], 4));
+        let longest = run(&mut world, ms(4000)).into_iter().flatten().max().unwrap();
+        assert!(longest < ms(1200), "{lie} cost {longest:?}");
+        let later = run(&mut world, ms(2000)).map(|it| it[it.len() * 95 / 100]);
+        assert!(later[0] < calm[0] * 2 && later[1] < calm[1] * 2, "{lie}: {later:?} for {calm:?}");
+        assert!(guests(&world).lies_told > 0, "{lie} was never told");
+    });
+}
+
+#[test]
+fn one_liar_near_the_root_costs_those_below_it_one_move() {
+    [FeedLie::Drip, FeedLie::Stall, FeedLie::Creep].into_par_iter().for_each(|lie| {
+        let mut world = fleet(4, crowd(30), 0);
+        world.run_for(ms(3000)).unwrap();
+        let above = upstreams(&world);
+        let root = |id: &NodeId| {
+            let way = std::iter::successors(Some(*id), |id| {
+                above.get(usize::from(id.checked_sub(4)?)).copied()
+            });
+            way.take_while(|id| *id >= 4).last()
+        };
+        let roots = Vec::from_iter(above.iter().flat_map(root));
+        let below = |id: &NodeId| roots.iter().filter(|it| *it == id).count();
+        let liar = roots.iter().copied().max_by_key(below).unwrap();
+        assert!(below(&liar) >= 3, "the feeds are too shallow: {above:?}");
+        let feeders = [(liar, GatewayLie::Feed(lie))].into();
+        world.turn_feed_liars(&FeedCast { feeders, ..FeedCast::default() });
+        let [scans, updates] = run(&mut world, ms(3000)).map(|it| it[it.len() - 1]);
+        assert!(scans < ms(250) && updates < ms(450), "{lie:?} cost {scans:?} and {updates:?}");
+    });
+}
+
+#[test]
+fn after_two_bad_upstreams_a_follower_stays_with_voters() {
+    let mut world = fleet(4, crowd(24), 0);
+    world.turn_feed_liars(&cast(&world, "stall", &[], 24));
+    world.run_for(ms(14_000)).unwrap();
+    let dials = |world: &World| guests(world).visitors.iter().map(|it| it.dials).sum::<usize>();
+    let before = dials(&world);
+    let [scans, _] = run(&mut world, ms(6000));
+    assert!(upstreams(&world).iter().all(|id| *id < 4), "{:?}", upstreams(&world));
+    assert!(dials(&world) < before + 12 && p99(&scans) < ms(100), "{:?}", p99(&scans));
+}
+
+#[test]
+fn followers_go_back_to_near_voters_after_an_outage() {
+    let mut world = fleet(16, crowd(12), u64::MAX);
+    let region = |world: &World, voter: NodeId| {
+        world.roster.listing().members[usize::from(voter)].region.clone()
+    };
+    let away = |world: &World| {
+        let is_away = |it: &&Visitor| {
+            region(world, it.upstream().unwrap()) != world.roster.location(it.id).unwrap().region
+        };
+        guests(world).visitors.iter().filter(is_away).count()
+    };
+    assert_eq!(away(&world), 0);
+    // No dial or message of a follower reaches the first region.
+    world.guests.as_mut().unwrap().crowd.hidden = (0..8).collect();
+    world.run_for(ms(3000)).unwrap();
+    assert_eq!(away(&world), 6);
+    world.guests.as_mut().unwrap().crowd.hidden = Members::default();
+    world.clients.loads.fill(Load::default());
+    let [scans, _] = run(&mut world, ms(45_000));
+    assert_eq!(away(&world), 0);
+    assert!(scans[scans.len() - 1] < ms(200), "moving cost {:?}", scans.last());
+}
+
+#[test]
+fn followers_behind_nat_are_soon_offered_to_no_one() {
+    let hidden = Members::from_iter((4..28).filter(|id| id % 3 > 0));
+    let mut world = fleet(4, Crowd { hidden: hidden.clone(), ..crowd(24) }, 0);
+    let [scans, _] = run(&mut world, ms(20_000));
+    assert!(p99(&scans) < ms(100), "{:?}", p99(&scans));
+    let above = upstreams(&world);
+    let feeders = BTreeSet::from_iter(above.iter().copied());
+    assert!(feeders.iter().all(|id| !hidden.contains(*id)));
+    // Each voter keeps two, and more only if none of its followers can be dialled.
+    assert!(above.iter().filter(|id| **id < 4).count() <= 12, "{above:?}");
+}
