@@ -13,7 +13,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [no-lead](no-lead.md) | Nobody leads, and a kernel holds the rules | Stands |
 | [cutters](cutters.md) | Who cuts a round: a new order each time, or a standing cutter | Stands, extended by [incumbent](incumbent.md) |
 | [heights](heights.md) | A voter states its last vote as two numbers, not as its lock | Stands |
-| [weights](weights.md) | A large roster may change fewer times, so that a view's weight is always exact | Stands |
+| [weights](weights.md) | A view's weight has 72 bits, in the same bytes, so that it is always exact | Stands |
 | [giving-up-a-turn](giving-up-a-turn.md) | A member on a slow link gives up its turn, and catches up on the waves | Stands |
 | [caps](caps.md) | Every cap and message size, and what happens when liars fill it | Stands |
 | [twins](twins.md) | How two processes with one key find each other | Stands |

@@ -4,28 +4,20 @@
 Annexes then gave each slot a second, so the sum could saturate after 8,192 changes. Two views of one round would then have one height, and a scan could take the older for fresh. We found that by arithmetic, and no fleet has come near it.
 Wire version 9 gives a slot a third seq, and wider ids would bring the edge within reach.
 
-| Slots | Changes, at three seqs a slot |
-|---|---|
-| Up to 5,461 | 16,383, as before |
-| 16,384 | 5,460 |
-| 100,000 | 893 |
-| 250,000 | 356 |
-
 ## Options
 
 | Option | Outcome |
 |---|---|
 | A lower fixed limit | 356 changes for every fleet, to suit a size that few have |
-| **A limit by the roster's size** | **Chosen.** One check where a change is applied, which the commands, the voters, guests and `verify` all pass through. No format changes |
-| Count two seqs under version 8 | It gains changes only past the 5,460th, and such a fleet could then never move to version 9 |
-| A weight of 128 bits | It ends the limit. But it changes certificates, polls' tags and the log, and guests follow certificates of any version |
+| A limit by the roster's size | Built first, and removed. It left 5,460 changes at 16,384 slots, 893 at 100,000 and 356 at 250,000. And a stored history beyond it no longer opened |
 | Sum the seqs above the roster's first | Unsound. A hand-over that surfaces late raises a slot from one old seq to another, and the view must gain weight by that |
+| Fewer rounds for each roster | At 250,000 slots that leaves 2³⁰ seqs, which 20 rounds a second use up in ten months |
+| 128 bits on the wire | New kinds of certificate, poll and record, and guests follow certificates of any version |
+| **72 bits, with the ninth byte in the round's top one** | **Chosen.** Rounds are below 2⁵⁰, so that byte was always zero. No message, signature or record changes for a weight below 2⁶⁴, and any 16 bytes still have one meaning |
 
-A first draft checked only the limit. An admission could then lower the limit to the present number, and the fleet could never again replace a stolen key or be restarted. So a change that lowers the limit must leave 50.
+**Wrong at first.** We took a wider weight to need a new format, and so chose the limit. Its first draft also let an admission lower the limit to the present number, after which no stolen key could be replaced.
 
-## What it means for very large fleets
+## A fleet that had saturated under 0.4.1
 
-At 900 keys a change, admitting 250,000 sites takes 278 of their 356 changes, and 100,000 take 112 of 893. Such fleets need larger admissions, and cannot change daily for years.
-If they must, widen the weight in the wire version that widens ids.
-
-A stored history beyond the new limit no longer opens. That takes over 5,461 slots and over 5,460 changes.
+Its stored certificates have the weight 2⁶⁴−1, and still fit their views. A new voter signs the exact weight even under wire version 8, since a saturated vote is the fault itself.
+So in such a fleet, rounds wait during a rolling upgrade until a quorum runs one release, and guests of 0.4.1 cannot follow. That takes over 8,192 changes and over 8,192 slots. We have not run it.

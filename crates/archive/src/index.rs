@@ -19,7 +19,7 @@ use crate::segment::{Cause, checksum};
 /// A [`Place`] for each view's time.
 pub const VIEWS: TableDefinition<u64, &[u8]> = TableDefinition::new("views");
 /// The time at which the view with each round and weight was first kept.
-pub const HEIGHTS: TableDefinition<(u64, u64), u64> = TableDefinition::new("heights");
+pub const HEIGHTS: TableDefinition<(u64, u128), u64> = TableDefinition::new("heights");
 /// For the end of each gap, its beginning and its [`Cause`].
 pub const GAPS: TableDefinition<u64, &[u8]> = TableDefinition::new("gaps");
 /// How many bytes of each segment are indexed. A segment is named by its first view's time.

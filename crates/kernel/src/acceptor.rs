@@ -100,7 +100,7 @@ impl Contents {
 
     /// [`Ballot::is_for`], with the hash that is at hand.
     pub fn is_view_of(&self, ballot: &Ballot) -> bool {
-        self.hash == ballot.view && self.view.weight() == ballot.weight
+        self.hash == ballot.view && ballot.has_weight_of(&self.view)
     }
 
     /// Its entries, without their signatures.
@@ -331,7 +331,7 @@ impl Kernel {
         };
         (0..1 << seals.len().min(GUESSED_SEALS_MAX))
             .rev()
-            .filter(|picks| acceptor.joined(picked(*picks)).weight() == ballot.weight)
+            .filter(|picks| ballot.has_weight_of(&acceptor.joined(picked(*picks))))
             .map(|picks| Arc::new(Contents::join(snapshot, picked(picks))))
             .find(|contents| contents.is_view_of(ballot))
     }

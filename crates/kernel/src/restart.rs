@@ -25,7 +25,8 @@ pub enum RestartError {
 /// The edit that restarts `roster` from a verified salvage.
 pub fn restart_edit(roster: &Roster, from: &Salvage) -> Edit {
     let contents = from.contents(roster);
-    Edit::Restart { view: contents.hash(), weight: contents.view().weight() }
+    let weight = contents.view().weight().try_into().unwrap_or(u64::MAX);
+    Edit::Restart { view: contents.hash(), weight }
 }
 
 /// The checkpoint that replaces the store of member `me`. `records` are those of a whole store, and

@@ -115,7 +115,8 @@ fn gap_before(index: &Reading, place: Place) -> Result<Option<Gap>> {
 #[serde(deny_unknown_fields)]
 pub struct SaleQuery {
     round: u64,
-    weight: u64,
+    /// As text, since a query cannot be parsed into so large a number.
+    weight: String,
     #[serde(default = "default_timeout")]
     timeout_ms: Millis<1>,
 }
@@ -124,6 +125,8 @@ pub async fn sale(
     State(app): State<App>,
     Params(SaleQuery { round, weight, timeout_ms }): Params<SaleQuery>,
 ) -> Result<Json<Sale>, Failure> {
+    let weight =
+        weight.parse().map_err(|error| Failure::bad_request(format!("weight: {error}")))?;
     let height = Height { round, weight };
     app.await_recent(timeout_ms, |it| it.height >= height).await;
     let open_gap = app.store.progress.borrow().open_gap();

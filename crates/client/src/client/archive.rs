@@ -79,7 +79,7 @@ impl Archive {
     }
 
     /// Finds the view of a receipt, by the round and weight that `stillframe verify --json` gives.
-    pub async fn sale(&self, round: u64, weight: u64) -> Result<Sale, Error> {
+    pub async fn sale(&self, round: u64, weight: u128) -> Result<Sale, Error> {
         let wait = self.0.node_timeout_ms();
         self.get(&format!("/v1/sale?round={round}&weight={weight}&timeout_ms={wait}")).await
     }

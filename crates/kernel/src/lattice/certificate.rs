@@ -1,8 +1,10 @@
 //! What a vote is for, and a quorum of them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Round, View};
+use super::{Height, Round, View, Weight};
 use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::roster::Edit;
 use crate::{NodeId, Roster};
@@ -11,13 +13,13 @@ use crate::{NodeId, Roster};
 const NAMES_ROSTER: NodeId = NodeId::MAX;
 
 /// What a voter signs (R7).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ballot {
     pub round: Round,
     /// [`View::hash`] of the proposed view.
     pub view: Digest,
     /// [`View::weight`] of the proposed view.
-    pub weight: u64,
+    pub weight: Weight,
     /// These three only [name the roster](Ballot::under) in a new ballot. Stored certificates and
     /// saved proofs sign others.
     pub challenge: Digest,
@@ -27,27 +29,25 @@ pub struct Ballot {
     pub successor: Option<Digest>,
 }
 
-/// Orders certificates: the view of a higher one covers the view of a lower one.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
-pub struct Height {
-    pub round: Round,
-    pub weight: u64,
+impl BorshSerialize for Ballot {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { view, challenge, term, proposer, successor, .. } = self;
+        let [round, weight] = self.height().to_words();
+        (round, view, weight, challenge, term, proposer, successor).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Ballot {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (round, view, weight, challenge, term, proposer, successor) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let Height { round, weight } = Height::from_words([round, weight]);
+        Ok(Self { round, view, weight, challenge, term, proposer, successor })
+    }
 }
 
 impl Ballot {
-    pub fn new(round: Round, view: Digest, weight: u64, successor: Option<Digest>) -> Self {
+    pub fn new(round: Round, view: Digest, weight: Weight, successor: Option<Digest>) -> Self {
         Self { round, view, weight, challenge: Digest::default(), term: 0, proposer: 0, successor }
     }
 
@@ -63,7 +63,13 @@ impl Ballot {
     /// C1: whether `view` is the proposed one. Its hash is not enough, since a slot's digest can stand
     /// for the slot and its annex together. A view that hides an annex in that way weighs less.
     pub fn is_for(&self, view: &View) -> bool {
-        view.weight() == self.weight && view.hash() == self.view
+        self.has_weight_of(view) && view.hash() == self.view
+    }
+
+    /// H14: a restart gives any weight past 64 bits as the highest within them, as did release 0.4.1's votes.
+    pub fn has_weight_of(&self, view: &View) -> bool {
+        let weight = view.weight();
+        self.weight == weight || self.weight == weight.min(u64::MAX.into())
     }
 
     /// One from before disk format 4 gives only its roster's number, which a rival has too.
@@ -95,7 +101,7 @@ impl Certificate {
         let [Edit::Restart { view, weight }, ..] = roster.changes().last()?.change.edits[..] else {
             return None;
         };
-        let ballot = Ballot::new(roster.first_round(), view, weight, None);
+        let ballot = Ballot::new(roster.first_round(), view, weight.into(), None);
         Some(Self { ballot, votes: MultiSignature::none() })
     }
 

@@ -6,6 +6,7 @@ mod certificate;
 mod entry;
 #[cfg(test)]
 mod hashes;
+mod height;
 mod path;
 mod seal;
 mod view;
@@ -13,11 +14,12 @@ mod wrapped;
 
 pub use batch::{Batch, Places};
 pub use body::{BODY_BYTES_MAX, Body, CLAIMS_BYTES_MAX, Draft};
-pub use certificate::{Ballot, Certificate, Height};
+pub use certificate::{Ballot, Certificate};
 pub use entry::{
     CELLS_A_SLOT, Entry, Equivocation, Published, SignedEntry, VALUE_BYTES_MAX, annex_of, cells_of,
     is_annex, is_take_cell, slot_of, take_of,
 };
+pub use height::{Height, ROUND_MAX, WEIGHT_MAX, Weight};
 pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
 pub use view::{Part, Snapshot, Version, View};

@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::{
-    Body, Certificate, Entry, Path, Round, Seq, annex_of, is_annex, is_take_cell, slot_of, take_of,
+    Body, Certificate, Entry, Path, Round, Seq, Weight, annex_of, is_annex, is_take_cell, slot_of,
+    take_of,
 };
 use crate::crypto::{Digest, hash_of};
 use crate::members::Members;
@@ -110,9 +111,8 @@ impl View {
     }
 
     /// The sum of the seqs. Of two comparable views, the one that covers the other weighs more.
-    /// Only a false view can reach the highest weight (H14).
-    pub fn weight(&self) -> u64 {
-        self.cells().map(|(_, version)| version.seq).fold(0, u64::saturating_add)
+    pub fn weight(&self) -> Weight {
+        self.cells().map(|(_, version)| Weight::from(version.seq)).sum()
     }
 
     /// Every slot, and then the annexes that have been written. A view's values are in this order.

@@ -149,7 +149,7 @@ fn whole_in(roster: &Roster, states: &[State], find: impl Fn(&Entry) -> Option<B
     let (mut view, mut last) = (View::empty(roster.slots()), 0);
     for (at, state) in states.iter().enumerate() {
         join(&mut view, state);
-        if view.weight() == state.snapshot.ballot.weight {
+        if state.snapshot.ballot.has_weight_of(&view) {
             last = at;
         }
     }

@@ -8,13 +8,15 @@ use super::guests::{GuestEdit, Guests};
 use super::labels::Labels;
 use super::past::Tenures;
 use super::pools::{Cause, PoolEdit, Pools};
-use super::weight::check_room;
 use super::{Founding, Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
 use crate::members::Members;
 
 /// The Ed25519 key that signs changes. No site holds its secret.
 pub type OperatorKey = [u8; 32];
+
+/// The most changes in a cluster's life. Every node keeps them all.
+pub const NUMBER_MAX: u32 = (1 << 14) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Edit {
@@ -180,10 +182,12 @@ impl Edition {
         if change.number != current + 1 || change.previous != self.digest {
             return Err(RosterError::DoesNotFollow { offered: change.number, current });
         }
+        if change.number > NUMBER_MAX {
+            return Err(RosterError::TooManyChanges);
+        }
         self.staying = self.voters.clone();
-        let (spent, slots) = (self.spent_keys(), self.listing.members.len());
+        let spent = self.spent_keys();
         change.edits.iter().try_for_each(|edit| self.edit(edit, &spent))?;
-        check_room(change.number, slots, self.listing.members.len())?;
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
         self.count_owners();
         self.note_tenures();

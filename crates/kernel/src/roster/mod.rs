@@ -15,7 +15,6 @@ mod settings;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
 mod versions;
-mod weight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,7 +22,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::change::Edition;
-pub use self::change::{Change, Edit, OperatorKey, SignedChange};
+pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
 pub use self::followers::{FOLLOWERS_FROM_VERSION, Follower, Location};
 pub use self::founding::Founding;
 pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
@@ -35,9 +34,8 @@ pub use self::past::SigningKey;
 use self::pools::PoolError;
 pub use self::roles::{Owners, Peers, Role, Voters};
 pub use self::versions::{Challenge, FIRST_WIRE_VERSION, Versions};
-pub use self::weight::number_max;
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
-use crate::lattice::{Round, View};
+use crate::lattice::{CELLS_A_SLOT, ROUND_MAX, Round, View, WEIGHT_MAX, Weight};
 use crate::members::Members;
 
 /// A member's number, which is also the number of its slot if it has one.
@@ -48,6 +46,14 @@ pub const SLOTS_MAX: usize = 16_384;
 
 /// Each roster has its own 2^36 rounds and seqs, so that nothing of an earlier one can pass them.
 const ROUND_BITS: u32 = 36;
+
+// H14: the last roster's rounds, and the weight of its heaviest view, fit a height.
+const _: () = {
+    let last = (NUMBER_MAX as Round + 1) << ROUND_BITS;
+    assert!(
+        last < ROUND_MAX && ((CELLS_A_SLOT * SLOTS_MAX) as Weight) * (last as Weight) < WEIGHT_MAX
+    );
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -99,13 +105,8 @@ pub enum RosterError {
     NotSigned(u32),
     #[error("roster {offered} was not made from this roster {current}")]
     DoesNotFollow { offered: u32, current: u32 },
-    #[error("a roster of {slots} slots can change only {most} times: make a new cluster")]
-    TooManyChanges { slots: usize, most: u32 },
-    #[error(
-        "a roster of {slots} slots can change only {most} times, and this change would leave fewer \
-         than {kept} of those: add fewer sites"
-    )]
-    TooLateToGrow { slots: usize, most: u32, kept: u32 },
+    #[error("a cluster's roster can change only {NUMBER_MAX} times")]
+    TooManyChanges,
     #[error("slot {0} has no member: it is retired, or was never given out")]
     NoMember(NodeId),
     #[error("{0} is no light site or observer: it votes, is retired, or was never given out")]

@@ -166,3 +166,24 @@ fn a_promoted_site_keeps_its_key_and_counts_as_new() {
     let back = after(&gone, vec![Edit::Version(FIRST_WIRE_VERSION)]);
     assert_eq!(back.unwrap_err(), RosterError::TooOldForFollowers);
 }
+
+#[test]
+fn a_full_roster_changes_as_often_as_a_small_one() {
+    let keys = |site: usize| {
+        let key = Digest::plain(&site.to_le_bytes()).0;
+        GuestKeys { signing: key, exchange: key }
+    };
+    let admit = GuestEdit::Admit((4..SLOTS_MAX).map(keys).collect(), Some(Limits::default()));
+    let (first, operator) = (Roster::stand_in(4, 1).0, SecretKeys::from_seed(&[0; 32]));
+    let mut previous = first.digest();
+    let sign = |number| {
+        let edits = Vec::from_iter((number == NUMBER_MAX - 1).then(|| Edit::Guests(admit.clone())));
+        let change = Change { number, previous, faults: 1, edits };
+        previous = change.digest();
+        change.sign(&operator)
+    };
+    let last = first.follow(&Vec::from_iter((1..=NUMBER_MAX).map(sign))).unwrap();
+    assert_eq!((last.slots(), last.number()), (SLOTS_MAX, 16_383));
+    let more = last.propose(Vec::new()).sign(&operator);
+    assert_eq!(last.follow(&[more]).unwrap_err(), RosterError::TooManyChanges);
+}

@@ -279,7 +279,12 @@ fn a_liar_cannot_bind_a_muster_to_a_seal_beyond_its_life() {
     member.reach(7);
     member.kernel.join(sealed.clone());
     member.hear_from(1, Height::default(), &[], false);
-    member.hear_from(LIAR, Height { round: 8, weight: u64::MAX }, &[&sealed], false);
+    member.hear_from(
+        LIAR,
+        Height { round: 8, weight: stillframe_kernel::lattice::WEIGHT_MAX },
+        &[&sealed],
+        false,
+    );
     assert!(member.kernel.muster());
     assert_eq!(member.kernel.vote(), Err(NoVote::Bound));
     member.reach(8);
@@ -361,7 +366,7 @@ fn upgraded(round: Round) -> (Member, Entry) {
     let name = (batch, vec![(round, vec![1_u8 << LIAR])], None::<u8>);
     let seals = vec![((name, vouchers, None::<u8>), Some(vec![entry]))];
     let empty = |round| world::certificate(ballot_for(round, &View::empty(4), None), OWNER);
-    let (none, voted) = (Vec::<u8>::new(), Height { round, weight: round });
+    let (none, voted) = (Vec::<u8>::new(), Height { round, weight: round.into() });
     let state = (vec![vec![1_u8]], true, voted, empty(round - 1), empty(4), &none, &none, seals);
     let checkpoint = encode(&(3_u8, state, &none));
     let mut member = Member::born(0, OWNER).restart_on(Disk(0, vec![checkpoint]));

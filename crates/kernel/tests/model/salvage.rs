@@ -271,7 +271,7 @@ fn a_view_outlasts_its_roster_until_a_later_one_is_on_disk() {
 #[test]
 fn no_scan_returns_a_view_that_only_the_operator_has_signed() {
     let contents = world::contents(&view_of(&[entry(LIAR, 14, 1)]));
-    let edit = Edit::Restart { view: contents.hash(), weight: contents.view().weight() };
+    let edit = Edit::Restart { view: contents.hash(), weight: contents.view().weight() as u64 };
     let signed = world::roster(0).propose(vec![edit]).sign(&SecretKeys::from_seed(&[0; 32]));
     let roster = Arc::new(world::roster(0).follow(&[signed]).unwrap());
     let begin = |slot| {

@@ -22,7 +22,7 @@ impl Volley for Shares {
     fn fire(&mut self, cx: &mut Context, to: Vec<NodeId>) {
         let round = cx.round() + cx.rng.u64(..3);
         let cut = Cut { round, batch: cx.digest(), root: None, renewed: false };
-        let ballot = Ballot::new(round, cx.digest(), u64::MAX, None);
+        let ballot = Ballot::new(round, cx.digest(), stillframe_core::lattice::WEIGHT_MAX, None);
         cx.tell(to.clone(), cx.share(Subject::Cut(cut)));
         cx.tell(to.clone(), cx.share(Subject::Ballot(ballot)));
         cx.tell(to.clone(), Message::Certificate(Box::new(cx.snapshot.certificate.clone())));

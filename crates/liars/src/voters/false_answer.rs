@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use stillframe_core::lattice::Height;
+use stillframe_core::lattice::{Height, ROUND_MAX, WEIGHT_MAX};
 use stillframe_core::message::Goods;
 use stillframe_core::{Message, NodeId, Snapshot};
 
@@ -20,8 +20,8 @@ impl Lie for FalseAnswer {
         let old = self.old.get_or_insert_with(|| cx.snapshot.clone());
         match &mut message {
             Message::Answer(answer) => {
-                let round = if cx.rng.bool() { 0 } else { u64::MAX };
-                (answer.voted, answer.counts) = (Height { round, weight: round }, true);
+                let (round, weight) = if cx.rng.bool() { (0, 0) } else { (ROUND_MAX, WEIGHT_MAX) };
+                (answer.voted, answer.counts) = (Height { round, weight }, true);
                 answer.seals.push(cx.digest());
                 for asker in to {
                     let answer = cx.kernel().witness().forge_answer(asker, (**answer).clone());

@@ -17,7 +17,9 @@ fn rises(low: (&Height, &Link), high: (&Height, &Link)) -> bool {
     // A later roster may have more slots, and so another hash for the same entries.
     let is_later = number_at(low.0.round) < number_at(high.0.round);
     // R23: and it has none of the takes, so only the views themselves can be compared.
-    low.0.weight < high.0.weight + u64::from(is_later) || low.1.0 == high.1.0 || is_later && low.1.1
+    low.0.weight < high.0.weight + u128::from(is_later)
+        || low.1.0 == high.1.0
+        || is_later && low.1.1
 }
 
 impl Chain {

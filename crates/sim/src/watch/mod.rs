@@ -62,7 +62,7 @@ pub struct Watch {
     /// Entries of honest slots that have been found to be their owners'.
     owned: BTreeSet<Entry>,
     /// Every certified view that a node has given out, by its roster's number and its weight.
-    views: BTreeMap<(u32, u64), View>,
+    views: BTreeMap<(u32, u128), View>,
     /// Values that are known to match their digests.
     values: BTreeMap<Digest, Bytes>,
     /// For each life of each process, the last view that it held.

@@ -77,7 +77,7 @@ impl Watch {
     }
 
     /// The weight of the lowest certificate that lets `round` begin, if one has been made.
-    fn opening_weight(&self, round: Round) -> Option<u64> {
+    fn opening_weight(&self, round: Round) -> Option<u128> {
         if round <= self.roster.first_round() + 1 {
             return Some(0);
         }

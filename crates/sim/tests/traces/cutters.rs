@@ -72,7 +72,7 @@ fn values_that_are_vouched_for_and_never_sealed_do_not_fill_the_disk() {
         script.end_round(b, &[x, y, z], &[]);
     }
     assert!(most > CHECKPOINT_AFTER_BYTES);
-    assert_eq!(script.watch.height().weight, weight);
+    assert_eq!({ script.watch.height().weight }, weight);
     script.finish(&[x, y, z]);
 }
 

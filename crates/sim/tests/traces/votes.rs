@@ -46,7 +46,7 @@ fn no_one_votes_for_a_sealed_entry_without_its_value() {
     assert!(sent_by(&script, y).any(|it| matches!(it, Message::Seal(_))));
     assert!(sent_by(&script, y).any(|it| carries_entry_of(it, b)), "they have asked for it");
     assert!(!has_voted(&script, x) && !has_voted(&script, z));
-    assert_eq!(script.watch.height().weight, weight);
+    assert_eq!({ script.watch.height().weight }, weight);
     script.finish(&[x, y, z]);
 }
 
