@@ -96,8 +96,9 @@ async fn node(
     let mut following = |last: &Snapshot, draft: &mut Draft| {
         let (mut next, set) = (last.clone(), sets.next().unwrap());
         for slot in (0..slots).step_by(one_in) {
-            next.view.0[slot] = Version { seq: last.round() + 1, ..set.view.0[slot] };
-            next.values[slot] = set.values[slot].clone();
+            let slot = slot as u16;
+            next.view.set(slot, Version { seq: last.round() + 1, ..set.view.version(slot) });
+            next.values.set(slot, Some(set.body(slot).clone()));
         }
         draft.take(set.values[0].clone());
         after(&next, [(0, draft.body(&roster, 0, 0, &[]))])

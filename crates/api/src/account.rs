@@ -195,7 +195,7 @@ impl Account {
     }
 
     pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
-        let size = snapshot.values.iter().map(|value| value.len() + 100).sum::<usize>();
+        let size = snapshot.values.bytes() + 100 * snapshot.view.slots();
         self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size)))
     }
 

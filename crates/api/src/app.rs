@@ -17,7 +17,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::ahead::Holdings;
-use crate::chosen::Paths;
 use crate::clock::since_boot;
 use crate::diagnoses::Diagnoses;
 use crate::failure::Failure;
@@ -45,7 +44,6 @@ pub(crate) struct App {
     pub gate: Gate,
     pub holdings: Holdings,
     pub reservations: Reservations,
-    pub paths: Paths,
     pub diagnoses: Diagnoses,
     pub prepared: Prepared,
     pub probe: Probe,
@@ -132,7 +130,6 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         reservations: Reservations::default(),
         handle,
         holdings: Holdings::default(),
-        paths: Paths::default(),
         diagnoses: Diagnoses::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),

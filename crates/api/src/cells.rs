@@ -41,18 +41,12 @@ impl Cell {
 
 /// The cells that turn `old` into `new`, in order.
 pub fn changes(old: Option<&View>, new: &Snapshot) -> Vec<Cell> {
-    let cell = |(number, Version { seq, digest }): (_, Version), body: &Bytes| Cell {
+    let cell = |(number, Version { seq, digest })| Cell {
         number: u32::from(number),
         seq,
-        body: (digest != Digest::VOID).then(|| body.clone()),
+        body: (digest != Digest::VOID).then(|| new.body(number).clone()),
     };
-    let before = |number| old.map_or_else(Version::default, |it| it.version(number));
-    let changed = new.view.cells().zip(&new.values).filter(|(it, _)| it.1 != before(it.0));
-    let gone = old.into_iter().flat_map(View::cells).filter(|it| new.view.index(it.0).is_none());
-    let gone = gone.map(|(number, _)| cell((number, Version::default()), &Bytes::new()));
-    let mut cells = Vec::from_iter(changed.map(|(it, body)| cell(it, body)).chain(gone));
-    cells.sort_by_key(|it| it.number);
-    cells
+    new.view.changes_from(old.unwrap_or(&View::empty(0))).map(cell).collect()
 }
 
 /// The written cells of one view, each with its digest once that has been needed.
@@ -150,7 +144,7 @@ pub(crate) fn stream(follower: Follower, handle: Handle, account: Account) -> Re
                 if sent_roster.replace(roster.digest()) != Some(roster.digest()) {
                     pieces.push(Piece::Roster(RosterHistory::of(&roster).into()));
                 }
-                let kept = account.charge_bytes(size_of_val(&*snapshot.view.0));
+                let kept = account.charge_bytes(snapshot.view.slots() * size_of::<Version>());
                 let old = last.replace((snapshot.view.clone(), kept));
                 let cells = changes(old.as_ref().map(|(view, _)| view), snapshot);
                 pieces.extend(cells.into_iter().map(Piece::Cell));

@@ -1,13 +1,11 @@
-//! The slots that a request has chosen, and the path that proves them.
+//! The slots that a request has chosen.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use stillframe_client::Choice;
 use stillframe_core::Snapshot;
-use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::{Path, ViewTree};
 use stillframe_core::members::Members;
 
 use crate::Handle;
@@ -51,21 +49,4 @@ fn check_last(slots: usize, last: Option<u16>) -> Result<(), Failure> {
 
 pub(crate) fn no_such_slot(message: String) -> Failure {
     Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message)
-}
-
-/// The hash tree of the last whole view that a path was taken from.
-#[derive(Default)]
-pub(crate) struct Paths(Mutex<Option<(Digest, ViewTree)>>);
-
-impl Paths {
-    /// `snapshot` must have the chosen slots.
-    pub fn to(&self, snapshot: &Snapshot, chosen: &Members) -> Option<Path> {
-        let (view, hash) = (&snapshot.view, snapshot.certificate.ballot.view);
-        if let Some(part) = &snapshot.part {
-            return Some(ViewTree::check(view, &part.slots, &part.path, hash)?.path(chosen));
-        }
-        let mut last = self.0.lock().expect("nothing panics under this lock");
-        last.take_if(|(known, _)| *known != hash);
-        Some(last.get_or_insert_with(|| (hash, ViewTree::new(view))).1.path(chosen))
-    }
 }

@@ -435,13 +435,12 @@ pub(crate) fn describe(
     detail: Detail,
 ) -> (Preamble, Shown) {
     let evidence = app.handle.evidence_for(snapshot);
-    describe_under(&app.handle.roster(), evidence, &app.paths, snapshot, chosen, detail)
+    describe_under(&app.handle.roster(), evidence, snapshot, chosen, detail)
 }
 
 pub(crate) fn describe_under(
     roster: &Roster,
     mut evidence: Vec<Equivocation>,
-    paths: &chosen::Paths,
     snapshot: &Arc<Snapshot>,
     chosen: &Chosen,
     Detail { has_proof, earlier_values }: Detail,
@@ -451,7 +450,7 @@ pub(crate) fn describe_under(
     let shown = shown.only(chosen).with_earlier_values(earlier_values);
     let mut preamble = Preamble::of(&shown, roster);
     preamble.proof = has_proof.then(|| {
-        let path = chosen.as_ref().and_then(|chosen| paths.to(snapshot, chosen));
+        let path = chosen.as_ref().and_then(|chosen| Some(snapshot.tree()?.path(chosen)));
         let path = path.map(|path| BASE64.encode_to_string(encode(&path)));
         Proof { path, ..proof_of(&shown, &evidence) }
     });

@@ -13,7 +13,7 @@ use stillframe_core::lattice::Equivocation;
 use stillframe_core::{Roster, Snapshot};
 
 pub use crate::app::wrong_method;
-use crate::chosen::{self, Paths};
+use crate::chosen;
 pub use crate::failure::Failure;
 pub use crate::monitor::PROMETHEUS_TEXT;
 pub use crate::operations::Detail;
@@ -53,8 +53,7 @@ impl Viewer {
     ) -> Result<Response, Failure> {
         let chosen = slots.map(|choice| Arc::new(choice.iter().collect()));
         chosen::check_in(snapshot, &chosen)?;
-        let (preamble, shown) =
-            describe_under(roster, evidence, &Paths::default(), snapshot, &chosen, detail);
+        let (preamble, shown) = describe_under(roster, evidence, snapshot, &chosen, detail);
         Ok(self.0.answer(&preamble, shown, None, &Prepared::default()))
     }
 }

@@ -70,9 +70,8 @@ impl Shown {
     }
 
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
-        let (seq, void) =
-            (self.snapshot.view.0[usize::from(slot)].seq, self.snapshot.is_void(slot));
-        let digest = &self.snapshot.view.0[usize::from(slot)].digest;
+        let (seq, void) = (self.snapshot.view.version(slot).seq, self.snapshot.is_void(slot));
+        let digest = self.snapshot.view.digest(slot);
         let has_value = seq > 0 && !void && !self.hides(slot);
         let value = value_in(self.snapshot.body(slot), *digest).filter(|_| has_value);
         let (equivocated, lost) = (self.equivocators.contains(slot), self.lost.contains(slot));

@@ -57,6 +57,7 @@ fn fill(dir: &Path, roster: &Arc<Roster>, count: u64, updates: usize, gap_ms: u6
         let values: Vec<Bytes> = newest.map(Bytes::from).collect();
         let version = |value: &Bytes| Version { seq: seq_of(round - 2), digest: Digest::of(value) };
         let view = View::of(values.par_iter().map(version).collect());
+        let values = stillframe_core::lattice::Values::of(&view, values);
         let ballot = Ballot::new(round, view.hash(), view.weight(), None);
         let topic = Statement::Vote(&ballot).topic(roster);
         let shares = Vec::from_iter((0..).zip(&voters).map(|(slot, keys)| keys.share(slot, topic)));

@@ -120,9 +120,8 @@ impl Writer {
             return Some(Cause::Disaster);
         }
         // A change of the wire version may do away with a kind of cell.
-        let mut entries = last.snapshot.view.entries();
-        let is_lost =
-            |it| snapshot.view.is_raised_by(&it) && snapshot.view.index(it.slot).is_some();
+        let mut entries = last.snapshot.view.entries_beyond(&snapshot.view);
+        let is_lost = |it| snapshot.view.is_raised_by(&it) && snapshot.view.lists(it.slot);
         entries.any(is_lost).then_some(Cause::SetBack)
     }
 

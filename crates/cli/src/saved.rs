@@ -40,6 +40,7 @@ impl Saved {
             None => certificate_of(&view, earlier_for(&view, roster).as_ref().unwrap_or(roster))?,
         };
         let (versions, values) = contents(&view, view.slots.len())?;
+        let values = stillframe_core::lattice::Values::of(&versions, values);
         let snapshot = Arc::new(Snapshot { certificate, view: versions, values, part: None });
         let beyond = proof.and_then(|proof| proof.beyond.as_ref());
         let salvage = (beyond.map(|text| BASE64.decode_to_vec(text)).transpose().ok())

@@ -270,6 +270,7 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
     let mut tails: BTreeMap<_, _> =
         tails.collect::<Option<_>>().context("its claims are damaged")?;
     ensure!(tails.len() == listed.len(), "it has two sets of claims for one slot");
+    ensure!(slots <= stillframe_core::roster::SLOTS_MAX, "no roster has {slots} slots");
     let mut versions = lattice::View::empty(slots);
     let (mut bodies, mut annexes) = (Vec::new(), Vec::new());
     for (place, slot) in view.slots.iter().enumerate() {
@@ -292,7 +293,7 @@ pub(crate) fn contents(view: &View, slots: usize) -> Result<(lattice::View, Vec<
         );
         let lacking = if slot.void { Digest::VOID } else { Digest::default() };
         let digest = body.as_deref().map_or(lacking, Digest::of);
-        versions.0[number] = Version { seq: slot.seq, digest };
+        versions.set(slot.slot, Version { seq: slot.seq, digest });
         bodies.push(body.unwrap_or_default());
     }
     for cell_of in [annex_of, take_of] {

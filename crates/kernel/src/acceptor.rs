@@ -3,11 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::crypto::Digest;
 use crate::lattice::{
-    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_annex, is_last,
+    Ballot, Certificate, Entry, Height, Round, Seq, Values, Version, View, cells_of, is_last,
     slot_of,
 };
 use crate::roster::{Edit, first_round_at};
@@ -23,7 +21,7 @@ const GUESSED_SEALS_MAX: usize = 4;
 #[derive(Debug)]
 pub struct Contents {
     view: View,
-    values: Vec<Bytes>,
+    values: Values,
     hash: Digest,
 }
 
@@ -45,52 +43,40 @@ impl Contents {
     }
 
     fn join_batches<'a>(snapshot: &Snapshot, batches: impl Iterator<Item = &'a Filled>) -> Self {
-        // Only the values that stay are cloned, since each clone and each drop is a cache miss.
-        let mut values = Vec::from_iter(snapshot.values.iter().map(Some));
-        let mut view = snapshot.view.clone();
+        let (mut view, mut values) = (snapshot.view.clone(), snapshot.values.clone());
         for (entry, held) in batches.flat_map(Filled::entries) {
-            let is_listed = view.index(entry.cell()).is_some();
-            if view.join(entry)
-                && let Some(at) = view.index(entry.cell())
-            {
-                let value = view.holds(entry).then(|| held.value());
-                if is_listed { values[at] = value } else { values.insert(at, value) }
+            if view.join(entry) {
+                let value = view.holds(entry).then(|| held.value().clone());
+                values.set(entry.cell(), Some(value.unwrap_or_default()));
             }
         }
-        let values = values.into_iter().map(|value| value.cloned().unwrap_or_default()).collect();
         Self { hash: view.hash(), view, values }
     }
 
     /// This view with `items` in place of what their cells hold, whether they are higher or lower. Seq 0 leaves a
     /// cell unwritten. `None` unless each is listed under its own cell.
     pub fn with(&self, items: &[Arc<Held>]) -> Option<Self> {
-        let (mut view, mut values) = (self.view.clone(), Vec::from_iter(&self.values));
-        let empty = Bytes::new();
+        let (mut view, mut values) = (self.view.clone(), self.values.clone());
         for held in items {
             let entry = Some(held.entry()).filter(|it| it.in_cell() == **it)?;
-            match view.index(entry.slot) {
-                Some(at) if is_annex(entry.slot) => _ = values.remove(at),
-                at => at.into_iter().for_each(|at| values[at] = &empty),
-            }
-            view.clear(entry.slot);
-            match view.join(entry).then(|| view.index(entry.slot)).flatten() {
-                Some(at) if is_annex(entry.slot) => values.insert(at, held.value()),
-                at => at.into_iter().for_each(|at| values[at] = held.value()),
+            if view.has_cell(entry.slot) {
+                view.set(entry.slot, Version::default());
+                values.set(entry.slot, view.join(entry).then(|| held.value().clone()));
             }
         }
-        Some(Self { hash: view.hash(), view, values: values.into_iter().cloned().collect() })
+        Some(Self { hash: view.hash(), view, values })
     }
 
     /// The cell's value and claims together.
     pub fn body(&self, cell: NodeId) -> &[u8] {
-        self.view.index(cell).map_or(&[], |at| &self.values[at])
+        self.values.get(cell)
     }
 
     pub fn view(&self) -> &View {
         &self.view
     }
 
-    pub fn values(&self) -> &[Bytes] {
+    pub fn values(&self) -> &Values {
         &self.values
     }
 

@@ -49,7 +49,7 @@ impl OpenVote {
         Snapshot {
             certificate: Certificate { ballot: self.ballot, votes: MultiSignature::none() },
             view: self.contents.view().clone(),
-            values: self.contents.values().to_vec(),
+            values: self.contents.values().clone(),
             part: None,
         }
     }

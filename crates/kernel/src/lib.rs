@@ -55,6 +55,7 @@ mod naming;
 mod opening;
 mod overrun;
 mod owner;
+mod paged;
 mod rebuild;
 mod recovery;
 mod restart;

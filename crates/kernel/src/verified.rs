@@ -8,7 +8,7 @@ use rand_chacha::rand_core::CryptoRng;
 
 use crate::crypto::{Digest, Signature, Statement};
 use crate::lattice::{
-    Ballot, Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Version, View, Warrant,
+    Ballot, Batch, Certificate, Entry, Published, Seal, Seq, SignedEntry, Values, View, Warrant,
     is_take_cell,
 };
 use crate::members::Members;
@@ -40,11 +40,8 @@ impl Held {
     }
 
     /// The entries of a view with these values, without their signatures.
-    pub(crate) fn all_of(view: &View, values: &[Bytes]) -> impl Iterator<Item = Arc<Self>> {
-        let written = view.cells().zip(values).filter(|((_, version), _)| version.seq > 0);
-        written.map(|((slot, Version { seq, digest }), value)| {
-            Self::unsigned(Entry { slot, seq, digest }, value.clone())
-        })
+    pub(crate) fn all_of(view: &View, values: &Values) -> impl Iterator<Item = Arc<Self>> {
+        view.entries().map(|entry| Self::unsigned(entry, values.get(entry.slot).clone()))
     }
 
     /// `value` must have the entry's digest.

@@ -136,10 +136,10 @@ impl Receipt {
             [view.newest_cell(slot)].into_iter().chain(points(&slot).then(|| annex_of(slot)))
         });
         let marked = newest.filter(|cell| Body::may_have_tail(view.version(*cell).digest));
-        let annexes = view.annexes().iter().filter(|(cell, _)| sites.contains(slot_of(*cell)));
+        let annexes = view.annexes().filter(|(cell, _)| sites.contains(slot_of(*cell)));
         let cells = Cells {
             versions: sites.iter().map(|slot| view.version(slot)).collect(),
-            annexes: annexes.copied().collect(),
+            annexes: annexes.collect(),
             openings: marked.map(|cell| Opening::of(snapshot.body(cell))).collect(),
             path: tree.path(&sites),
         };
@@ -188,7 +188,7 @@ impl Receipt {
         let (sites, mut view) =
             (Members::from_iter(pool.sites(roster.slots())), View::empty(roster.slots()));
         (self.certificate.is_made_under(roster) && versions.len() == sites.len()).then_some(())?;
-        sites.iter().zip(versions).for_each(|(slot, it)| view.0[usize::from(slot)] = *it);
+        sites.iter().zip(versions).for_each(|(slot, it)| view.set(slot, *it));
         annexes.iter().all(|(cell, _)| sites.contains(slot_of(*cell))).then_some(())?;
         let view = view.with_annexes(annexes.clone())?;
         ViewTree::check(&view, &sites, path, ballot.view)?;

@@ -168,8 +168,7 @@ impl Clients {
             if let Some(Answer { round, view, .. }) = answer {
                 let view = *views.entry(Arc::as_ptr(view)).or_insert_with(|| {
                     let cells = view
-                        .0
-                        .iter()
+                        .versions()
                         .map(|slot| history::Cell { seq: slot.seq, value: name(slot.digest) });
                     let mut cells = Vec::from_iter(cells);
                     cells.resize(slots.into(), history::Cell { seq: 0, value: 0 });

@@ -429,7 +429,7 @@ impl World {
             }
             Output::Advanced { snapshot, has_caught_up } => {
                 let seqs = fmt::from_fn(|f| {
-                    f.debug_list().entries(snapshot.view.0.iter().map(|slot| slot.seq)).finish()
+                    f.debug_list().entries(snapshot.view.versions().map(|slot| slot.seq)).finish()
                 });
                 self.note(&[id], "view", format_args!("holds round {} {seqs}", snapshot.round()));
                 self.watch.advanced((pid, self.processes[pid].life), id, &snapshot);

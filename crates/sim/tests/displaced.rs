@@ -14,7 +14,7 @@ fn a_displaced_voters_updates_end_and_leave_the_standbys_value() {
     script.set_paused(0, true);
     let standby = script.add_twin(0, (1..4).collect());
     let update = script.update(standby);
-    let written = script.answer(update).view.0[0];
+    let written = script.answer(update).view.version(0);
     let next = script.sign(&script.roster, &[]).unwrap();
     script.submit(1, &next);
     script.until("the roster changes", |world| world.roster_in_force() == 1);
@@ -30,7 +30,7 @@ fn a_displaced_voters_updates_end_and_leave_the_standbys_value() {
     script.wait(ms(10_000));
     assert!(script.processes[0].is_up() && script.clients.answer(late).is_none());
     let scan = script.scan(0);
-    assert_eq!(script.answer(scan).view.0[0], written);
+    assert_eq!(script.answer(scan).view.version(0), written);
     let update = script.update(0);
     assert!(script.answer(update).view.seq(0) > written.seq);
 }

@@ -10,7 +10,7 @@ fn no_changed_message_breaks_a_promise() {
         let ending = Plan::with_mutants(seed).run(None);
         let world = ending.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")).world;
         let views = world.processes.iter().flat_map(|it| world.watch.snapshot(it.id));
-        let mut bodies = views.flat_map(|it| &it.values);
+        let mut bodies = views.flat_map(|it| it.values.iter());
         let has_sold = bodies.any(|body| stillframe_reserve::last_sold(body, 0).is_some());
         has_sold && world.told.count() > 100 && world.roster_in_force() > 1
     };

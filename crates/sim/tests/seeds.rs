@@ -132,7 +132,7 @@ fn annexes_keep_every_promise_among_faults_and_liars() {
         plan.faults.push(Fault::Blackout);
         let operations = passes(&plan).world.clients.operations;
         let mut answers = operations.into_iter().flat_map(|op| op.answer);
-        answers.find(|it| !it.view.annexes().is_empty()).map(drop)
+        answers.find(|it| it.view.annexes().next().is_some()).map(drop)
     });
     assert!(with_annexes.count() > 50);
 }

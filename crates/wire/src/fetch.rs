@@ -29,7 +29,7 @@ pub enum Goods {
     Batch(Vec<Entry>) = 1,
     /// A signature that the sender lacks is all zeros.
     Entries(Vec<Published>) = 2,
-    View(Box<Certificate>, View) = 3,
+    View(Box<Certificate>, Box<View>) = 3,
     Shard(Box<Shard>) = 4,
     /// The encoding of `Entries`' list, compressed.
     Packed(Bytes) = 5,

@@ -76,7 +76,8 @@ impl Holdings {
         listed: &Members,
     ) -> Token {
         holding.0.retain(|held| {
-            let version = shown.snapshot.view.0.get(usize::from(held.slot));
+            let view = &shown.snapshot.view;
+            let version = (usize::from(held.slot) < view.slots()).then(|| view.version(held.slot));
             chosen::has(&shown.chosen, held.slot)
                 && version.is_some_and(|it| {
                     (held.digest == it.digest && listed.contains(held.slot)) || held.seq > it.seq

@@ -110,10 +110,11 @@ mod tests {
     #[test]
     fn a_value_that_begins_to_point_to_its_annex_was_written() {
         let mut last = Snapshot::genesis(&Roster::stand_in(4, 1).0);
-        last.values[1] = "a".into();
+        last.values.set(1, Some("a".into()));
         for (claims, is_claim) in [(&b"a list"[..], true), (b"\xff\xff", false)] {
             let mut next = last.clone();
-            next.values[1] = Body { value: Some(b"a"), claims, ..Body::default() }.encode();
+            next.values
+                .set(1, Some(Body { value: Some(b"a"), claims, ..Body::default() }.encode()));
             assert_eq!(has_only_claimed(&last, &next, (1, 0)), is_claim);
         }
     }
@@ -123,7 +124,7 @@ mod tests {
         let mut view = Snapshot::genesis(&Roster::stand_in(4, 1).0);
         let (mut ages, fresh) = (Ages::default(), Fresh::default());
         fresh.note(since_boot(), &view.clone().into());
-        view.view.0[1].seq = 5;
+        view.view.set(1, Version { seq: 5, ..Version::default() });
         ages.note_newest(&view, &view, &fresh);
         let known = [4, 5, 6].map(|seq| ages.bounds(1, seq).iter().flatten().count());
         assert_eq!(known, [0, 2, 0]);

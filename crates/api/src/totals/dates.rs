@@ -111,7 +111,8 @@ mod tests {
     fn note(dates: &mut Dates, began: Time, seq: Seq, body: &[u8]) {
         let roster = Arc::new(Roster::stand_in(4, 1).0);
         let mut snapshot = Snapshot::genesis(&roster);
-        (snapshot.view.0[1].seq, snapshot.values[1]) = (seq, body.to_vec().into());
+        snapshot.view.set(1, stillframe_core::lattice::Version { seq, ..Default::default() });
+        snapshot.values.set(1, Some(body.to_vec().into()));
         let handle = crate::channel(0, roster, String::new).0;
         dates.note(&Scan::new(&handle, snapshot.into(), &None, began));
     }

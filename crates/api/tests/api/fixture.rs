@@ -38,7 +38,7 @@ impl Served {
     pub async fn restarted(self) -> Self {
         self.server.abort();
         self.server.await.ok();
-        Self::at(self.address, self.genesis.values.len(), Settings::default()).await
+        Self::at(self.address, self.genesis.view.slots(), Settings::default()).await
     }
 
     async fn at(address: SocketAddr, slots: usize, settings: Settings) -> Self {

@@ -17,7 +17,7 @@ use crate::snapshots::{after, in_second_roster, random, refilled, roster, second
 pub fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
     let mut next = base.clone();
     assert!(next.view.join(&Entry { slot, seq: base.view.seq(slot), digest: Digest::of(b"no") }));
-    next.values[usize::from(slot)] = Bytes::new();
+    next.values.set(slot, Some(Bytes::new()));
     after(&next, [])
 }
 

@@ -290,7 +290,10 @@ async fn a_view_that_was_encoded_ahead_is_sent_only_to_a_scan_that_returns_it() 
             continue;
         }
         // Values that the node could only have from before show that it does not encode twice.
-        let blank = Arc::new(Snapshot { values: vec![Bytes::new(); 64], ..(*old).clone() });
+        let blank = Arc::new(Snapshot {
+            values: stillframe_core::lattice::Values::empty(64),
+            ..(*old).clone()
+        });
         assert_shows(&node.showing(&blank, client.scan()).await.unwrap(), &old);
     }
 }

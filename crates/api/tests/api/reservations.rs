@@ -108,7 +108,8 @@ async fn is_granted_on(
                 Command::Update { request, value } if value == "value" => {
                     let seq = seq_of(view.round() + update.unwrap());
                     let mut later = after(&view, []);
-                    Arc::make_mut(&mut later).view.0[usize::from(slot)].seq = seq;
+                    let view = &mut Arc::make_mut(&mut later).view;
+                    view.set(slot, stillframe_core::lattice::Version { seq, ..view.version(slot) });
                     node.inbox.updated(request, seq, false, later);
                 }
                 Command::Update { .. } if update.is_some() && publisher.is_none() => {

@@ -39,8 +39,8 @@ pub fn after(base: &Snapshot, writes: impl IntoIterator<Item = (usize, Bytes)>) 
     let mut next = base.clone();
     let seq = base.round() + 1;
     for (slot, value) in writes {
-        next.view.0[slot] = Version { seq, digest: Digest::of(&value) };
-        next.values[slot] = value;
+        next.view.set(slot as u16, Version { seq, digest: Digest::of(&value) });
+        next.values.set(slot as u16, Some(value));
     }
     next.certificate.votes.signers.insert(0);
     next.certificate.ballot.round = seq;
@@ -50,5 +50,5 @@ pub fn after(base: &Snapshot, writes: impl IntoIterator<Item = (usize, Bytes)>) 
 
 /// `base` with `length` new random bytes in every slot.
 pub fn refilled(base: &Snapshot, length: usize) -> Arc<Snapshot> {
-    after(base, (0..base.values.len()).map(|slot| (slot, random(length))))
+    after(base, (0..base.view.slots()).map(|slot| (slot, random(length))))
 }

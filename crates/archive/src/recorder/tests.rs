@@ -63,7 +63,7 @@ impl Rig {
         self.certify(round, view, values.unwrap());
     }
 
-    fn certify(&mut self, round: u64, view: View, values: Vec<Bytes>) {
+    fn certify(&mut self, round: u64, view: View, values: stillframe_core::lattice::Values) {
         let ballot = Ballot::new(round, view.hash(), view.weight(), None);
         let topic = Statement::Vote(&ballot).topic(&self.roster);
         let shares = Vec::from_iter((0..).zip(&self.keys).map(|(slot, it)| it.share(slot, topic)));

@@ -154,7 +154,7 @@ fn check(path: &Path, rosters: &Rosters) -> Result<Proof> {
     let (mut listed, slots) = (values.into_iter(), view.slots());
     let is_listed = |cell: NodeId| usize::from(cell) >= slots || answer.view.slot(cell).is_some();
     let values = view.cells().map(|(cell, _)| is_listed(cell).then(|| listed.next()).flatten());
-    let values = values.map(Option::unwrap_or_default).collect();
+    let values = stillframe_core::lattice::Values::of(&view, values.map(Option::unwrap_or_default));
     let snapshot = Snapshot { certificate, view, values, part };
     let seen = Seen::of(roster, &snapshot, None).context("its round is of another roster")?;
     Ok(Proof::Scan(snapshot.height(), seen))

@@ -99,7 +99,7 @@ impl Tray {
     pub fn offer_snapshot(&mut self, snapshot: Arc<Snapshot>, beat: (Time, Duration)) {
         let Offer { roster, recent, draft, .. } = &mut self.offer;
         if snapshot.round() > roster.first_round() {
-            let bytes = snapshot.values.iter().map(Bytes::len).sum::<usize>().max(1);
+            let bytes = snapshot.values.bytes().max(1);
             recent.truncate((self.recent_max - 1).min(RECENT_BYTES_MAX / bytes));
             recent.push_front(snapshot);
             (*draft, self.offer.beat) = (None, beat);
@@ -123,7 +123,7 @@ impl Tray {
 /// Only the hash in its certificate means anything.
 pub(crate) fn draft_of(contents: &Contents) -> Snapshot {
     let ballot = Ballot::new(0, contents.hash(), 0, None);
-    let (view, values) = (contents.view().clone(), contents.values().to_vec());
+    let (view, values) = (contents.view().clone(), contents.values().clone());
     Snapshot {
         certificate: Certificate { ballot, votes: MultiSignature::none() },
         view,

@@ -37,7 +37,7 @@ pub(super) struct Pins {
 }
 
 fn bytes_of(snapshot: &Snapshot) -> usize {
-    snapshot.values.iter().map(|value| value.len()).sum()
+    snapshot.values.bytes()
 }
 
 /// How many snapshots of that size may be kept, as pins and as recent ones each.

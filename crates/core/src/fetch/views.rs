@@ -285,7 +285,7 @@ impl Views {
                 let stripes = slots.div_ceil(STRIPE_SLOTS).clamp(1, STRIPES_MAX) as u8;
                 self.partial = Some(Partial {
                     certified,
-                    view,
+                    view: *view,
                     holder,
                     lacking,
                     begun_in,

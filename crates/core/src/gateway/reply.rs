@@ -25,28 +25,14 @@ pub(crate) struct Stock {
     pub piece_bytes: usize,
     /// The bytes of all values that later snapshots have replaced, since the gateway became busy.
     pub turnover: usize,
-    /// The snapshot's, once a path has been needed.
-    tree: Option<ViewTree>,
-}
-
-/// At least the bytes that `old` does not share with `new`.
-fn replaced_bytes(old: &Arc<Snapshot>, new: &Arc<Snapshot>) -> usize {
-    if Arc::ptr_eq(old, new) {
-        return 0;
-    }
-    let values = old.values.iter().enumerate();
-    let gone =
-        values.filter(|(at, it)| new.values.get(*at).is_none_or(|new| new.as_ptr() != it.as_ptr()));
-    gone.map(|(_, it)| it.len()).sum()
 }
 
 impl Stock {
     pub fn after(last: Option<Self>, witness: &Witness, marks: Marks) -> Self {
         let snapshot = witness.snapshot();
-        let turnover = last
-            .as_ref()
-            .map_or(0, |it| it.turnover.wrapping_add(replaced_bytes(&it.snapshot, &snapshot)));
-        let tree = last.filter(|it| Arc::ptr_eq(&it.snapshot, &snapshot)).and_then(|it| it.tree);
+        let turnover = last.as_ref().map_or(0, |it| {
+            it.turnover.wrapping_add(it.snapshot.values.bytes_apart_from(&snapshot.values))
+        });
         Self {
             roster: witness.roster().clone(),
             snapshot,
@@ -54,21 +40,12 @@ impl Stock {
             later: None,
             piece_bytes: SLOTS_BYTES,
             turnover,
-            tree,
         }
     }
 
     /// For the slots of an older snapshot.
     pub fn of(roster: Arc<Roster>, snapshot: Arc<Snapshot>, piece_bytes: usize) -> Self {
-        Self {
-            roster,
-            snapshot,
-            marks: Marks::default(),
-            later: None,
-            piece_bytes,
-            turnover: 0,
-            tree: None,
-        }
+        Self { roster, snapshot, marks: Marks::default(), later: None, piece_bytes, turnover: 0 }
     }
 
     /// Whether a quorum of this roster has certified the snapshot.
@@ -109,8 +86,7 @@ impl Stock {
         let (chosen, path) = match &ask.slots {
             Some(runs) => {
                 let chosen = runs.members(count)?;
-                let path =
-                    self.tree.get_or_insert_with(|| ViewTree::new(&snapshot.view)).path(&chosen);
+                let path = ViewTree::new(&snapshot.view).path(&chosen);
                 (chosen, path)
             }
             None => ((0..count as NodeId).collect(), Path::default()),

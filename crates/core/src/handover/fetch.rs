@@ -178,7 +178,8 @@ impl Site {
             None => (0..slots as NodeId).map(|slot| own.view.version(slot).seq).collect(),
         };
         let lacking = known.and_then(|view| self.gather(view).err()).unwrap_or_default();
-        lacking.iter().flat_map(|entry| known?.index(entry.slot)).for_each(|at| seqs[at] = 0);
+        let cells = Vec::from_iter(known.into_iter().flat_map(View::cells).map(|it| it.0));
+        lacking.iter().flat_map(|it| cells.binary_search(&it.slot)).for_each(|at| seqs[at] = 0);
         let bytes = CHUNK_BYTES >> self.fetch.halvings;
         // Until the view is known, a request cannot name all that is lacking.
         let bytes_due = if known.is_some() { bytes } else { 0 };
@@ -225,9 +226,11 @@ impl Site {
         if !certificate.ballot.is_for(&view) {
             return self.drop_offer(from);
         }
-        let mut bytes = 0;
+        let (cells, mut bytes) = (Vec::from_iter(view.cells().map(|it| it.0)), 0);
         for (slot, value) in slots {
-            let Some(at) = view.index(slot).filter(|at| *at < seqs.len()) else { break };
+            let Some(at) = cells.binary_search(&slot).ok().filter(|at| *at < seqs.len()) else {
+                break;
+            };
             let (version, signature) = (view.version(slot), [0; 64]);
             let asked = Some(version).filter(|version| version.seq != seqs[at]);
             let held =
@@ -272,7 +275,7 @@ impl Site {
             return self.tell(from, self.roster().number().saturating_sub(1));
         };
         let (mut slots, mut bytes) = (Vec::new(), 0);
-        let all = contents.view().cells().zip(seqs.iter().zip(contents.values()));
+        let all = contents.view().cells().zip(seqs.iter().zip(contents.values().iter()));
         let (before, after): (Vec<_>, Vec<_>) = all.partition(|((slot, _), _)| *slot < first);
         for ((slot, version), (held, value)) in after.into_iter().chain(before) {
             let has_value = version.seq > 0 && version.digest != Digest::VOID;

@@ -18,6 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use keys::{KeyFault, PublicKeys, SecretKeys};
 pub use multi::MultiSignature;
 #[cfg(feature = "lies")]
+pub(crate) use preimages::note_preimage;
+#[cfg(feature = "lies")]
 pub use preimages::{Preimage, preimages_in};
 pub use statement::{Rank, Statement};
 pub(crate) use verifier::Verifier;
@@ -86,6 +88,6 @@ pub fn encode(item: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 pub fn hash_of(kind: &str, item: &(impl BorshSerialize + ?Sized)) -> Digest {
     let digest = Digest::plain(&encode(&(kind, item)));
     #[cfg(feature = "lies")]
-    preimages::note(digest, item);
+    note_preimage(digest, || encode(item));
     digest
 }

@@ -2,9 +2,7 @@
 
 use std::cell::RefCell;
 
-use borsh::BorshSerialize;
-
-use super::{Digest, encode};
+use super::Digest;
 
 /// A hash, and the encoding of the item that was hashed.
 pub type Preimage = (Digest, Vec<u8>);
@@ -13,13 +11,13 @@ thread_local! {
     static NOTED: RefCell<Option<Vec<Preimage>>> = const { RefCell::new(None) };
 }
 
-/// Runs `task`, and returns all that it gave to [`hash_of`](super::hash_of) on this thread.
+/// Runs `task`, and returns all that it gave to [`hash_of`](super::hash_of), or hashed as a view, on this thread.
 pub fn preimages_in(task: impl FnOnce()) -> Vec<Preimage> {
     NOTED.set(Some(Vec::new()));
     task();
     NOTED.take().unwrap_or_default()
 }
 
-pub(super) fn note(digest: Digest, item: &(impl BorshSerialize + ?Sized)) {
-    NOTED.with_borrow_mut(|noted| noted.iter_mut().for_each(|it| it.push((digest, encode(item)))));
+pub(crate) fn note_preimage(digest: Digest, item: impl Fn() -> Vec<u8>) {
+    NOTED.with_borrow_mut(|noted| noted.iter_mut().for_each(|it| it.push((digest, item()))));
 }

@@ -60,7 +60,7 @@ impl GuestKernel {
     pub fn take_contents(&mut self, certified: &Certified, contents: &Contents) -> Option<Taken> {
         let is_true = contents.is_view_of(&certified.ballot);
         (is_true && certified.roster == self.roster.digest()).then_some(())?;
-        let (view, values) = (contents.view().clone(), contents.values().to_vec());
+        let (view, values) = (contents.view().clone(), contents.values().clone());
         let certificate = certified.certificate.clone();
         Some(self.adopt(Snapshot { certificate, view, values, part: None }, certified.seen_at))
     }

@@ -33,6 +33,11 @@ pub fn cells_of(slot: NodeId) -> [NodeId; CELLS_A_SLOT] {
     [slot, annex_of(slot), take_of(slot)]
 }
 
+/// The cell's place in [`cells_of`] its slot, and that slot.
+pub(crate) fn place_of(cell: NodeId) -> (usize, usize) {
+    (usize::from(cell / FIRST_ANNEX), usize::from(cell % FIRST_ANNEX))
+}
+
 /// Whether it is either of the cells that go with a slot, and not the slot itself.
 pub fn is_annex(cell: NodeId) -> bool {
     cell >= FIRST_ANNEX

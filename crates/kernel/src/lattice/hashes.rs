@@ -7,10 +7,12 @@ use fastrand::Rng;
 
 use super::body::MARK;
 use super::{
-    BODY_BYTES_MAX, Ballot, Batch, Body, Entry, StoredBodies, VALUE_BYTES_MAX, View, slot_of,
+    BODY_BYTES_MAX, Ballot, Batch, Body, Entry, StoredBodies, VALUE_BYTES_MAX, Values, Version,
+    View, ViewTree, cells_of, slot_of,
 };
-use crate::Roster;
-use crate::crypto::{Digest, encode};
+use crate::crypto::{Digest, encode, hash_of};
+use crate::members::Members;
+use crate::{NodeId, Roster};
 
 /// So few bytes are used that a value often equals another body, or its claims.
 fn body(rng: &mut Rng, depth: u32) -> Bytes {
@@ -75,17 +77,12 @@ fn joined(rng: &mut Rng) -> (View, BTreeMap<Digest, Bytes>) {
 
 /// The other views with its hash: in each, what is hashed of some slots stands in for them and their annexes.
 fn twins(view: &View) -> impl Iterator<Item = View> {
-    (1..1 << view.annexes().len()).map(|picks| {
-        let (mut slots, mut annexes) = (view.0.clone(), Vec::new());
-        for (at, annex) in view.annexes().iter().enumerate() {
-            let slot = usize::from(slot_of(annex.0));
-            match picks >> at & 1 {
-                0 => annexes.push(*annex),
-                _ => slots[slot] = view.leaves()[slot],
-            }
+    (1..1 << view.annexes().count()).map(|picks| {
+        let mut twin = view.clone();
+        for (_, (cell, _)) in view.annexes().enumerate().filter(|(at, _)| picks >> at & 1 == 1) {
+            twin.set(cell, Version::default());
+            twin.set(slot_of(cell), view.leaf(slot_of(cell)));
         }
-        let mut twin = View::empty(slots.len()).with_annexes(annexes).unwrap();
-        twin.0 = slots;
         twin
     })
 }
@@ -102,7 +99,7 @@ fn no_other_view_passes_for_a_joined_one() {
             assert_eq!(twin.hash(), view.hash());
             assert!(twin.values(find).is_err(), "{twin:?}");
             assert!(!ballot.is_for(&twin), "{twin:?}");
-            let hides = twin.0.iter().any(|it| it.seq == 0 && it.digest != Digest::default());
+            let hides = twin.versions().any(|it| it.seq == 0 && it.digest != Digest::default());
             assert_eq!(borsh::from_slice::<View>(&encode(&twin)).is_err(), hides, "{twin:?}");
             tried[usize::from(hides)] += 1;
         }
@@ -119,5 +116,69 @@ fn a_view_that_decodes_after_a_change_of_its_bytes_has_another_hash() {
         let at = rng.usize(..bytes.len());
         bytes[at] ^= 1 << rng.u8(..8);
         assert!(!borsh::from_slice::<View>(&bytes).is_ok_and(|it| it.hash() == view.hash()));
+    }
+}
+
+/// A view and its values as plain maps, hashed in one piece.
+#[derive(Clone, Default)]
+struct Flat(BTreeMap<NodeId, (Version, Bytes)>);
+
+impl Flat {
+    fn hash(&self, slots: usize) -> Digest {
+        let mut leaves = vec![Version::default(); slots];
+        for (cell, (version, _)) in &self.0 {
+            let leaf = &mut leaves[usize::from(slot_of(*cell))];
+            match super::is_annex(*cell) {
+                true => {
+                    leaf.digest =
+                        Body::digest_of_cells([*leaf, *version], super::is_take_cell(*cell))
+                }
+                false => *leaf = *version,
+            }
+        }
+        hash_of("view", &leaves)
+    }
+
+    fn changes_from(&self, other: &Self) -> Vec<(NodeId, Version)> {
+        let version = |flat: &Self, cell| flat.0.get(&cell).map(|it| it.0).unwrap_or_default();
+        let all = BTreeMap::from_iter(
+            self.0.keys().chain(other.0.keys()).map(|it| (*it, version(self, *it))),
+        );
+        all.into_iter().filter(|(cell, own)| *own != version(other, *cell)).collect()
+    }
+}
+
+/// Copies branch off each other, and are changed by a few cells or by many, with or without a hash between.
+#[test]
+fn a_paged_view_hashes_and_compares_as_a_flat_one() {
+    for (seed, slots) in (0..).zip([1, 15, 16, 17, 25, 26, 51, 52, 600, 1024, 1025, 5000]) {
+        let mut rng = Rng::with_seed(seed);
+        let mut copies = vec![(View::empty(slots), Values::empty(slots), Flat::default()); 4];
+        for _ in 0..150 {
+            let (mut view, mut values, mut flat) = copies[rng.usize(..4)].clone();
+            for _ in 0..[1, 3, 40, 4 * slots.min(600)][rng.usize(..4)] {
+                let cell = cells_of(rng.usize(..slots) as NodeId)[rng.usize(..3)];
+                let body = Bytes::from(vec![rng.u8(..); rng.usize(..4)]);
+                let version = Version { seq: rng.u64(1..), digest: Digest::of(&body) };
+                let item = (rng.u8(..8) > 0).then_some((version, body));
+                view.set(cell, item.as_ref().map(|it| it.0).unwrap_or_default());
+                values.set(cell, item.as_ref().map(|it| it.1.clone()));
+                flat.0.remove(&cell);
+                flat.0.extend(item.map(|it| (cell, it)));
+            }
+            if rng.u8(..4) > 0 {
+                assert_eq!(view.hash(), flat.hash(slots), "{slots} slots");
+                let chosen = Members::from_iter([(); 3].map(|()| rng.usize(..slots) as NodeId));
+                let path = ViewTree::new(&view).path(&chosen);
+                assert!(ViewTree::check(&view, &chosen, &path, flat.hash(slots)).is_some());
+            }
+            assert_eq!(view.weight(), flat.0.values().map(|it| u128::from(it.0.seq)).sum());
+            assert_eq!(values.bytes(), flat.0.values().map(|it| it.1.len()).sum());
+            let body = |(cell, _)| flat.0.get(&cell).map(|it| it.1.clone()).unwrap_or_default();
+            assert!(values.iter().cloned().eq(view.cells().map(body)));
+            let other = &mut copies[rng.usize(..4)];
+            assert_eq!(Vec::from_iter(view.changes_from(&other.0)), flat.changes_from(&other.2));
+            *other = (view, values, flat);
+        }
     }
 }

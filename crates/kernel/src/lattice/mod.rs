@@ -2,6 +2,7 @@
 
 mod batch;
 mod body;
+mod cells;
 mod certificate;
 mod entry;
 #[cfg(test)]
@@ -9,6 +10,8 @@ mod hashes;
 mod height;
 mod path;
 mod seal;
+mod snapshot;
+mod values;
 mod view;
 mod wrapped;
 
@@ -22,7 +25,9 @@ pub use entry::{
 pub use height::{Height, ROUND_MAX, WEIGHT_MAX, Weight};
 pub use path::{Path, ViewTree};
 pub use seal::{Coding, Cut, LIVE_ROUNDS, Seal, Warrant};
-pub use view::{Part, Snapshot, Version, View};
+pub use snapshot::{Part, Snapshot};
+pub use values::Values;
+pub use view::{Version, View};
 pub(crate) use wrapped::StoredBodies;
 
 use crate::roster::{first_round_at, number_at};

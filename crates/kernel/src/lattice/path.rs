@@ -1,10 +1,10 @@
-//! Proves some slots of a view against the view's hash.
+//! A view's hash as a tree, which is kept from one view to the next, and proves some slots against that hash.
 //!
 //! [`View::hash`] is BLAKE3, which is a tree over chunks of 1,024 bytes. A **path** is the rest of each
 //! chunk that holds a chosen slot, and the hashes of the subtrees that hold none.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, left_subtree_len, merge_subtrees_non_root, merge_subtrees_root,
@@ -12,16 +12,14 @@ use blake3::hazmat::{
 use blake3::{CHUNK_LEN, Hasher};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::View;
+use super::{Version, View};
+use crate::NodeId;
 use crate::crypto::{Digest, encode};
 use crate::members::Members;
 
 /// Slot i lies at byte 12 + 40 i of what [`View::hash`] hashes.
 const HEAD_BYTES: usize = 12;
 const SLOT_BYTES: usize = 40;
-
-/// BLAKE3 hashes this many bytes several times as fast together as chunk by chunk.
-const WIDE_BYTES: usize = 16 * CHUNK_LEN;
 
 type Span = Range<usize>;
 
@@ -34,12 +32,23 @@ pub struct Path {
     pub siblings: Vec<ChainingValue>,
 }
 
-/// A view's hash tree, from which any number of paths can be taken.
+/// A view's hash tree, from which any number of paths can be taken. Copies share their subtrees.
+#[derive(Clone)]
 pub struct ViewTree {
-    bytes: Vec<u8>,
-    /// By where each subtree starts and ends. A whole view's tree leaves out the small ones.
-    hashes: BTreeMap<(usize, usize), ChainingValue>,
-    root: Digest,
+    slots: usize,
+    /// Its hash is the view's.
+    root: Arc<Node>,
+}
+
+struct Node {
+    hash: ChainingValue,
+    /// `None` if only a path has given the hash.
+    below: Option<Below>,
+}
+
+enum Below {
+    Chunk(Box<[u8]>),
+    Halves([Arc<Node>; 2]),
 }
 
 fn halves(span: &Span) -> Option<[Span; 2]> {
@@ -49,104 +58,169 @@ fn halves(span: &Span) -> Option<[Span; 2]> {
     })
 }
 
-/// Where the chosen slots begin, in rising order.
-struct Starts(Vec<usize>);
+fn start_of(slot: NodeId) -> usize {
+    HEAD_BYTES + usize::from(slot) * SLOT_BYTES
+}
 
-impl Starts {
-    fn of(chosen: &Members) -> Self {
-        Self(chosen.iter().map(|slot| HEAD_BYTES + usize::from(slot) * SLOT_BYTES).collect())
-    }
+fn span_of(slots: usize) -> Span {
+    0..HEAD_BYTES + slots * SLOT_BYTES
+}
 
-    fn touch(&self, span: &Span) -> bool {
-        let first = self.0.partition_point(|start| start + SLOT_BYTES <= span.start);
-        self.0.get(first).is_some_and(|start| *start < span.end)
-    }
+/// Those of `slots`, which rise, that have a byte in `span`.
+fn within<'a>(slots: &'a [NodeId], span: &Span) -> &'a [NodeId] {
+    let slots = &slots[slots.partition_point(|it| start_of(*it) + SLOT_BYTES <= span.start)..];
+    &slots[..slots.partition_point(|it| start_of(*it) < span.end)]
+}
 
-    /// The places in `chunk` that only a path can fill.
-    fn gaps(&self, chunk: &Span) -> impl Iterator<Item = usize> {
-        chunk.clone().filter(|at| *at >= HEAD_BYTES && !self.touch(&(*at..at + 1)))
+/// The places in `chunk` that only a path can fill, counted from its start.
+fn gaps(chosen: &[NodeId], chunk: &Span) -> impl Iterator<Item = Span> {
+    let starts = chosen.iter().map(|it| start_of(*it) + SLOT_BYTES);
+    let ends = chosen.iter().map(|it| start_of(*it)).chain([chunk.end]);
+    let place = |at: usize| at.clamp(chunk.start, chunk.end) - chunk.start;
+    [HEAD_BYTES]
+        .into_iter()
+        .chain(starts)
+        .zip(ends)
+        .map(move |(start, end)| place(start)..place(end))
+}
+
+/// Copies what falls within `chunk` of the `item` that begins at `start`.
+fn put(bytes: &mut [u8], chunk: &Span, start: usize, item: &[u8]) {
+    let (from, to) = (start.max(chunk.start), (start + item.len()).min(chunk.end));
+    if from < to {
+        bytes[from - chunk.start..to - chunk.start]
+            .copy_from_slice(&item[from - start..to - start]);
     }
 }
 
-/// What is left of a path that is being checked.
-struct Reading<'a> {
-    chosen: Starts,
-    gaps: &'a [u8],
-    siblings: &'a [ChainingValue],
+/// Makes the nodes of one view's tree.
+struct Builder<'a> {
+    view: &'a View,
+    all: Span,
+}
+
+impl Builder<'_> {
+    /// `old` with these `slots` as the view has them. With no old node, all other slots are unwritten.
+    fn update(&self, span: Span, old: Option<&Arc<Node>>, slots: &[NodeId]) -> Arc<Node> {
+        let slots = within(slots, &span);
+        if let Some(old) = old.filter(|_| slots.is_empty()) {
+            return old.clone();
+        }
+        let below = match (halves(&span), old.and_then(|it| it.below.as_ref())) {
+            (Some([left, right]), Some(Below::Halves([a, b]))) => Below::Halves([
+                self.update(left, Some(a), slots),
+                self.update(right, Some(b), slots),
+            ]),
+            (Some(spans), _) => Below::Halves(spans.map(|half| self.update(half, None, slots))),
+            (None, Some(Below::Chunk(old))) => Below::Chunk(self.fill(old.clone(), &span, slots)),
+            (None, _) => Below::Chunk(self.fill(self.blank(&span), &span, slots)),
+        };
+        self.node(&span, below)
+    }
+
+    /// Takes what the view lacks from the front of a path.
+    fn read(
+        &self,
+        span: Span,
+        chosen: &[NodeId],
+        rest: &mut (&[u8], &[ChainingValue]),
+    ) -> Option<Arc<Node>> {
+        let chosen = within(chosen, &span);
+        if chosen.is_empty() && span != self.all {
+            return Some(Arc::new(Node { hash: *rest.1.split_off_first()?, below: None }));
+        }
+        let below = if let Some([left, right]) = halves(&span) {
+            Below::Halves([self.read(left, chosen, rest)?, self.read(right, chosen, rest)?])
+        } else {
+            let mut bytes = self.fill(self.blank(&span), &span, chosen);
+            for gap in gaps(chosen, &span) {
+                bytes[gap.clone()].copy_from_slice(rest.0.split_off(..gap.len())?);
+            }
+            Below::Chunk(bytes)
+        };
+        Some(self.node(&span, below))
+    }
+
+    /// The chunk as the empty view has it.
+    fn blank(&self, chunk: &Span) -> Box<[u8]> {
+        let mut bytes = vec![0; chunk.len()];
+        if chunk.start == 0 {
+            put(&mut bytes, chunk, 0, &encode(&("view", self.view.slots() as u32)));
+        }
+        bytes.into()
+    }
+
+    fn fill(&self, mut bytes: Box<[u8]>, chunk: &Span, slots: &[NodeId]) -> Box<[u8]> {
+        for &slot in slots {
+            let Version { seq, digest } = self.view.leaf(slot);
+            put(&mut bytes, chunk, start_of(slot), &seq.to_le_bytes());
+            put(&mut bytes, chunk, start_of(slot) + size_of_val(&seq), &digest.0);
+        }
+        bytes
+    }
+
+    fn node(&self, span: &Span, below: Below) -> Arc<Node> {
+        #[cfg(feature = "stand-in")]
+        if let Below::Chunk(bytes) = &below {
+            crate::crypto::Work::count(|work| work.hashed_bytes += bytes.len() as u64);
+        }
+        let hash = match (&below, *span == self.all) {
+            (Below::Chunk(bytes), true) => blake3::hash(bytes).into(),
+            (Below::Chunk(bytes), false) => {
+                Hasher::new().set_input_offset(span.start as u64).update(bytes).finalize_non_root()
+            }
+            (Below::Halves([a, b]), true) => {
+                merge_subtrees_root(&a.hash, &b.hash, Mode::Hash).into()
+            }
+            (Below::Halves([a, b]), false) => merge_subtrees_non_root(&a.hash, &b.hash, Mode::Hash),
+        };
+        Arc::new(Node { hash, below: Some(below) })
+    }
 }
 
 impl ViewTree {
     pub fn new(view: &View) -> Self {
-        Self::build(view, None).expect("a whole view lacks nothing")
+        view.tree().clone()
+    }
+
+    /// The tree of `view`, which differs only in these `slots` from the view of `earlier`, or else from the
+    /// empty one. The slots must rise.
+    pub(super) fn after(earlier: Option<&Self>, view: &View, slots: &[NodeId]) -> Self {
+        let all = span_of(view.slots());
+        let root =
+            Builder { view, all: all.clone() }.update(all, earlier.map(|it| &it.root), slots);
+        Self { slots: view.slots(), root }
     }
 
     /// The tree of the view with that `hash`, if it has the `chosen` slots of `view`. The other slots of
     /// `view` count only for their number. It gives paths for any of those that were chosen.
     pub fn check(view: &View, chosen: &Members, path: &Path, hash: Digest) -> Option<Self> {
-        let mut reading =
-            Reading { chosen: Starts::of(chosen), gaps: &path.gaps, siblings: &path.siblings };
-        let tree = Self::build(view, Some(&mut reading))?;
-        let are_slots = chosen.iter().all(|slot| usize::from(slot) < view.0.len());
-        let is_used_up = reading.gaps.is_empty() && reading.siblings.is_empty();
-        (are_slots && is_used_up && tree.root == hash).then_some(tree)
+        let (chosen, all) = (Vec::from_iter(chosen.iter()), span_of(view.slots()));
+        chosen.last().is_none_or(|slot| usize::from(*slot) < view.slots()).then_some(())?;
+        let mut rest = (&path.gaps[..], &path.siblings[..]);
+        let root = Builder { view, all: all.clone() }.read(all, &chosen, &mut rest)?;
+        let tree = Self { slots: view.slots(), root };
+        (rest.0.is_empty() && rest.1.is_empty() && tree.hash() == hash).then_some(tree)
     }
 
-    fn build(view: &View, mut reading: Option<&mut Reading>) -> Option<Self> {
-        let bytes = encode(&("view", &*view.leaves()));
-        let all = 0..bytes.len();
-        let mut tree = Self { bytes, hashes: BTreeMap::new(), root: Digest::default() };
-        let root = match halves(&all) {
-            Some([left, right]) => {
-                let left = tree.hash(left, reading.as_deref_mut())?;
-                merge_subtrees_root(&left, &tree.hash(right, reading)?, Mode::Hash)
-            }
-            None => blake3::hash(tree.fill(all, reading)?),
-        };
-        Some(Self { root: Digest(root.into()), ..tree })
-    }
-
-    fn hash(&mut self, span: Span, mut reading: Option<&mut Reading>) -> Option<ChainingValue> {
-        let hash = if let Some(it) = reading.as_deref_mut().filter(|it| !it.chosen.touch(&span)) {
-            *it.siblings.split_off_first()?
-        } else if reading.is_none() && span.len() <= WIDE_BYTES {
-            self.hash_bytes(&span)
-        } else if let Some([left, right]) = halves(&span) {
-            let left = self.hash(left, reading.as_deref_mut())?;
-            merge_subtrees_non_root(&left, &self.hash(right, reading)?, Mode::Hash)
-        } else {
-            self.fill(span.clone(), reading)?;
-            self.hash_bytes(&span)
-        };
-        self.hashes.insert((span.start, span.end), hash);
-        Some(hash)
-    }
-
-    fn hash_bytes(&self, span: &Span) -> ChainingValue {
-        let bytes = &self.bytes[span.clone()];
-        Hasher::new().set_input_offset(span.start as u64).update(bytes).finalize_non_root()
-    }
-
-    /// The chunk's bytes, once the path has filled its gaps.
-    fn fill(&mut self, chunk: Span, reading: Option<&mut Reading>) -> Option<&[u8]> {
-        if let Some(Reading { chosen, gaps, .. }) = reading {
-            for at in chosen.gaps(&chunk) {
-                self.bytes[at] = *gaps.split_off_first()?;
-            }
-        }
-        Some(&self.bytes[chunk])
+    pub(super) fn hash(&self) -> Digest {
+        Digest(self.root.hash)
     }
 
     pub fn path(&self, chosen: &Members) -> Path {
-        let (chosen, all, mut path) = (Starts::of(chosen), 0..self.bytes.len(), Path::default());
-        let mut open = vec![all.clone()];
-        while let Some(span) = open.pop() {
-            if span != all && !chosen.touch(&span) {
-                let known = self.hashes.get(&(span.start, span.end)).copied();
-                path.siblings.push(known.unwrap_or_else(|| self.hash_bytes(&span)));
-            } else if let Some([left, right]) = halves(&span) {
-                open.extend([right, left]);
-            } else {
-                path.gaps.extend(chosen.gaps(&span).map(|at| self.bytes[at]));
+        let (chosen, all) = (Vec::from_iter(chosen.iter()), span_of(self.slots));
+        let (mut open, mut path) = (vec![(all.clone(), &self.root)], Path::default());
+        while let Some((span, node)) = open.pop() {
+            let chosen = within(&chosen, &span);
+            let below = node.below.as_ref().filter(|_| span == all || !chosen.is_empty());
+            match (below, halves(&span)) {
+                (Some(Below::Halves([a, b])), Some([left, right])) => {
+                    open.extend([(right, b), (left, a)]);
+                }
+                (Some(Below::Chunk(bytes)), _) => {
+                    path.gaps.extend(gaps(chosen, &span).flat_map(|gap| &bytes[gap]));
+                }
+                _ => path.siblings.push(node.hash),
             }
         }
         path
@@ -156,8 +230,6 @@ impl ViewTree {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::NodeId;
-    use crate::lattice::Version;
 
     fn view(slots: NodeId) -> View {
         let version =
@@ -166,7 +238,7 @@ mod tests {
     }
 
     fn only(whole: &View, chosen: &Members) -> View {
-        let mut part = View::empty(whole.0.len());
+        let mut part = View::empty(whole.slots());
         whole.entries().filter(|it| chosen.contains(it.slot)).for_each(|it| _ = part.join(&it));
         part
     }
@@ -180,7 +252,9 @@ mod tests {
                 let chosen = Members::from_iter([slot / 2, slot]);
                 let (mut part, path) = (only(&whole, &chosen), tree.path(&chosen));
                 assert!(ViewTree::check(&part, &chosen, &path, hash).is_some(), "{slot}/{slots}");
-                part.0[usize::from(slot)].digest.0[31] ^= 1;
+                let mut other = part.version(slot);
+                other.digest.0[31] ^= 1;
+                part.set(slot, other);
                 assert!(ViewTree::check(&part, &chosen, &path, hash).is_none(), "{slot}/{slots}");
             }
         }

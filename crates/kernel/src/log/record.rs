@@ -133,7 +133,8 @@ impl Kernel {
     /// `contents` are that view.
     pub fn restart_record(roster: &Roster, contents: &Contents) -> Option<Vec<u8>> {
         let snapshot = Certificate::restart(roster).filter(|it| contents.is_view_of(&it.ballot))?;
-        let (values, entries) = (contents.values().to_vec(), contents.view().entries().collect());
+        let values = contents.values().iter().cloned().collect();
+        let entries = contents.view().entries().collect();
         let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
         let trust = Trust::Sound;
         let state =

@@ -45,7 +45,8 @@ fn a_muster_does_without_only_new_sites_that_have_never_written() {
     let mut view = View::empty(6);
     assert_eq!(size([0, 1, 2, 3], &view), 4);
     assert_eq!(size([0, 1, 4, 5], &view), 5);
-    view.0[4..].fill(Version { seq: second.first_round() + 1, digest: Digest::of(b"") });
+    let written = Version { seq: second.first_round() + 1, digest: Digest::of(b"") };
+    (4..6).for_each(|slot| view.set(slot, written));
     assert_eq!(size([0, 1, 2, 3], &view), 5);
 }
 

@@ -207,7 +207,7 @@ impl Salvage {
     pub fn decode(roster: &Roster, snapshot: Arc<Snapshot>, beyond: Option<&[u8]>) -> Option<Self> {
         let (packed, values): (Packed, Vec<Bytes>) =
             beyond.map_or(Some(Default::default()), |it| borsh::from_slice(it).ok())?;
-        packed.views.iter().all(|(_, view)| view.0.len() <= roster.slots()).then_some(())?;
+        packed.views.iter().all(|(_, view)| view.slots() <= roster.slots()).then_some(())?;
         let bodies = StoredBodies::new(values.into_iter().chain(snapshot.values.iter().cloned()));
         let mut all = Self::unpack(packed, |entry| bodies.find(entry))?;
         all.views.push(snapshot);

@@ -100,7 +100,7 @@ fn a_view_with_annexes_has_one_encoding() {
     let slots = &encode(&view)[..4 + 4 * 40];
     let decodes =
         |annexes: &[_]| borsh::from_slice::<View>(&[slots, &encode(annexes)].concat()).is_ok();
-    let [first, second] = view.annexes().try_into().unwrap();
+    let [first, second] = Vec::from_iter(view.annexes()).try_into().unwrap();
     assert!(decodes(&[second]));
     let others = [(1, first.1), (annex_of(4), first.1), (first.0, Default::default())];
     assert!(!others.into_iter().any(|it| decodes(&[it])));

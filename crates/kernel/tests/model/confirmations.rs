@@ -47,7 +47,7 @@ fn a_quorum_must_name_the_ballot_in_one_poll_and_in_time() {
     let all = [1, 2, LIAR].map(|slot| (slot, ballot.into()));
     let view = confirmed_by(&member, &[&all], DATE_HOLDS_FOR).unwrap();
     assert_eq!((view.view.hash(), view.round()), (ballot.view, 5));
-    assert_eq!(view.values, world::contents(&view.view).values());
+    assert_eq!(view.values, *world::contents(&view.view).values());
 
     assert_eq!(confirmed_by(&member, &[&all], DATE_HOLDS_FOR + Time::from_millis(1)), None);
     assert_eq!(confirmed_by(&member, &[&all[..2], &all[1..]], world::NOW), None);

@@ -96,7 +96,7 @@ impl Member {
                 }
                 Effect::Advanced { snapshot, .. } => {
                     let is_whole = snapshot.view.hash() == snapshot.certificate.ballot.view
-                        && snapshot.values == world::contents(&snapshot.view).values();
+                        && snapshot.values == *world::contents(&snapshot.view).values();
                     ensure(is_whole, "P3: a snapshot has values that were not certified")?;
                 }
                 Effect::Halt(_) | Effect::Displaced { .. } | Effect::Overtaken { .. } => {

@@ -304,7 +304,9 @@ fn a_salvage_with_any_bit_changed_is_refused_or_gives_no_other_entry() {
         read.inspect(|it| assert_gives(it, 4, &[entry(OWNER, 14, 1)]));
     }
     let mut forged = Snapshot::clone(&snapshot);
-    forged.view.0[0].digest = Digest::of(b"forged");
+    let mut version = forged.view.version(0);
+    version.digest = Digest::of(b"forged");
+    forged.view.set(0, version);
     assert!(Salvage::decode(world::roster(1), Arc::new(forged), None).is_none());
 }
 

@@ -82,7 +82,8 @@ fn mutated(ask: Ask, roster: &Roster, keys: &SecretKeys, rng: &mut Rng) -> Ask {
     let mut ask = mutator.mutate(ask);
     if let Errand::Publish(Padded { entry, .. }) = &mut ask.errand {
         if rng.u8(..4) == 0 {
-            (entry.seq, entry.value) = (entry.seq.wrapping_add(2), mutator.body(&[]));
+            (entry.seq, entry.value) =
+                (entry.seq.wrapping_add(2), mutator.body(&Default::default()));
         }
         *entry = Published::sign(roster, keys, entry.slot, entry.seq, entry.value.clone());
     }

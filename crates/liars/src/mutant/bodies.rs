@@ -24,7 +24,7 @@ enum Stage {
 
 impl Mutator {
     /// A body whose claims are made from those in one of `models`.
-    pub(crate) fn body(&mut self, models: &[Bytes]) -> Bytes {
+    pub(crate) fn body(&mut self, models: &stillframe_core::lattice::Values) -> Bytes {
         let models = models.iter().flat_map(|it| postcard::from_bytes(Body::of(it).claims));
         let mut claims: Claims = self.rng.choice(Vec::from_iter(models)).unwrap_or_default();
         for _ in 0..self.rng.u8(..4) {

@@ -39,7 +39,7 @@ impl Lie for Tease {
             let to = vec![self.straggler.unwrap_or(cx.victim())];
             let certificate = Box::new(cx.snapshot.certificate.clone());
             cx.tell(to.clone(), Message::Certificate(certificate.clone()));
-            let goods = Goods::View(certificate, cx.snapshot.view.clone());
+            let goods = Goods::View(certificate, cx.snapshot.view.clone().into());
             cx.tell(to, Message::Supply { job: NEWEST, goods });
         }
     }

@@ -35,7 +35,7 @@ impl Lie for FalseAnswer {
                     *goods = Goods::Batch(old.view.entries().collect())
                 }
                 Goods::View(..) => {
-                    *goods = Goods::View(Box::new(old.certificate.clone()), old.view.clone())
+                    *goods = Goods::View(Box::new(old.certificate.clone()), old.view.clone().into())
                 }
                 Goods::Shard(shard) => shard.bytes = shard.bytes.iter().map(|byte| !byte).collect(),
                 // One true value keeps the asker hoping.

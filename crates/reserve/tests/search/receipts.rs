@@ -59,8 +59,8 @@ fn certify_under(roster: Roster, view: View, values: Vec<Bytes>) -> Snapshot {
     Snapshot {
         part: None,
         certificate: Certificate { ballot, votes: roster.add_up(votes.iter()) },
+        values: stillframe_kernel::lattice::Values::of(&view, values),
         view,
-        values,
     }
 }
 
@@ -94,7 +94,7 @@ fn a_site_cannot_prove_a_grant_that_the_rule_forbids() {
     for amount in [6, 5] {
         assert_eq!(receipt(&snapshot, amount).check(&roster()).err(), Some(Flaw::NoRoom(0)));
     }
-    snapshot.values[1] = "no claims".into();
+    snapshot.values.set(1, Some("no claims".into()));
     assert_eq!(receipt(&snapshot, 6).check(&roster()).err(), Some(Flaw::NotCertified));
 }
 
@@ -161,7 +161,7 @@ fn a_rivals_digest_does_not_pass_for_that_of_a_bare_value() {
     let opening = encode(&(Digest::plain(value), tail));
     let mut bytes = encode(&receipt(&snapshot, 6));
     let at = bytes.windows(opening.len()).position(|it| it == opening).unwrap();
-    bytes.splice(at..at + opening.len(), encode(&(snapshot.view.0[1].digest, &b""[..])));
+    bytes.splice(at..at + opening.len(), encode(&(snapshot.view.version(1).digest, &b""[..])));
     let forged: Receipt = borsh::from_slice(&bytes).unwrap();
     assert_eq!(forged.check(&roster()).err(), Some(Flaw::NotCertified));
 }
@@ -197,7 +197,7 @@ fn a_receipt_takes_the_operators_word_that_a_retired_site_was_granted_nothing() 
 
     let values = vec![asking(0, 6), "idle".into(), "idle".into(), asking(1, 6)];
     let snapshot = certify_under(later(), view_of(&values), values);
-    let grant = receipt(&certified(snapshot.values[..3].to_vec()), 6).grant;
+    let grant = receipt(&certified(snapshot.values.iter().take(3).cloned().collect()), 6).grant;
     let receipt = Receipt::sign(grant, &later(), &snapshot, &keys(0)).unwrap();
     assert_eq!(receipt.check(&later()).err(), None);
 }

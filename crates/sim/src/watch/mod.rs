@@ -268,7 +268,7 @@ impl Watch {
         let ballot = certificate.ballot;
         if !has_quorum
             || (ballot.view, ballot.weight) != (view.hash(), view.weight())
-            || values.len() != self.roster.slots() + view.annexes().len()
+            || values.iter().count() != self.roster.slots() + view.annexes().count()
         {
             return self.report(id, "uncertified", format!("gave out {view:?} as {ballot:?}"));
         }

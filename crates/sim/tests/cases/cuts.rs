@@ -186,7 +186,10 @@ fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
         let update = script.update(writer);
         script.until("the vote", |world| votes_of(world, writer).any(|it| it.round == last));
         script.unblock();
-        assert_eq!((script.answer(update).round, script.snapshot().view.0[owner].seq), (last, 0));
+        assert_eq!(
+            (script.answer(update).round, script.snapshot().view.version(owner as _).seq),
+            (last, 0)
+        );
         script.until("the owner knows", |world| world.status(owner).unwrap().round == last);
         let update = script.update(owner);
         script.answer(update);
@@ -221,7 +224,11 @@ fn a_stand_ins_good_signatures_replace_those_that_a_liar_gave_for_the_same_batch
         });
         script.push(liar, correct, &signed);
         assert_round_ends(&mut script, cut.round, TIMEOUT);
-        assert_eq!(script.snapshot().view.0[liar].seq, signed[0].seq, "another batch was cut");
+        assert_eq!(
+            script.snapshot().view.version(liar as _).seq,
+            signed[0].seq,
+            "another batch was cut"
+        );
     });
 }
 

@@ -50,5 +50,5 @@ fn a_voter_that_is_behind_takes_no_view_that_hides_an_annex() {
     script.wait(ms(1000));
     script.crash(liar);
     script.finish(&correct);
-    assert_eq!(script.watch.snapshot(behind as NodeId).unwrap().view.annexes().len(), 1);
+    assert_eq!(script.watch.snapshot(behind as NodeId).unwrap().view.annexes().count(), 1);
 }

@@ -15,7 +15,8 @@ use crate::script::{Mode, Script, ids};
 
 /// The liar says that it holds the view, and sends it as an answer, whether or not it has been asked.
 fn dangle(script: &mut Script, to: &[Pid], certificate: &Certificate, view: &View) {
-    let (liar, goods) = (script.liars[0], Goods::View(Box::new(certificate.clone()), view.clone()));
+    let (liar, goods) =
+        (script.liars[0], Goods::View(Box::new(certificate.clone()), view.clone().into()));
     script.plot().view = Some(goods.clone());
     script.announce(liar, to, certificate);
     script.send(liar, &ids(to), Message::Supply { job: Digest::default(), goods });

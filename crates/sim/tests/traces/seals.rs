@@ -123,7 +123,7 @@ fn assert_void(between: impl FnOnce(&mut Script, Pid)) {
 
     script.blackout(&[x, y, z]);
     let scan = script.scan(z);
-    assert_eq!(script.answer(scan).view.0[b].digest, Digest::VOID);
+    assert_eq!(script.answer(scan).view.version(b as NodeId).digest, Digest::VOID);
 }
 
 #[test]
@@ -184,12 +184,14 @@ fn a_view_or_a_value_that_is_not_the_certificates() {
         let (certificate, (ballot, mut view)) =
             (script.lock(b, &[y, z], &seals), script.ballot(&seals));
         if is_view_false {
-            view.0[b].digest = Digest::of(&other.value);
+            let mut version = view.version(b as NodeId);
+            version.digest = Digest::of(&other.value);
+            view.set(b as NodeId, version);
         }
         let mut plot = script.plot();
         let batch = plot.batches[&seals[0].warrant.batch()].0.clone();
         plot.batches.insert(ballot.view, (batch, vec![other]));
-        plot.view = Some(Goods::View(Box::new(certificate.clone()), view));
+        plot.view = Some(Goods::View(Box::new(certificate.clone()), view.into()));
         drop(plot);
         script.announce(b, &[x], &certificate);
         script.wait(ms(2000));
