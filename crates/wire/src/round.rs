@@ -57,8 +57,9 @@ pub struct Convicted {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
+#[expect(clippy::large_enum_variant, reason = "the larger kind is the common one")]
 pub enum Proof {
     Equivocation(Equivocation) = 0,
     /// A share that its voter has put its name to, and that does not check.
-    BadShare(Share) = 1,
+    BadShare(Box<Share>) = 1,
 }

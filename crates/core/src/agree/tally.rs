@@ -136,7 +136,7 @@ impl Tally {
         self.groups.extend((!rest.is_empty()).then_some(Group { shares: rest, is_bad: is_good }));
         match &shares[..] {
             _ if is_good => self.good.append(&mut shares),
-            [share] => base.peers.convict(Proof::BadShare(share.clone())),
+            [share] => base.peers.convict(Proof::BadShare(share.clone().into())),
             _ => self.groups.push(Group { shares, is_bad: true }),
         }
     }

@@ -77,7 +77,7 @@ impl Evidence {
         let shares = base.peers.bad_shares.iter().filter(|(id, _)| !known.spoilers.contains(**id));
         Self::equivocations_of(base, equivocators.copied())
             .into_iter()
-            .chain(shares.map(|(_, share)| Proof::BadShare(share.clone())))
+            .chain(shares.map(|(_, share)| Proof::BadShare(share.clone().into())))
             .take(PROOFS_PER_MESSAGE_MAX)
             .collect()
     }

@@ -24,7 +24,7 @@ impl Lie for Slander {
             Message::Share(share) if !cx.liars.contains(share.voter) && cx.rng.u8(..16) == 0 => {
                 cx.tell(
                     cx.collectors((&share.subject).into()),
-                    Message::Proofs(vec![Proof::BadShare(*share.clone())]),
+                    Message::Proofs(vec![Proof::BadShare(share.clone())]),
                 );
             }
             _ => {}

@@ -108,7 +108,7 @@ fn a_bad_share_keeps_no_node_from_the_proof_of_an_equivocation() {
         .map(|cut| Share::forge(roster, keys, b as NodeId, Subject::Cut(cut)));
     let mut share = Share { point: other.point, ..good };
     share.signature = keys.sign(share.signed_topic(roster));
-    script.send(b, &ids(&[x, y, z]), Message::Proofs(vec![Proof::BadShare(share)]));
+    script.send(b, &ids(&[x, y, z]), Message::Proofs(vec![Proof::BadShare(share.into())]));
     script.until("Z shuns B", |world| world.status(z).unwrap().shunned == [b as NodeId]);
 
     script.block(Verdict::Drop, move |_, to, _| to == z);
