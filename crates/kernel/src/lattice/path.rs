@@ -160,10 +160,6 @@ impl Builder<'_> {
     }
 
     fn node(&self, span: &Span, below: Below) -> Arc<Node> {
-        #[cfg(feature = "stand-in")]
-        if let Below::Chunk(bytes) = &below {
-            crate::crypto::Work::count(|work| work.hashed_bytes += bytes.len() as u64);
-        }
         let hash = match (&below, *span == self.all) {
             (Below::Chunk(bytes), true) => blake3::hash(bytes).into(),
             (Below::Chunk(bytes), false) => {
@@ -201,6 +197,12 @@ impl ViewTree {
         let root = Builder { view, all: all.clone() }.read(all, &chosen, &mut rest)?;
         let tree = Self { slots: view.slots(), root };
         (rest.0.is_empty() && rest.1.is_empty() && tree.hash() == hash).then_some(tree)
+    }
+
+    /// The bytes that the hash is of.
+    #[cfg(feature = "stand-in")]
+    pub(super) fn bytes(&self) -> usize {
+        span_of(self.slots).len()
     }
 
     pub(super) fn hash(&self) -> Digest {

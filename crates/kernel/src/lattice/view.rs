@@ -153,6 +153,9 @@ impl View {
     /// BLAKE3 of the word "view", the number of slots, and each slot's [leaf](Self::leaf).
     pub fn hash(&self) -> Digest {
         let hash = self.tree().hash();
+        // The simulator charges as if every slot had changed, as in the main job.
+        #[cfg(feature = "stand-in")]
+        crate::crypto::Work::count(|work| work.hashed_bytes += self.tree().bytes() as u64);
         #[cfg(feature = "lies")]
         crate::crypto::note_preimage(hash, || crate::crypto::encode(&self.leaves()));
         hash
