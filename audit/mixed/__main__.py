@@ -18,11 +18,12 @@ from . import cases, guards, hour, planted, record, rules
 from .changes import Changes
 from .manual import Manual
 from .plans import HOUR, PLANS, Plan
+from .roles import Roles
 from .rolling import Rolling
 from .sites import Fleet
 
 CASES = cases.CASES | guards.GUARDS
-OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling}
+OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling, "roles": Roles}
 # No process or mount of a run outlives it.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 

@@ -71,7 +71,8 @@ class Changes(Faults):
             site.start()
         else:
             must(site.program, "keygen", "--dir", site.folder)
-        self.sign(*words, site.folder / "public.key", *[f"--address={site.ip}:11400"] * (role == "voter"))
+        listens = role == "voter" or "--follower" in words
+        self.sign(*words, site.folder / "public.key", *[f"--address={site.ip}:11400"] * listens)
         self.submit(but)
         for old in but:
             self.record.add("shut-out", site=old.name)

@@ -140,6 +140,15 @@ PLANS = {
         gap=0.2,
         needs="at follower, lies",
     ),
+    "roles": Plan(
+        "follow follow promote promote add_follower rekey_follower retire_follower old_role old_role "
+        "restart cut wipe blackout old_guest",
+        voters=6,
+        followers=3,
+        light=1,
+        gap=0.2,
+        needs="new follower, new voter, old_role",
+    ),
     "upgrade": Plan(
         "upgrade upgrade upgrade downgrade switch switch kill cut blackout",
         upgrades=True,
