@@ -24,6 +24,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [reservations](reservations.md) | The node keeps claims beside the value, and only the operator ends a doubt | Stands |
 | [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first | Stands |
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
+| [bids](bids.md) | A claim is a bid over ranges of periods, and a full list refuses it | Stands |
 | [takes-under-test](takes-under-test.md) | What a model tester tried against takes and claims, and a second reading of the changed checks | Stands |
 | [wire-9](wire-9.md) | A process takes its slot before it writes, and claims stay in the annex | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |

@@ -8,7 +8,7 @@
 |---|---|---|---|---|---|
 | Claims in the annex alone | None. A seller's value ends in a pointer of 21 bytes | None | As before | As before | Built |
 | Takes | None. A take is an entry with an odd seq | Views and batches may name a third cell | The take is folded into the slot's leaf, after the annex | Three seqs a slot | Built |
-| Bids | None. They are a new encoding of the bytes in the annex, which the kernel never reads. It must differ from today's in its first bytes, and not begin `ff ff` | None. Receipts get a new variant if they need one | As before | As before | Planned |
+| Bids | None. They are a new encoding of the bytes in the annex, which the kernel never reads. It must differ from today's in its first bytes, and not begin `ff ff` | None. Bids have receipts of their own | As before | As before | [Built](bids.md) |
 | Followers | Their entries travel in their gateway's bundles, and the feed is a guests' message | A new edit of the guests, refused under version 8 | As before | More slots | Planned |
 | Labels | None. The edits for labels and ratings serve any slot already | None | As before | As before | Nothing needed |
 | Wider ids | Each kind that names a slot gets a successor with 32-bit ids. An entry of a slot below 16,384 is signed as today, so that it has one encoding | New kinds of record, and so disk format 6 | A leaf names no id, so old proofs stay valid | 3 × slots × seq must fit 64 bits, which bounds the changes of a large roster | Planned. Cell numbers become the slot and two high bits of 32 |

@@ -348,7 +348,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
 | [long-history-fills-memory](long-history-fills-memory.md) | A long history of ratings filled a voter's memory |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
-| [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones (open) |
+| [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones |
 | [mqtt-cleared-topics-fill-slot](mqtt-cleared-topics-fill-slot.md) | Cleared topics filled the slot |
 | [mqtt-old-names-delay-clearing](mqtt-old-names-delay-clearing.md) | Old names delayed a clearing |
 | [mqtt-short-lived-names](mqtt-short-lived-names.md) | Short-lived names kept every new topic out |

@@ -104,14 +104,14 @@ def test_an_idle_light_site_reserves_after_a_rival_joins(market: Cluster, sites:
     assert sites[4].reserve("line", NOW, 1)
 
 
-def test_a_light_site_drops_periods_to_stay_within_its_size(sites: Sites) -> None:
+def test_a_light_site_stays_within_its_size_and_blocks_no_period(sites: Sites) -> None:
     def sell(number: int) -> bool:
         return sites[4].reserve("line", NOW + number // 10, 50, id=str(number)).granted
 
     with ThreadPoolExecutor(20) as threads:
         assert all(threads.map(sell, range(400)))
     sites[4].update(bytes(256))
-    assert [sites[0].free("line", NOW + it).free for it in (0, 39)] == [LINE_KW - SITE_KW, 500]
+    assert sites[0].pool("line", NOW, 40).free == [500] * 40
 
 
 def test_a_light_sites_new_key_or_retirement_frees_nothing(market: Cluster, sites: Sites) -> None:

@@ -57,14 +57,24 @@ pub struct NewTerms {
     /// Gives sites ratings of their own. 0 leaves a site out of the pool
     #[arg(long = "site", value_name = "SLOT=RATING", value_delimiter = ',', value_parser = pair::<NodeId>)]
     sites: Vec<(NodeId, Amount)>,
-    /// How many periods each site lists, before it counts in full in the lowest [default: 200]
+    /// How many periods are open for sale at once. Sites may drop earlier ones [default: 200]
     #[arg(long, value_name = "COUNT")]
     periods: Option<u16>,
+    /// The limit holds only from this period on, up to --until
+    #[arg(long, value_name = "PERIOD", requires_all = ["limit", "until"])]
+    #[arg(conflicts_with_all = ["rating", "sites", "periods", "free_from"])]
+    from: Option<Period>,
+    /// The last period with that limit
+    #[arg(long, value_name = "PERIOD", requires = "from")]
+    until: Option<Period>,
 }
 
 impl NewTerms {
     /// What is not given stays as it is.
     pub fn edit(&self, roster: &Roster, word: &FreeFrom) -> Result<Edit> {
+        if let (Some(from), Some(until), Some(limit)) = (self.from, self.until, self.limit) {
+            return Ok(Edit::Pool(PoolEdit::Limit { pool: self.name.clone(), from, until, limit }));
+        }
         let old = match roster.pools().named(&self.name) {
             Some(pool) => pool.terms.clone(),
             None => {
@@ -103,6 +113,13 @@ impl NewTerms {
         ensure!(
             terms.limit <= old.limit || word.period_for(&self.name).is_some(),
             "a higher limit holds only from a period that you name: give --free-from"
+        );
+        ensure!(
+            terms.limit >= old.limit
+                || terms.lowers_a_rating_of(&old)
+                || word.period_for(&self.name).is_none(),
+            "a lower limit holds at once, whatever --free-from says. Leave that out, or give the \
+             periods that are to have this limit with --from and --until"
         );
         Ok(Edit::Pool(PoolEdit::Set(terms)))
     }
@@ -157,6 +174,13 @@ impl FreeFrom {
     }
 }
 
+/// Whether any period's limit is lower than it was.
+pub fn is_cut(was: &Pool, pool: &Pool) -> bool {
+    let ranges = was.other_limits().into_iter().chain(pool.other_limits());
+    let edges = ranges.flat_map(|(it, _)| [*it.start(), it.end().saturating_add(1)]);
+    edges.chain([0]).any(|period| pool.limit_in(period) < was.limit_in(period))
+}
+
 /// Lines on each pool of `roster` that is not as it was `earlier`.
 pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
     let mut text = String::new();
@@ -182,6 +206,20 @@ pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
         for (limit, end) in pool.timetable() {
             let when = end.map_or("in EVERY period".into(), |it| format!("before period {it}"));
             text += &format!("  The limit is at most {limit} {when}\n");
+        }
+        for (periods, limit) in pool.other_limits() {
+            if pool.has_own_limit(*periods.start()) || pool.has_own_limit(*periods.end()) {
+                let (from, until) = periods.into_inner();
+                text += &format!("  The limit is {limit} in periods {from} to {until}\n");
+            }
+        }
+        if let Some(was) = was.filter(|was| *limit < was.terms.limit) {
+            text +=
+                &format!("  The limit falls from {} AT ONCE, in every period\n", was.terms.limit);
+        }
+        if was.is_some_and(|was| is_cut(was, pool)) {
+            text +=
+                "  Earlier grants stand. `roster submit` says which periods are then oversold\n";
         }
         let is_news = |it: &&_| was.is_none_or(|was| !was.doubts.contains(it));
         for doubt in pool.doubts.iter().filter(|it| it.free_from.is_none() || is_news(it)) {

@@ -40,3 +40,17 @@ def a_valid_total_gets_400_only_for_its_bounds(
             "min is above max|m(in|ax) is wrong: .* too large",
             response.json()["message"],
         )
+
+
+@schemathesis.check
+def a_valid_call_on_bids_gets_400_only_for_its_ranges(
+    _: schemathesis.CheckContext,
+    response: schemathesis.Response,
+    case: schemathesis.Case,
+) -> None:
+    is_valid = case.meta and case.meta.generation.mode.is_positive
+    is_on_bids = case.path.startswith(("/v1/bids", "/v1/pools"))
+    if is_on_bids and response.status_code == 400 and is_valid:
+        assert re.search(
+            r"2\^64|2\^53|two legs|above 0|at most", response.json()["message"]
+        )

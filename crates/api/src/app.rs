@@ -107,7 +107,11 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         .routes(routes!(totals::watch_total))
         .routes(routes!(reserve::reserve))
         .routes(routes!(reserve::give_back))
-        .routes(routes!(reserve::free))
+        .routes(routes!(reserve::bids::bid, reserve::bids::bids))
+        .routes(routes!(reserve::bids::give_back_bid))
+        .routes(routes!(reserve::pools::free))
+        .routes(routes!(reserve::pools::pools))
+        .routes(routes!(reserve::pools::pool))
         .routes(routes!(roster::submit))
         .routes(routes!(pass::challenge))
         .routes(routes!(roster::salvage))
@@ -139,6 +143,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         totaling: Totaling::default(),
         updates: Waits::default(),
     });
+    tokio::spawn(reserve::way_back::rewrite_claims(app.clone()));
     let usual = router
         .route("/openapi.json", get(([(CONTENT_TYPE, JSON)], description)))
         .merge(page::router())

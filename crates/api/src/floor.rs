@@ -46,6 +46,10 @@ pub(crate) fn describe(api: &mut OpenApi) {
         "reserve",
         "give-back",
         "free",
+        "bids",
+        "bids/{id}/give-back",
+        "pools",
+        "pools/{name}",
     ] {
         let path = api.paths.paths.get_mut(&format!("/v1/{route}")).expect("the route exists");
         for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {

@@ -636,6 +636,10 @@ impl Handle {
         self.while_member(known).await
     }
 
+    pub(crate) fn rosters(&self) -> watch::Receiver<Arc<Roster>> {
+        self.0.roster.clone()
+    }
+
     pub(crate) fn roster(&self) -> Arc<Roster> {
         self.0.roster.borrow().clone()
     }

@@ -3,6 +3,7 @@
 // Those macros panic when the output is closed.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod bids;
 mod connection;
 mod display;
 mod fleet;
@@ -57,12 +58,18 @@ pub enum ClientCommand {
     Watch(read::Watch),
     /// Add up one field of the slots' JSON values, over one scan
     Total(total::Total),
+    /// Claim ranges of periods in one or more pools, all or nothing. It exits with status 4 unless that is granted
+    Bid(bids::Bid),
+    /// List what this site still holds
+    Bids(bids::Bids),
     /// Claim an amount of a pool for one period. It exits with status 4 unless that is granted
     Reserve(reserve::Reserve),
-    /// Free what has not been sold of a claim
+    /// Free what has not been sold of a bid or a reservation
     GiveBack(reserve::GiveBack),
     /// Read what is free in one period of a pool
     Free(reserve::Free),
+    /// List the pools, or read one's limit and what is free in a range of periods
+    Pools(bids::Pools),
     /// Explain the state of a node and its cluster
     Status(read::Status),
     /// Read past views, series and ledgers from an archive
@@ -78,6 +85,9 @@ pub async fn run(command: ClientCommand) -> Result<()> {
         ClientCommand::Scan(scan) => until_output_closes(scan.run().await),
         ClientCommand::Watch(watch) => until_output_closes(watch.run().await),
         ClientCommand::Total(total) => until_output_closes(total.run().await),
+        ClientCommand::Bid(bid) => bid.run().await,
+        ClientCommand::Bids(bids) => until_output_closes(bids.run().await),
+        ClientCommand::Pools(pools) => until_output_closes(pools.run().await),
         ClientCommand::Reserve(reserve) => reserve.run().await,
         ClientCommand::GiveBack(give_back) => give_back.run().await,
         ClientCommand::Free(free) => until_output_closes(free.run().await),

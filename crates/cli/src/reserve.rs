@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result};
 use stillframe_client::pools::{Claim, Kept};
+use stillframe_client::{Keep, Leg};
 
+use crate::bids::{leg, legs_text};
 use crate::connection::Connection;
 use crate::update::Effect;
 use crate::{print, print_json};
@@ -10,7 +12,7 @@ use crate::{print, print_json};
 /// The node's reason. It has an exit status of its own, so that a script can tell it from a failure.
 #[derive(Debug, thiserror::Error)]
 #[error("not granted: {0}")]
-pub struct NotGranted(String);
+pub struct NotGranted(pub String);
 
 #[derive(Debug, clap::Args)]
 struct Place {
@@ -56,25 +58,45 @@ impl Reserve {
 
 #[derive(Debug, clap::Args)]
 pub struct GiveBack {
-    #[command(flatten)]
-    place: Place,
-    /// The claim's id
+    /// The bid's id
     #[arg(long)]
     id: String,
-    /// How much of it has been sold
-    #[arg(long, value_name = "AMOUNT", default_value_t = 0)]
-    keep: u64,
+    /// The most that stays in each period [default: 0, or with --leg all of the other periods]
+    #[arg(long, value_name = "AMOUNT")]
+    keep: Option<u64>,
+    /// The most that stays in some periods, as POOL@FROM=AMOUNTS
+    #[arg(long = "leg", value_name = "LEG", value_parser = leg, conflicts_with = "pool")]
+    legs: Vec<Leg>,
+    /// Only the reservation in this pool
+    #[arg(long, requires = "period")]
+    pool: Option<String>,
+    /// Its period
+    #[arg(long, requires = "pool")]
+    period: Option<u64>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl GiveBack {
     pub async fn run(self) -> Result<()> {
-        let Self { place: Place { pool, period }, id, keep, connection } = self;
-        let kept = connection.client()?.give_back(&pool, period, &id, keep).await?;
-        let printed = match connection.json {
-            true => print_json(&Kept { kept }),
-            false => print(format!("The claim {id:?} now holds {kept}.\n")),
+        let Self { id, keep, legs, pool, period, connection } = self;
+        let client = connection.client()?;
+        let printed = if let Some((pool, period)) = pool.zip(period) {
+            let kept = client.give_back(&pool, period, &id, keep.unwrap_or(0)).await?;
+            match connection.json {
+                true => print_json(&Kept { kept }),
+                false => print(format!("The claim {id:?} now holds {kept}.\n")),
+            }
+        } else {
+            let keep = Keep { keep, legs: Some(legs).filter(|it| !it.is_empty()) };
+            let rest = client.give_back_bid(&id, &keep).await?;
+            match (connection.json, rest.kept) {
+                (true, _) => print_json(&rest),
+                (false, 0) => print(format!("The bid {id:?} now holds nothing.\n")),
+                (false, _) => {
+                    print(format!("The bid {id:?} now holds {}\n", legs_text(&rest.legs)))
+                }
+            }
         };
         printed.context(Effect::Unreported)
     }

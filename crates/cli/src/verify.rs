@@ -41,7 +41,7 @@ impl Verify {
         let name = self.scan.display();
         let saved = load(&self.scan)?;
         let text = encoding_rs::UTF_8.decode(&saved).0;
-        if receipt::is_granted(&text).is_some() {
+        if receipt::kind_of(&text).is_some() {
             let explained = receipt::explain(&text, &stillframe_config::read_roster(&self.roster)?);
             let (words, json) = explained.with_context(|| format!("{name} is NOT verified"))?;
             return if self.json { print_json(&json) } else { print(words) };

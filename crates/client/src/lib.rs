@@ -8,6 +8,7 @@
 //! # Ok(()) }
 //! ```
 
+pub mod bids;
 mod cbor;
 mod changes;
 mod choice;
@@ -28,6 +29,7 @@ mod transport;
 mod watch;
 pub mod wire;
 
+pub use bids::{Bid, Decision, Keep, Leg};
 pub use choice::Choice;
 pub use client::Client;
 pub use client::archive::{Archive, Download};

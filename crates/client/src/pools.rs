@@ -1,4 +1,4 @@
-//! What the HTTP API sends about reservations.
+//! What the HTTP API sends about pools and reservations.
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -37,7 +37,7 @@ impl Claim {
     }
 }
 
-fn yes() -> bool {
+pub(crate) fn yes() -> bool {
     true
 }
 
@@ -47,6 +47,18 @@ fn whole<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
     let is_exact = |it: &f64| it.fract() == 0.0 && (0.0..(1_u64 << 53) as f64).contains(it);
     let whole = number.as_u64().or(number.as_f64().filter(is_exact).map(|it| it as u64));
     whole.ok_or_else(|| serde::de::Error::custom(format!("{number} is not a whole number from 0")))
+}
+
+#[derive(Deserialize)]
+struct Whole(#[serde(deserialize_with = "whole")] u64);
+
+pub(crate) fn wholes<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<u64>, D::Error> {
+    Ok(Vec::<Whole>::deserialize(from)?.into_iter().map(|it| it.0).collect())
+}
+
+/// A null is refused, since a program that has lost its figure must not give everything back.
+pub(crate) fn optional_whole<'a, D: Deserializer<'a>>(from: D) -> Result<Option<u64>, D::Error> {
+    whole(from).map(Some)
 }
 
 /// A period in JSON. JavaScript and jq round large numbers, so those can travel as text.
@@ -80,7 +92,7 @@ pub mod period {
     }
 
     #[cfg(feature = "utoipa")]
-    pub(super) fn schema() -> utoipa::openapi::Object {
+    pub(crate) fn schema() -> utoipa::openapi::Object {
         use utoipa::openapi::schema::{Object, SchemaType, Type};
         Object::with_type(SchemaType::from_iter([Type::Integer, Type::String]))
     }
@@ -107,7 +119,7 @@ fn id<'a, D: Deserializer<'a>>(from: D) -> Result<String, D::Error> {
     Id::deserialize(from).map(Into::into)
 }
 
-fn optional_id<'a, D: Deserializer<'a>>(from: D) -> Result<Option<String>, D::Error> {
+pub(crate) fn optional_id<'a, D: Deserializer<'a>>(from: D) -> Result<Option<String>, D::Error> {
     Ok(Option::<Id>::deserialize(from)?.map(Into::into))
 }
 
@@ -185,4 +197,74 @@ pub struct Holder {
     pub amount: u64,
     /// `claimed`, or why it counts at its full rating: `dropped`, `in_doubt` or `lying`.
     pub basis: String,
+}
+
+/// A range of one pool's periods, in one fresh scan. Each list has an item for each period.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Outlook {
+    pub round: u64,
+    pub pool: String,
+    #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
+    pub from: u64,
+    pub limit: Vec<u64>,
+    /// What all sites count for. It can be over a limit that was lowered. Null if it is no longer known.
+    pub taken: Vec<Option<u64>>,
+    /// What no site counts for. Null if that is no longer known.
+    pub free: Vec<Option<u64>>,
+    /// The most that this site could be granted.
+    pub available: Vec<u64>,
+    /// `exact`, or `in_doubt` or `lying` if a site counts at its full rating for that reason. The
+    /// figures are not known if a site has `dropped` the period, or a disaster may have `lost` claims.
+    pub state: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Pools {
+    pub round: u64,
+    pub pools: Vec<PoolTerms>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct PoolTerms {
+    pub name: String,
+    pub limit: u64,
+    /// The periods that have another limit, in order.
+    pub other_limits: Vec<Span>,
+    /// This site's.
+    pub rating: u64,
+    /// How many sites have a rating.
+    pub sites: usize,
+    /// How many periods are open at once.
+    pub periods: u16,
+    pub doubts: Vec<Doubt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Span {
+    #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
+    pub from: u64,
+    /// The last period.
+    #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
+    pub until: u64,
+    pub limit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Doubt {
+    /// `key`, `restart` or `ratings`.
+    pub cause: String,
+    /// The site whose key was replaced or retired.
+    pub slot: Option<u16>,
+    /// The number of the roster that cast it.
+    pub roster: u32,
+    /// It is on every period before this one. If that is null, it is on all.
+    pub free_from: Option<u64>,
 }

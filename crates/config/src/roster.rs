@@ -131,6 +131,12 @@ enum EditTable {
         free_from: u64,
         since: u32,
     },
+    Limit {
+        pool: String,
+        from: u64,
+        until: u64,
+        limit: u64,
+    },
     Guests {
         guests: GuestTable,
     },
@@ -257,6 +263,9 @@ fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
         EditTable::Label { slot, labels } => Ok(Edit::Label(slot, labels)),
         EditTable::Version { wire } => Ok(Edit::Version(wire)),
         EditTable::Set { name, value } => Ok(Edit::Setting(name, value)),
+        EditTable::Limit { pool, from, until, limit } => {
+            Ok(Edit::Pool(PoolEdit::Limit { pool, from, until, limit }))
+        }
         EditTable::Pool(terms) => Ok(Edit::Pool(PoolEdit::Set(terms.into()))),
         EditTable::Settle { pool, free_from, since } => {
             Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
@@ -317,6 +326,9 @@ fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
         Edit::Label(slot, labels) => EditTable::Label { slot, labels },
         Edit::Version(wire) => EditTable::Version { wire },
         Edit::Setting(name, value) => EditTable::Set { name, value },
+        Edit::Pool(PoolEdit::Limit { pool, from, until, limit }) => {
+            EditTable::Limit { pool, from, until, limit }
+        }
         Edit::Pool(PoolEdit::Set(terms)) => EditTable::Pool(terms.into()),
         Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
             EditTable::Settle { pool, free_from: period, since }

@@ -1,15 +1,66 @@
 //! What a caller asks of its site, and what it is told.
 
-use crate::Amount;
+use std::sync::Arc;
+
+use stillframe_kernel::NodeId;
+
+use crate::{Amount, Keep, Legs, Name, Place};
 
 pub type CallId = u64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Request {
-    /// `is_repeatable` says that the caller chose the claim's id.
-    Reserve { amount: Amount, is_repeatable: bool },
-    /// Lowers a claim to `keep`. It names what stays and not what goes, so that a repeat frees no more.
-    GiveBack { keep: Amount },
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// `is_repeatable` says that the caller chose the id. The legs must hold something.
+    Claim {
+        legs: Legs,
+        is_repeatable: bool,
+    },
+    GiveBack(Keep),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    pub name: Name,
+    pub(crate) id: Arc<str>,
+    pub action: Action,
+}
+
+impl Request {
+    pub fn bid(slot: NodeId, id: &str, legs: Legs) -> Self {
+        Self::new(slot, None, id, Action::Claim { legs, is_repeatable: true })
+    }
+
+    pub fn reserve(
+        slot: NodeId,
+        place: Place,
+        id: &str,
+        amount: Amount,
+        is_repeatable: bool,
+    ) -> Self {
+        Self::new(
+            slot,
+            Some(place),
+            id,
+            Action::Claim { legs: Legs::one(place, amount), is_repeatable },
+        )
+    }
+
+    /// Of a bid, or of the reservation in that `place`.
+    pub fn give_back(slot: NodeId, place: Option<Place>, id: &str, keep: Keep) -> Self {
+        Self::new(slot, place, id, Action::GiveBack(keep))
+    }
+
+    fn new(slot: NodeId, place: Option<Place>, id: &str, action: Action) -> Self {
+        Self { name: Name::of(slot, place, id), id: id.into(), action }
+    }
+
+    /// The numbers of the pools that the site must be in. Some may come more than once.
+    pub fn pools(&self) -> Vec<u16> {
+        match &self.action {
+            Action::Claim { legs, .. } => legs.iter().map(|leg| leg.pool).collect(),
+            Action::GiveBack(_) => self.name.place.iter().map(|(pool, _)| *pool).collect(),
+        }
+    }
 }
 
 /// How long a caller will still wait for rivals. Only its time can tell a slow rival from a dead one:
@@ -33,26 +84,28 @@ pub enum Outcome {
     /// It rests on the view of the last [`Desk::advance`](crate::Desk::advance).
     Granted,
     Refused(Refusal),
-    /// The claim is saved at this amount.
+    /// The bid is saved, and holds so much in all its periods together.
     Kept(Amount),
-    /// The id is that of a claim for this other amount.
+    /// The id is that of another bid, which holds so much.
     OtherAmount(Amount),
-    /// There is no such claim to give back.
+    /// There is no such reservation to give back.
     Unknown,
-    /// The site has no room to list the claim.
+    /// The site has no room to list it.
     Full,
+    /// The roster's wire version has only reservations.
+    NeedsNewerVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    #[error("the pool has less than that left in this period")]
+    #[error("the pool has less than that left")]
     Limit,
-    #[error("this site's rating has less than that left in this period")]
+    #[error("this site's rating has less than that left")]
     Rating,
-    #[error("this site no longer lists this period, so it counts at its full rating there")]
+    #[error("this site no longer lists its claims on that period")]
     Dropped,
     #[error(
-        "a new key or a disaster has put this period in doubt. The operator can name the first that \
+        "a new key or a disaster has put the period in doubt. The operator can name the first that \
          is free of it, with `stillframe roster settle`"
     )]
     InDoubt,

@@ -1,170 +1,89 @@
-//! What one site says that it may have been granted. The encoding is part of the disk format.
+//! What one site says that it may have been granted. Both encodings are part of the disk format.
 
-use std::borrow::Cow;
+mod compact;
+mod paged;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use stillframe_kernel::NodeId;
-use stillframe_kernel::crypto::{Digest, hash_of};
-use stillframe_kernel::lattice::Round;
 
-use crate::dropped::{Dropped, SPANS_MAX};
-use crate::{Amount, Period};
+use crate::bid::{Bid, Name, Stage};
+use crate::dropped::Dropped;
+use crate::legs::sum;
+use crate::{Amount, Period, Place};
 
-/// The most claims that a site lists one by one in one period of a pool.
+/// The most reservations that a site lists one by one in one period of a pool.
 pub const CLAIMS_A_PERIOD_MAX: usize = 512;
+/// The most reservations in a list, and the most periods in all its bids. A few bytes can stand for
+/// many of those, so these bound what a liar's list costs its readers.
+const RESERVATIONS_MAX: usize = 4096;
+const PERIODS_MAX: usize = 16_384;
 
-/// No pool has a number with this bit. A book under such a number is the [`Book::note`] of another.
-const NOTE: u16 = 1 << 15;
-
-/// A hash of a claim's id. It also orders rivals of one age, differently in each period.
-pub(crate) type Tag = [u8; 8];
-
-/// Names one claim of one site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Name {
-    pub pool: u16,
-    pub period: Period,
-    pub(crate) tag: Tag,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) enum Encoding {
+    /// That of wire version 8, which has only reservations, and no ids.
+    #[default]
+    Paged,
+    Compact,
 }
 
-impl Name {
-    pub fn new(slot: NodeId, pool: u16, period: Period, id: &str) -> Self {
-        let hash = hash_of("claim", &(slot, pool, period, id)).0;
-        Self { pool, period, tag: std::array::from_fn(|at| hash[at]) }
+impl Encoding {
+    pub fn of(bytes: &[u8]) -> Self {
+        if bytes.starts_with(compact::MARK) { Self::Compact } else { Self::Paged }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Stage {
-    /// It has a place in the queue since that round, and counts for nothing.
-    Waiting(#[serde(with = "postcard::fixint::le")] Round),
-    /// It has that place and counts, since it may have been granted by now.
-    Asked(#[serde(with = "postcard::fixint::le")] Round),
-    Granted,
-    /// An earlier process or key may have granted it.
-    Unsure,
-    /// Its amount is what its caller has kept.
-    GivenBack,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    pub tag: Tag,
+/// The claims on one period that are no longer listed one by one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Merged {
     pub amount: Amount,
-    pub stage: Stage,
-    /// Its caller gave the id, and so may repeat the call.
-    pub is_repeatable: bool,
+    /// Some were reservations with ids, so a repeat cannot be told from a new one.
+    pub had_ids: bool,
+    pub is_of_earlier_key: bool,
 }
 
-impl Claim {
-    /// Its place in the queue, while it is undecided.
-    pub fn since(&self) -> Option<Round> {
-        match self.stage {
-            Stage::Waiting(since) | Stage::Asked(since) => Some(since),
-            Stage::Granted | Stage::Unsure | Stage::GivenBack => None,
-        }
-    }
-
-    pub fn counts(&self) -> bool {
-        !matches!(self.stage, Stage::Waiting(_))
-    }
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Claims {
+    pub bids: BTreeMap<Name, Bid>,
+    pub merged: BTreeMap<Place, Merged>,
+    /// By pool.
+    pub dropped: BTreeMap<u16, Dropped>,
 }
-
-/// All of a site's claims on one period of one pool.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Page {
-    pub period: Period,
-    /// The sum of the claims that are no longer listed one by one.
-    pub summed: Amount,
-    pub claims: Vec<Claim>,
-}
-
-impl Page {
-    fn is_empty(&self) -> bool {
-        self.summed == 0 && self.claims.is_empty()
-    }
-}
-
-/// All of a site's claims on one pool.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Book {
-    /// In the order in which they were first claimed.
-    pub pages: Vec<Page>,
-    pub dropped: Dropped,
-    /// So many pages at the front have only an earlier key's claims.
-    #[serde(skip)]
-    pub of_earlier_key: usize,
-}
-
-impl Book {
-    /// C4: the site counts at its full rating in that period from now on.
-    pub fn drop_period(&mut self, period: Period) {
-        self.remove(period);
-        let listed = Vec::from_iter(self.pages.iter().map(|page| page.period));
-        self.dropped.add(period, &listed);
-    }
-
-    pub fn remove(&mut self, period: Period) -> Option<Page> {
-        let at = self.pages.iter().position(|page| page.period == period)?;
-        self.of_earlier_key -= usize::from(at < self.of_earlier_key);
-        Some(self.pages.remove(at))
-    }
-
-    /// Says that the first `count` pages are an earlier key's, in a form that every release reads as
-    /// a book and counts for nothing. Its hash makes it void if one that does not know it adds a claim
-    /// to those pages.
-    fn note(&self, count: usize) -> Option<Self> {
-        let hash = Digest::plain(&encode(self.pages.get(..count)?)).0;
-        let summed = Amount::from_le_bytes(std::array::from_fn(|at| hash[at]));
-        let page = Page { period: count as Period, summed, claims: Vec::new() };
-        Some(Self { pages: vec![page], ..Self::default() })
-    }
-
-    fn read_note(&mut self, note: Self) {
-        let count = note.pages.first().map_or(0, |page| page.period as usize);
-        if self.note(count) == Some(note) {
-            self.of_earlier_key = count;
-        }
-    }
-}
-
-/// By the pool's number.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Claims(pub BTreeMap<u16, Book>);
 
 impl Claims {
     /// `None` if no correct site wrote this.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if bytes.is_empty() {
-            return Some(Self::default());
+    pub fn decode(slot: NodeId, bytes: &[u8]) -> Option<Self> {
+        match Encoding::of(bytes) {
+            Encoding::Compact => compact::decode(slot, bytes),
+            Encoding::Paged if bytes.is_empty() => Some(Self::default()),
+            Encoding::Paged => paged::decode(bytes),
         }
-        let is_bounded = |book: &Book| {
-            book.dropped.0.len() <= SPANS_MAX
-                && book.pages.iter().all(|page| page.claims.len() <= CLAIMS_A_PERIOD_MAX)
-        };
-        let (mut claims, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
-        (rest.is_empty() && claims.0.values().all(is_bounded)).then_some(())?;
-        for (number, note) in claims.0.split_off(&NOTE) {
-            claims.0.entry(number - NOTE).and_modify(|book| book.read_note(note));
+    }
+
+    /// `None` if the encoding cannot hold them, or no reader would take so many.
+    pub fn encode(&self, encoding: Encoding) -> Option<Vec<u8>> {
+        match encoding {
+            Encoding::Compact if *self != Self::default() => compact::encode(self),
+            _ => paged::encode(self),
         }
-        Some(claims)
+    }
+
+    /// An update has a roster's number besides.
+    pub fn fits(&self, encoding: Encoding, bytes: usize) -> bool {
+        self.encode(encoding).is_some_and(|it| it.len() + size_of::<u32>() <= bytes)
     }
 
     /// C5: what is believed of a key that has been replaced or retired. A doubt covers all that it
     /// was granted, so what a thief may have written need not stop its site for good. The periods
     /// that it lists still count, in case the operator names too early a one as free of that doubt.
-    pub fn decode_of_earlier_key(bytes: &[u8]) -> Self {
-        let mut claims = Self::decode(bytes).unwrap_or_default();
-        claims.0.values_mut().for_each(|book| book.dropped = Dropped::default());
-        claims = claims.inherited();
-        for book in claims.0.values_mut() {
-            // Only a period's first page counts.
-            let mut periods = BTreeSet::new();
-            book.pages.retain(|page| periods.insert(page.period));
-            book.of_earlier_key = book.pages.len();
-            let listed = book.pages.iter_mut().flat_map(|page| &mut page.claims);
-            listed.for_each(|claim| claim.is_repeatable = false);
+    pub fn decode_of_earlier_key(slot: NodeId, bytes: &[u8]) -> Self {
+        let mut claims = Self::decode(slot, bytes).unwrap_or_default().inherited();
+        claims.dropped.clear();
+        for bid in claims.bids.values_mut() {
+            (bid.is_repeatable, bid.is_of_earlier_key) = (false, true);
+        }
+        for merged in claims.merged.values_mut() {
+            (merged.had_ids, merged.is_of_earlier_key) = (false, true);
         }
         claims
     }
@@ -172,78 +91,112 @@ impl Claims {
     /// C3: what a process takes over from an earlier one, whose calls have ended with it. Even a
     /// grant is unsure, since that one may have given it back in a write that is yet to land.
     pub fn inherited(mut self) -> Self {
-        for book in self.0.values_mut() {
-            for page in &mut book.pages {
-                page.claims.retain(Claim::counts);
-                let held = page.claims.iter_mut().filter(|claim| claim.stage != Stage::GivenBack);
-                held.for_each(|claim| claim.stage = Stage::Unsure);
-            }
-            let earlier = book.pages.iter().take(book.of_earlier_key);
-            book.of_earlier_key = earlier.filter(|page| !page.is_empty()).count();
-            book.pages.retain(|page| !page.is_empty());
-        }
-        self.0.retain(|_, book| *book != Book::default());
+        self.bids.retain(|_, bid| bid.stage.counts());
+        let held = self.bids.values_mut().filter(|bid| bid.stage != Stage::GivenBack);
+        held.for_each(|bid| bid.stage = Stage::Unsure);
         self
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let mut noted = Cow::Borrowed(self);
-        for (pool, book) in self.0.iter().filter(|(_, book)| book.of_earlier_key > 0) {
-            noted.to_mut().0.extend(book.note(book.of_earlier_key).map(|it| (pool | NOTE, it)));
-        }
-        encode(&*noted)
+    /// Lists the bid as the latest.
+    pub fn insert(&mut self, name: Name, bid: Bid) {
+        let turn = self.bids.values().map(|it| it.turn + 1).max().unwrap_or_default();
+        self.bids.insert(name, Bid { turn, ..bid });
     }
 
-    pub fn digest(&self) -> Digest {
-        Digest::plain(&self.encode())
+    /// The bids that are not reservations.
+    pub fn named(&self) -> impl Iterator<Item = (&Name, &Bid)> {
+        self.bids.iter().take_while(|(name, _)| name.place.is_none())
     }
 
-    pub fn page(&self, pool: u16, period: Period) -> Option<&Page> {
-        self.0.get(&pool)?.pages.iter().find(|page| page.period == period)
+    /// The reservations from one place to another.
+    pub fn reserved(&self, first: Place, last: Place) -> impl Iterator<Item = (&Name, &Bid)> {
+        let name = |place, byte| Name { place: Some(place), tag: [byte; 8] };
+        self.bids.range(name(first, 0)..=name(last, u8::MAX))
     }
 
-    pub fn page_mut(&mut self, name: Name) -> Option<&mut Page> {
-        self.0.get_mut(&name.pool)?.pages.iter_mut().find(|page| page.period == name.period)
+    /// Each bid that names the place, with what it holds there.
+    pub fn at(&self, place: Place) -> impl Iterator<Item = (&Name, &Bid, Amount)> {
+        let bids = self.named().chain(self.reserved(place, place));
+        bids.filter_map(move |(name, bid)| Some((name, bid, bid.legs.at(place)?)))
+    }
+
+    /// The places that have a reservation or a merged amount.
+    pub fn loose_places(&self) -> BTreeSet<Place> {
+        self.bids.keys().filter_map(|it| it.place).chain(self.merged.keys().copied()).collect()
+    }
+
+    /// The periods of the pool that any claim names, in no order, and some more than once.
+    pub fn periods(&self, pool: u16) -> impl Iterator<Item = Period> {
+        let places = self.bids.values().flat_map(|bid| bid.legs.places()).map(|(place, _)| place);
+        places.chain(self.merged.keys().copied()).filter(move |it| it.0 == pool).map(|it| it.1)
+    }
+
+    /// Whether a bid that is no reservation holds anything there.
+    pub fn is_bid_for(&self, place: Place) -> bool {
+        self.named().any(|(_, bid)| bid.legs.at(place) > Some(0))
     }
 
     /// A period that is listed is exact, even if a span has come to cover it.
-    pub fn has_dropped(&self, pool: u16, period: Period) -> bool {
-        self.0.get(&pool).is_some_and(|book| book.dropped.contains(period))
-            && self.page(pool, period).is_none()
+    pub fn has_dropped(&self, place: Place) -> bool {
+        self.dropped.get(&place.0).is_some_and(|spans| spans.contains(place.1))
+            && !self.merged.contains_key(&place)
+            && self.reserved(place, place).next().is_none()
+            && !self.is_bid_for(place)
     }
 
-    pub fn find(&mut self, name: Name) -> Option<&mut Claim> {
-        self.page_mut(name)?.claims.iter_mut().find(|claim| claim.tag == name.tag)
+    /// Whether a reservation with an id may have left the list there.
+    pub fn has_lost_ids(&self, place: Place) -> bool {
+        self.has_dropped(place) || self.merged.get(&place).is_some_and(|it| it.had_ids)
     }
 
-    /// The claim's page, which is made if need be, and is no longer an earlier key's alone.
-    pub fn own_page(&mut self, name: Name) -> &mut Page {
-        let book = self.0.entry(name.pool).or_default();
-        let found = book.pages.iter().position(|page| page.period == name.period);
-        let at = found.filter(|at| *at >= book.of_earlier_key).unwrap_or_else(|| {
-            let page = book.remove(name.period);
-            book.pages.push(page.unwrap_or(Page { period: name.period, ..Page::default() }));
-            book.pages.len() - 1
-        });
-        &mut book.pages[at]
-    }
-
-    /// Takes back a claim that was never granted.
-    pub fn withdraw(&mut self, name: Name) {
-        let Some(page) = self.page_mut(name) else { return };
-        page.claims.retain(|claim| claim.tag != name.tag);
-        if page.is_empty() {
-            self.0.entry(name.pool).or_default().remove(name.period);
-            self.0.retain(|_, book| *book != Book::default());
+    /// Takes the bid off the list, and adds what it holds to the merged amounts.
+    pub fn merge(&mut self, name: Name) {
+        let Some(bid) = self.bids.remove(&name) else { return };
+        let is_reserved = name.place.is_some();
+        for (place, amount) in bid.legs.places().filter(|it| it.1 > 0 || is_reserved) {
+            let new = Merged { is_of_earlier_key: true, ..Merged::default() };
+            let merged = self.merged.entry(place).or_insert(new);
+            merged.amount = sum([merged.amount, amount]);
+            merged.had_ids |= is_reserved && bid.is_repeatable;
+            merged.is_of_earlier_key &= bid.is_of_earlier_key;
         }
     }
-}
 
-fn encode(part: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_allocvec(part).expect("writing to memory cannot fail")
-}
+    /// Moves what bids hold in those places to the merged amounts. A bid leaves with its last.
+    pub fn merge_bids_in(&mut self, places: &BTreeSet<Place>) {
+        let holds = |bid: &Bid| bid.legs.places().any(|it| it.1 > 0 && places.contains(&it.0));
+        let bids = self.named().filter(|it| holds(it.1)).map(|(name, bid)| (*name, bid.clone()));
+        for (name, bid) in Vec::from_iter(bids) {
+            let part = |is_in| {
+                let legs =
+                    bid.legs.changed(|at, it| if places.contains(&at) == is_in { it } else { 0 });
+                Bid { legs, ..bid.clone() }
+            };
+            self.bids.insert(name, part(true));
+            self.merge(name);
+            self.bids.extend(Some((name, part(false))).filter(|it| !it.1.legs.is_nothing()));
+        }
+    }
 
-/// A liar's amounts can be any.
-pub(crate) fn sum(amounts: impl IntoIterator<Item = Amount>) -> Amount {
-    amounts.into_iter().fold(0, Amount::saturating_add)
+    pub fn merge_reserved(&mut self, place: Place) {
+        let names = Vec::from_iter(self.reserved(place, place).map(|(name, _)| *name));
+        names.into_iter().for_each(|name| self.merge(name));
+    }
+
+    /// C4: the site counts at its full rating in those places from now on, if it held anything there.
+    /// One for which it still lists a bid stays exact.
+    pub fn drop_places(&mut self, places: impl IntoIterator<Item = Place>) {
+        let mut gone = Vec::new();
+        for place in places {
+            self.merge_reserved(place);
+            if !self.is_bid_for(place) {
+                gone.extend(self.merged.remove(&place).filter(|it| it.amount > 0).map(|_| place));
+            }
+        }
+        for places in gone.chunk_by(|a, b| a.0 == b.0) {
+            let listed = Vec::from_iter(self.periods(places[0].0));
+            let spans = self.dropped.entry(places[0].0).or_default();
+            places.iter().for_each(|(_, period)| spans.add(*period, &listed));
+        }
+    }
 }

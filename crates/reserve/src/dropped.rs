@@ -30,15 +30,6 @@ impl Dropped {
         }
     }
 
-    /// Closes the lowest gap up to `end` that is as wide as another. Such gaps lie between the periods
-    /// of callers that count in steps, such as 900 for seconds.
-    pub fn close_a_step(&mut self, end: Period) -> bool {
-        let width = |at: usize| self.0[at].0.wrapping_sub(self.0[at - 1].1);
-        let is_step = |at: &usize| (at + 1..self.0.len()).any(|it| width(it) == width(*at));
-        let found = self.gaps_up_to(end).find(is_step);
-        found.map(|at| self.close(at)).is_some()
-    }
-
     /// Each by the place of the span behind it.
     fn gaps_up_to(&self, end: Period) -> impl Iterator<Item = usize> {
         (1..self.0.len()).filter(move |at| self.0[*at].0 <= end)

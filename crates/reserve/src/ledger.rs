@@ -1,6 +1,6 @@
 //! What each site has claimed, given back and kept, worked out from a series of views.
 //!
-//! A view shows only what a claim holds now, and sites drop old periods. So an [`Account`] remembers
+//! Sites forget what was given back and drop old periods, once they need the room. So an [`Account`] remembers
 //! what earlier views showed. All of it is the site's own word (C7), which a quorum has certified.
 
 use std::collections::BTreeSet;
@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_kernel::NodeId;
 
-use crate::claims::{CLAIMS_A_PERIOD_MAX, Claim, Stage, Tag, sum};
-use crate::{Amount, Period, Seen};
+use crate::bid::Tag;
+use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims};
+use crate::legs::sum;
+use crate::{Amount, Bid, Name, Period, Place, Seen, Stage};
 
 /// The caller's name for a view.
 pub type ViewName = u64;
@@ -38,21 +40,46 @@ pub fn changed(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<Key> {
         if !is_caught && old.is_some_and(|old| std::ptr::eq(old, new)) {
             continue;
         }
-        for pool in seen.roster.pools().of(slot).map(|it| it.number) {
-            let books = old.into_iter().chain([new]).filter_map(|it| it.0.get(&pool));
-            let periods = books.flat_map(|book| &book.pages).map(|page| page.period);
-            let differs =
-                |at: &_| is_caught || old.and_then(|it| it.page(pool, *at)) != new.page(pool, *at);
-            keys.extend(periods.filter(differs).map(|period| Key { pool, period, slot }));
-        }
+        let (pools, none) = (seen.roster.pools(), Claims::default());
+        let is_in = |pool| pools.numbered(pool).is_some_and(|it| it.highest_rating(slot) > 0);
+        let old = old.unwrap_or(&none);
+        let places = [(old, new), (new, old)]
+            .into_iter()
+            .flat_map(|(one, other)| only_in(one, if is_caught { &none } else { other }));
+        keys.extend(places.filter(|it| is_in(it.0)).map(|(pool, period)| Key {
+            pool,
+            period,
+            slot,
+        }));
     }
     keys
+}
+
+/// The places of the claims that `other` lacks, or has otherwise.
+fn only_in<'a>(claims: &'a Claims, other: &'a Claims) -> impl Iterator<Item = Place> + 'a {
+    let differs = |(name, bid): &(&Name, &Bid)| {
+        other.bids.get(name).is_none_or(|it| (it.stage, &it.legs) != (bid.stage, &bid.legs))
+            || bid.first.is_some() && other.bids[name].first != bid.first
+    };
+    let listed = claims.bids.iter().filter(differs).flat_map(|(_, bid)| bid.legs.places());
+    let merged = claims.merged.iter().filter(|(place, it)| other.merged.get(place) != Some(it));
+    listed.map(|(place, _)| place).chain(merged.map(|(place, _)| *place))
 }
 
 /// Whether any site still lists the period.
 pub fn is_listed(seen: &Seen, pool: u16, period: Period) -> bool {
     let mut lists = (0..seen.roster.slots() as NodeId).filter_map(|slot| seen.listed(slot));
-    lists.any(|claims| claims.page(pool, period).is_some())
+    let place = (pool, period);
+    lists.any(|claims| claims.merged.contains_key(&place) || claims.at(place).next().is_some())
+}
+
+/// What a view shows of one bid in one period.
+struct Claim {
+    tag: Tag,
+    stage: Stage,
+    amount: Amount,
+    /// What it held before it was given back, if its site still says.
+    first: Option<Amount>,
 }
 
 /// One claim.
@@ -63,7 +90,7 @@ struct Line {
     claimed: (Amount, ViewName),
     /// What it holds since its site marked it as granted or given back, and a view that shows that.
     kept: Option<(Amount, ViewName)>,
-    /// It had been given back when it was first seen, so it may have been larger.
+    /// When it was first seen, its site had forgotten what it held before it was given back.
     was_missed: bool,
     /// Its site will not withdraw it, so it leaves the list only by being merged or forgotten.
     is_final: bool,
@@ -72,17 +99,20 @@ struct Line {
 
 impl Line {
     fn of(claim: &Claim, view: ViewName) -> Self {
-        let (tag, was_missed) = (claim.tag, claim.stage == Stage::GivenBack);
+        let (tag, was_missed) =
+            (claim.tag, claim.stage == Stage::GivenBack && claim.first.is_none());
         let claimed = (claim.amount, view);
         Self { tag, claimed, kept: None, was_missed, is_final: false, is_listed: true }
     }
 
     fn observe(&mut self, claim: &Claim, view: ViewName) {
-        (self.is_listed, self.is_final) = (true, claim.since().is_none());
+        (self.is_listed, self.is_final) = (true, claim.stage.since().is_none());
         let is_decided = matches!(claim.stage, Stage::Granted | Stage::GivenBack);
         // A refused id may be tried again with another amount, between two views.
-        if self.kept.is_none() && claim.stage != Stage::GivenBack || claim.amount > self.claimed.0 {
-            self.claimed = (claim.amount, view);
+        let amount = claim.first.unwrap_or(claim.amount);
+        let is_whole = claim.stage != Stage::GivenBack || claim.first.is_some();
+        if self.kept.is_none() && is_whole || amount > self.claimed.0 {
+            self.claimed = (amount, view);
         }
         // A disaster can undo a give-back, which its caller still keeps to.
         if is_decided && self.kept.is_none_or(|(kept, _)| claim.amount < kept) {
@@ -113,7 +143,7 @@ pub struct Balance {
     pub kept: Amount,
     /// Claims that are not marked as granted or given back. Any of them may have been granted.
     pub undecided: Amount,
-    /// Some claim was given back or merged before any view showed it, so `given_back` may be too low.
+    /// A site forgot or merged some claim before any view showed it, so `given_back` may be too low.
     pub is_partial: bool,
     /// A site has listed more than its rating, or its key was caught lying.
     pub is_doubtful: bool,
@@ -138,11 +168,15 @@ impl Account {
     /// so that a claim which is gone may be lost, and not refused.
     pub fn observe(&mut self, key: Key, seen: &Seen, view: ViewName, follows: bool) {
         let Some(claims) = seen.listed(key.slot) else { return };
-        if claims.has_dropped(key.pool, key.period) {
+        let place = (key.pool, key.period);
+        if claims.has_dropped(place) {
             return;
         }
-        let page = claims.page(key.pool, key.period);
-        let (merged, listed) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
+        let merged = claims.merged.get(&place).map_or(0, |it| it.amount);
+        let listed = Vec::from_iter(claims.at(place).map(|(name, bid, amount)| {
+            let first = bid.first.as_ref().and_then(|legs| legs.at(place));
+            Claim { tag: name.tag, stage: bid.stage, amount, first }
+        }));
         self.lines.retain_mut(|line| {
             // A site may forget a claim that holds nothing, and its id then makes a new one.
             let is_reused = |it: &Claim| {
@@ -153,7 +187,7 @@ impl Account {
             line.is_listed &= !has_left;
             !(has_left && follows && !line.is_final && line.kept.is_none())
         });
-        for claim in listed {
+        for claim in &listed {
             let is_same = |it: &Line| it.tag == claim.tag && (it.is_listed || it.held() > 0);
             let at = self.lines.iter().position(is_same).unwrap_or_else(|| {
                 self.lines.push(Line::of(claim, view));
@@ -170,7 +204,7 @@ impl Account {
             self.merged_given_back = 0;
             self.merged_given_back = given_back.saturating_sub(self.balance().given_back);
         }
-        let pool = seen.roster.pools().all().get(usize::from(key.pool));
+        let pool = seen.roster.pools().numbered(key.pool);
         let rating = pool.map_or(0, |it| it.highest_rating(key.slot));
         self.is_doubtful |= seen.claims(key.slot).is_none() || self.balance().kept > rating;
     }

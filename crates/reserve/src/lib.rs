@@ -1,43 +1,51 @@
-//! Reservations: a site saves a claim, and grants it only if a view that shows it has room for all.
+//! Bids: a site saves a claim, and grants it only if a view that shows it has room for all.
 //!
 //! `docs/dev/spec.md` has the numbered rules and the argument. Nothing here has a clock or does
 //! I/O, and all that it needs of a node is an update and a scan.
 //!
 //! | Module | Job | Rules |
 //! |---|---|---|
-//! | `claims`, `dropped` | What one site lists, within a bounded size | C4 |
-//! | `room`, `shelf`, `extent` | What is merged or dropped to keep that size | C6 |
+//! | `legs`, `bid` | One claim, over ranges of periods | |
+//! | `claims`, `dropped` | What one site lists, and its two encodings | C4 |
+//! | `room` | What is given up to keep that list small | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
+//! | `short` | Where a bid does not fit | |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
 //! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
-//! | `receipt` | What a site signs for a grant | |
+//! | `receipt` | What a site signs for a grant or a give-back | |
 //! | `ledger` | What each site has claimed, given back and kept, over a series of views | C7 |
 //!
 //! The kernel carries claims from one entry to the next (C1), and works out the doubts (C5).
 
 #![cfg_attr(not(test), deny(clippy::unwrap_used))]
 
+mod bid;
 mod call;
 mod claims;
 mod desk;
 mod dropped;
-mod extent;
 pub mod ledger;
+mod legs;
+mod oversold;
 mod queue;
 mod receipt;
 mod room;
 mod seen;
-mod shelf;
+mod short;
 mod sold;
 mod tally;
 
-pub use call::{CallId, Haste, Outcome, Refusal, Request};
-pub use claims::{CLAIMS_A_PERIOD_MAX, Name};
+pub use bid::{Bid, Name, Stage};
+pub use call::{Action, CallId, Haste, Outcome, Refusal, Request};
+pub use claims::CLAIMS_A_PERIOD_MAX;
 pub use desk::{Desk, Edition};
+pub use legs::{BID_PERIODS_MAX, Keep, LEGS_MAX, Leg, LegError, Legs, Place};
+pub use oversold::{oversold, sales};
 pub use queue::STALE_ROUNDS;
-pub use receipt::{Flaw, Grant, Receipt};
+pub use receipt::{Act, Deal, Flaw, Grant, NamedLeg, Receipt};
 pub use seen::Seen;
+pub use short::Shortfall;
 pub use sold::{Objection, last_sold, objection};
 pub use stillframe_kernel::roster::pools::{Amount, Period};
-pub use tally::{Basis, Count, Tally};
+pub use tally::{Basis, Count, Tallies, Tally, Verdict};

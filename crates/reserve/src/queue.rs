@@ -1,80 +1,69 @@
 //! Which of several rivals go first, when they ask for more than there is.
 //!
-//! Every site works out the same plan from a view: the oldest claims first, each if it still fits.
-//! The others step back, so that those come to fit. A wrong plan costs time, and never oversells.
+//! Every site works out the same plan from a view: the oldest bids first, each if it still fits in
+//! all its periods. The others step back, so that those come to fit. A site plans only for the periods
+//! of its own bid, so that a liar's long ones cost it nothing. A wrong plan costs time, and never oversells.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Round;
 use stillframe_kernel::roster::first_round_at;
 
-use crate::claims::{Claim, Tag, sum};
-use crate::{Amount, Haste, Tally};
+use crate::bid::Tag;
+use crate::legs::sum;
+use crate::tally::Share;
+use crate::{Amount, Haste, Tallies};
 
-/// A site that has lost patience takes a claim that is undecided after this long for a dead site's.
+/// A site that has lost patience takes a bid that is undecided after this long for a dead site's.
 pub const STALE_ROUNDS: Round = 12;
 
-/// Rounds jump with each roster, so a claim's age begins again there.
+/// Rounds jump with each roster, so a bid's age begins again there.
 pub(crate) fn age(since: Round, round: Round) -> Round {
     round.saturating_sub(since.max(first_round_at(round)))
 }
 
-/// How one site's undecided claims on one period stand.
-pub(crate) struct Plan {
-    /// What the pool has left beside the claims that are decided, or `None` if those are over its limit.
-    pub pool_room: Option<Amount>,
-    /// The same for the site's rating.
-    pub own_room: Option<Amount>,
-    /// The site's claims that are to go ahead.
-    pub ahead: BTreeSet<Tag>,
+/// The undecided bids of site `me` that are to go ahead.
+pub(crate) fn ahead(tallies: &Tallies, me: NodeId, round: Round, haste: Haste) -> BTreeSet<Tag> {
+    let mut ahead = plan(tallies, me, round, haste == Haste::Patient);
+    if haste == Haste::Firm {
+        let first = plan(tallies, me, round, true);
+        let own = tallies.0.iter().flat_map(|it| it.count(me)).flat_map(|own| &own.undecided);
+        ahead.extend(own.filter(|it| it.counts() && first.contains(&it.tag)).map(|it| it.tag));
+    }
+    ahead
 }
 
-impl Plan {
-    pub fn of(tally: &Tally, me: NodeId, round: Round, haste: Haste) -> Self {
-        let mut plan = Self::by(tally, me, round, haste == Haste::Patient);
-        if haste == Haste::Firm {
-            let first = Self::by(tally, me, round, true).ahead;
-            let own = tally.count(me).into_iter().flat_map(|own| own.claims);
-            plan.ahead
-                .extend(own.filter(|it| it.counts() && first.contains(&it.tag)).map(|it| it.tag));
-        }
-        plan
-    }
-
-    /// A site that is not patient expects no rival to step back, since a liar or a dead site will not.
-    fn by(tally: &Tally, me: NodeId, round: Round, is_patient: bool) -> Self {
-        let is_queued = |slot: NodeId, claim: &Claim| {
-            claim
-                .since()
-                .is_some_and(|since| slot == me || is_patient || age(since, round) < STALE_ROUNDS)
-        };
-        let stays = |slot: NodeId, claim: &Claim| claim.counts() && !is_queued(slot, claim);
-        let decided = tally.counts.iter().map(|site| site.amount_of(|it| it.since().is_none()));
-        let pool_room = tally.limit.checked_sub(sum(decided));
-        let own = tally.count(me);
-        let own_room =
-            own.and_then(|own| own.rating.checked_sub(own.unbounded(|it| stays(me, it))));
-
-        let is_taken = |slot, claim: &Claim| stays(slot, claim) || !is_patient && claim.counts();
-        let mut held =
-            Vec::from_iter(tally.counts.iter().map(|it| it.amount_of(|c| is_taken(it.slot, c))));
-        let mut queue = Vec::new();
-        for (at, site) in tally.counts.iter().enumerate() {
-            let is_open = |it: &&Claim| is_queued(site.slot, it) && !is_taken(site.slot, it);
-            queue.extend(site.claims.iter().filter(is_open).map(|claim| (claim, at)));
-        }
-        queue.sort_unstable_by_key(|(claim, at)| (claim.since(), claim.tag, *at));
-
-        let mut room = tally.limit.saturating_sub(sum(held.iter().copied()));
-        let mut ahead = BTreeSet::new();
-        for (claim, at) in queue {
-            let site = &tally.counts[at];
-            if claim.amount <= room.min(site.rating.saturating_sub(held[at])) {
-                (room, held[at]) = (room - claim.amount, held[at] + claim.amount);
-                ahead.extend((site.slot == me).then_some(claim.tag));
+/// A site that is not patient expects no rival to step back, since a liar or a dead site will not.
+fn plan(tallies: &Tallies, me: NodeId, round: Round, is_patient: bool) -> BTreeSet<Tag> {
+    let is_taken = |share: &Share| !is_patient && share.counts();
+    // What is left in each period, and for each site in it that has a bid in the queue.
+    let (mut rooms, mut own_rooms) = (Vec::new(), Vec::new());
+    let mut queue = BTreeMap::<_, Vec<(usize, usize, Amount)>>::new();
+    for tally in &tallies.0 {
+        for site in tally.counts.iter().filter(|site| !site.undecided.is_empty()) {
+            let slot = site.slot;
+            for share in site.undecided.iter().filter(|it| !is_taken(it)) {
+                let since = share.stage.since().unwrap_or_default();
+                if slot == me || is_patient || age(since, round) < STALE_ROUNDS {
+                    let asks = queue.entry((since, share.tag, slot)).or_default();
+                    asks.push((rooms.len(), own_rooms.len(), share.amount));
+                }
             }
+            own_rooms.push(site.rating.saturating_sub(site.amount_of(is_taken)));
         }
-        Self { pool_room, own_room, ahead }
+        let taken = sum(tally.counts.iter().map(|site| site.amount_of(is_taken)));
+        rooms.push(tally.limit.saturating_sub(taken));
     }
+    let mut ahead = BTreeSet::new();
+    for ((_, tag, slot), asks) in queue {
+        if asks.iter().all(|&(period, own, amount)| amount <= rooms[period].min(own_rooms[own])) {
+            for (period, own, amount) in asks {
+                rooms[period] = rooms[period].saturating_sub(amount);
+                own_rooms[own] = own_rooms[own].saturating_sub(amount);
+            }
+            ahead.extend((slot == me).then_some(tag));
+        }
+    }
+    ahead
 }

@@ -1,4 +1,7 @@
-//! What a site signs for a grant: the claim, its own time, and the claims in the view that it rested on.
+//! What a site signs for a grant or a give-back: the bid, its own time, and the claims in the view that
+//! it rested on.
+
+mod acts;
 
 use std::sync::Arc;
 
@@ -10,32 +13,10 @@ use stillframe_kernel::lattice::{
 };
 use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
-use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
-use crate::{Amount, Name, Period, Seen, Tally};
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Grant {
-    pub slot: NodeId,
-    pub pool: String,
-    pub period: Period,
-    pub amount: Amount,
-    pub id: String,
-    /// By the site's clock, since 1970. Nothing rests on it.
-    pub time_ms: u64,
-}
-
-impl Grant {
-    /// Whether a receipt on this view would prove it. A repeat is granted even if the pool has no room
-    /// by now.
-    pub fn is_proved_by(&self, seen: &Seen) -> bool {
-        seen.roster.pools().named(&self.pool).is_some_and(|pool| {
-            let name = Name::new(self.slot, pool.number, self.period, &self.id);
-            Tally::of(seen, pool, self.period).allows(self.slot, name, self.amount)
-        })
-    }
-}
+pub use self::acts::{Act, Deal, Grant, NamedLeg};
+use crate::Seen;
 
 /// Proves the claims of a slot whose digest does not show that it has none.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,7 +58,7 @@ enum Ground {
     WithPointers(Cells),
 }
 
-/// The versions of the pool's sites and of their other cells, and in the sites' order the openings that
+/// The versions of the pools' sites and of their other cells, and in the sites' order the openings that
 /// their newest entries need.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Cells {
@@ -88,12 +69,12 @@ struct Cells {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Receipt {
+pub struct Receipt<A> {
     ground: Ground,
     pub certificate: Certificate,
     /// The digest of the view's roster, which covers its pools.
     roster: Digest,
-    pub grant: Grant,
+    pub act: A,
     signature: Signature,
 }
 
@@ -107,7 +88,7 @@ pub enum Flaw {
     NotSigned(NodeId),
     #[error("no quorum certified the claims that it lists")]
     NotCertified,
-    #[error("site {0} did sign it, but the view that it names does not allow that grant")]
+    #[error("site {0} did sign it, but the view that it names does not allow that")]
     NoRoom(NodeId),
     #[error(
         "its view has no room for that grant, and shows only site {0}'s word that an earlier one had: \
@@ -116,15 +97,10 @@ pub enum Flaw {
     OwnWord(NodeId),
 }
 
-impl Receipt {
-    /// `roster` is that of `snapshot`. `None` unless those have the pool and its sites.
-    pub fn sign(
-        grant: Grant,
-        roster: &Roster,
-        snapshot: &Snapshot,
-        keys: &SecretKeys,
-    ) -> Option<Self> {
-        let sites = Members::from_iter(roster.pools().named(&grant.pool)?.sites(roster.slots()));
+impl<A: Act> Receipt<A> {
+    /// `roster` is that of `snapshot`. `None` unless those have the pools and their sites.
+    pub fn sign(act: A, roster: &Roster, snapshot: &Snapshot, keys: &SecretKeys) -> Option<Self> {
+        let sites = act.sites(roster)?;
         let Snapshot { view, certificate, part, .. } =
             snapshot.has(Some(&sites)).then_some(snapshot)?;
         let tree = match part {
@@ -147,22 +123,20 @@ impl Receipt {
         let ground = if has_pointers { Ground::WithPointers(cells) } else { Ground::Sites(cells) };
         let certificate = certificate.clone();
         let unsigned =
-            Self { ground, certificate, roster: roster.digest(), grant, signature: [0; 64] };
+            Self { ground, certificate, roster: roster.digest(), act, signature: [0; 64] };
         Some(Self { signature: keys.sign(unsigned.topic(roster)), ..unsigned })
     }
 
     /// The ballot binds the view, and the view every claim.
     fn topic(&self, roster: &Roster) -> Digest {
-        let hash = hash_of("receipt", &(self.roster, &self.certificate.ballot, &self.grant));
+        let hash = hash_of(A::DOMAIN, &(self.roster, &self.certificate.ballot, &self.act));
         Statement::Receipt(hash).topic(roster)
     }
 
     /// What the site saw, if it signed this and the rule allowed it to. `newest` is the receipt's
     /// roster, or a later one.
     pub fn check(&self, newest: &Roster) -> Result<Seen, Flaw> {
-        let (Grant { slot, period, amount, .. }, round) =
-            (self.grant.clone(), self.certificate.ballot.round);
-        let number = number_at(round);
+        let (slot, number) = (self.act.slot(), number_at(self.certificate.ballot.round));
         let roster = Arc::new(newest.earlier(number).ok_or(Flaw::LaterRoster(number))?);
         if roster.digest() != self.roster {
             return Err(Flaw::OtherRoster(number));
@@ -170,28 +144,21 @@ impl Receipt {
         if !roster.is_signed(roster.owners(), slot, self.topic(&roster), &self.signature) {
             return Err(Flaw::NotSigned(slot));
         }
-        let pool = roster.pools().named(&self.grant.pool).ok_or(Flaw::NoRoom(slot))?;
-        let seen = self.certified_claims(&roster, pool).ok_or(Flaw::NotCertified)?;
-        let (tally, name) =
-            (Tally::of(&seen, pool, period), Name::new(slot, pool.number, period, &self.grant.id));
-        match tally.allows(slot, name, amount) {
-            true => Ok(seen),
-            false if tally.shows_granted(slot, name, amount) => Err(Flaw::OwnWord(slot)),
-            false => Err(Flaw::NoRoom(slot)),
-        }
+        let sites = self.act.sites(&roster).ok_or(Flaw::NoRoom(slot))?;
+        let seen = self.certified_claims(&roster, &sites).ok_or(Flaw::NotCertified)?;
+        self.act.check(&seen).map(|()| seen)
     }
 
-    fn certified_claims(&self, roster: &Arc<Roster>, pool: &Pool) -> Option<Seen> {
+    fn certified_claims(&self, roster: &Arc<Roster>, sites: &Members) -> Option<Seen> {
         let (Ground::Sites(cells) | Ground::WithPointers(cells)) = &self.ground;
         let (Cells { versions, annexes, openings, path }, ballot) =
             (cells, self.certificate.ballot);
-        let (sites, mut view) =
-            (Members::from_iter(pool.sites(roster.slots())), View::empty(roster.slots()));
+        let mut view = View::empty(roster.slots());
         (self.certificate.is_made_under(roster) && versions.len() == sites.len()).then_some(())?;
         sites.iter().zip(versions).for_each(|(slot, it)| view.set(slot, *it));
         annexes.iter().all(|(cell, _)| sites.contains(slot_of(*cell))).then_some(())?;
         let view = view.with_annexes(annexes.clone())?;
-        ViewTree::check(&view, &sites, path, ballot.view)?;
+        ViewTree::check(&view, sites, path, ballot.view)?;
         let (mut seen, mut openings) = (Seen::new(roster.clone(), ballot.round)?, openings.iter());
         let mut open = |cell| {
             let Version { seq, digest } = view.version(cell);

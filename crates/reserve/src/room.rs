@@ -1,328 +1,350 @@
-//! Which claims are merged and which periods are dropped, so that a site's list stays small (C6).
+//! What a site gives up so that its list stays within its room (C6).
 //!
-//! No node knows what time a period stands for. But periods rise with time, and one that has just
-//! been granted is open, so each choice is made from that one. A wrong choice never oversells.
+//! No node knows what time a period stands for. But periods rise with time, and those of a new bid are
+//! open. So a period is over once both the new bid and an earlier grant are as far past it as the pool
+//! has periods. One bid alone may have a slip in it. A wrong choice never oversells.
 
-use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stillframe_kernel::roster::pools::Terms;
+use stillframe_kernel::roster::pools::{Pools, Terms};
 
-use crate::claims::{Book, CLAIMS_A_PERIOD_MAX, Claim, Claims, Page, sum};
-use crate::extent::Extent;
-use crate::{Name, Period};
+use crate::bid::{Bid, Name, Stage};
+use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims, Encoding};
+use crate::{Period, Place};
 
-/// No market is open further ahead than this many periods.
-const REACH: u64 = Terms::PERIODS_MAX as u64;
+/// Each step encodes the list again, and a period takes only a few bytes of it.
+const PLACES_AT_ONCE: usize = 32;
 
 /// The bytes that a site has for its claims.
 pub(crate) struct Room<'a> {
     pub bytes: usize,
-    /// Whether a call waits for the claim, which then keeps its place and its period.
+    pub encoding: Encoding,
+    pub pools: &'a Pools,
+    /// Whether a call waits for the bid, which then stays on the list.
     pub is_awaited: &'a dyn Fn(Name) -> bool,
 }
 
+/// What room is made for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Need {
+    /// A bid, or what stays of one.
+    Bid(Name),
+    /// A reservation. Its caller may sell each next period many times, and never give anything back.
+    Reservation(Name),
+    /// The list itself: a thief has left too much, or the site had more room as a voter.
+    List,
+}
+
+/// By pool, the first and the last period that are taken to be open.
+type Fronts = BTreeMap<u16, (Period, Period)>;
+
 impl Room<'_> {
     pub fn holds(&self, claims: &Claims) -> bool {
-        claims.0.is_empty() || size(claims) <= self.bytes
+        claims.fits(self.encoding, self.bytes)
     }
 
-    /// Whether a twentieth is left for undecided claims, so that they need push nothing out.
-    pub fn has_spare(&self, claims: &Claims) -> bool {
-        size(claims) <= self.lasting_bytes()
-    }
-
-    /// A period that is listed again has left a span behind, which takes some of the spare room.
-    pub fn has_half_its_spare(&self, claims: &Claims) -> bool {
-        size(claims) <= self.lasting_bytes().midpoint(self.bytes)
-    }
-
-    /// `claims` and one more, if that fits with no period dropped, and its grant could make the spare
-    /// room again.
-    pub fn with(&self, claims: &Claims, name: Name, claim: Claim) -> Option<Claims> {
-        let mut more = claims.clone();
-        let page = more.own_page(name);
-        (page.claims.len() < CLAIMS_A_PERIOD_MAX || self.sum_one(name.pool, page)).then_some(())?;
-        page.claims.push(claim);
-        (self.has_spare(&more) || self.holds(&more) && self.spared(&more, name).is_some())
-            .then_some(more)
-    }
-
-    /// `claims` with their spare room, if that can be made for the sake of the claim `name`.
-    pub fn spared(&self, claims: &Claims, name: Name) -> Option<Claims> {
-        self.shrunk(claims, name, self.lasting_bytes())
-    }
-
-    fn lasting_bytes(&self) -> usize {
-        self.bytes - self.bytes / 20
-    }
-
-    fn shrunk(&self, claims: &Claims, name: Name, bytes: usize) -> Option<Claims> {
-        let mut fewer = claims.clone();
-        while size(&fewer) > bytes {
-            self.shrink(&mut fewer, Some(name)).then_some(())?;
-        }
-        Some(fewer)
-    }
-
-    /// After the grant of `name`: keeps `periods` periods up to its own, and all later ones.
-    pub fn tidy(&self, claims: &mut Claims, name: Name, periods: usize) {
-        let mut fewer = claims.clone();
-        let book = fewer.0.entry(name.pool).or_default();
-        let own = sorted(&book.pages[book.of_earlier_key..]);
-        if let Some(first) = own.iter().rev().filter(|it| **it <= name.period).nth(periods - 1) {
-            let past = book.pages.iter().filter(|it| it.period < *first);
-            for period in sorted(past.filter(|it| self.may_go(name.pool, it))) {
-                book.drop_period(period);
-            }
-        }
-        let bytes = self.bytes.min(self.lasting_bytes() + undecided_bytes(&fewer));
-        let fewer = self.shrunk(&fewer, name, bytes).unwrap_or(fewer);
-        // A span can take more bytes than the period that it stands for.
-        if self.holds(&fewer) {
-            *claims = fewer;
-        }
-    }
-
-    /// Makes claims fit that were written with more room, and says whether it could.
-    pub fn squeeze(&self, claims: &mut Claims) -> bool {
+    /// Makes the claims fit, and says whether it could. If not, they have lost much for nothing.
+    pub fn squeeze(&self, claims: &mut Claims, need: Need) -> bool {
+        let mut fronts = None;
         while !self.holds(claims) {
-            if !self.shrink(claims, None) {
+            let fronts = fronts.get_or_insert_with(|| self::fronts(claims, need));
+            if !self.shrink(claims, fronts, need) {
                 return false;
             }
         }
         true
     }
 
-    /// Gives up one claim, period or gap between spans, from the book whose lowest period ends first, or
-    /// else the largest. An earlier key's go first.
-    fn shrink(&self, claims: &mut Claims, wanted: Option<Name>) -> bool {
-        let weight = |book: &Book| book.pages.iter().map(|it| it.claims.len() + 1).sum::<usize>();
-        let largest = claims.0.values().max_by_key(|it| weight(it)).and_then(Extent::of);
-        let age = |book: &Book| Extent::of(book)?.ends_before(largest?).map(Reverse);
-        let mut books = Vec::from_iter(claims.0.iter_mut().map(|(pool, book)| {
-            (*pool, book, wanted.filter(|it| it.pool == *pool).map(|it| it.period))
-        }));
-        books.sort_by_cached_key(|(_, book, _)| Reverse((age(book), weight(book))));
-        let sum_in = |pool, pages: &mut [Page]| pages.iter_mut().any(|it| self.sum_one(pool, it));
-        books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages[..it.of_earlier_key]))
-            || books.iter_mut().any(|(pool, it, open)| self.drop_of_earlier_key(*pool, it, *open))
-            || books.iter_mut().any(|(pool, it, _)| sum_in(*pool, &mut it.pages))
-            || books.iter_mut().any(|(_, it, open)| it.dropped.close_a_step(lowest(it, *open)))
-            || books.iter_mut().any(|(pool, it, open)| self.drop_own(*pool, it, *open))
-            || books.iter_mut().any(|(pool, it, open)| self.forget_one(*pool, it, *open))
-            || {
-                books.sort_by_key(|(_, book, _)| Reverse(book.dropped.0.len()));
-                // A book's only gap may be the site's future, between its past and a wild period.
-                let mut gapped = books.iter_mut().filter(|(_, book, _)| book.dropped.0.len() > 2);
-                gapped.any(|(_, it, open)| it.dropped.close_a_gap(&[], lowest(it, *open)))
+    /// Whether the place can list one more reservation, if need be by merging one that has no id.
+    pub fn free_a_line(&self, claims: &mut Claims, place: Place) -> bool {
+        claims.reserved(place, place).count() < CLAIMS_A_PERIOD_MAX
+            || self.merge_nameless(claims, Some(place))
+    }
+
+    /// After a reservation's grant: keeps as many periods of reservations up to its own as the pool
+    /// lists, and all later ones.
+    pub fn tidy(&self, claims: &mut Claims, (pool, period): Place) {
+        let places =
+            Vec::from_iter(claims.loose_places().range((pool, 0)..=(pool, period)).copied());
+        let own = places.iter().rev().filter(|it| !is_of_earlier_key(claims, **it));
+        let Some(first) = own.clone().nth(self.periods(pool) as usize - 1) else { return };
+        let past = places.iter().filter(|it| *it < first && self.may_go(claims, **it));
+        let past = Vec::from_iter(past.copied());
+        if !past.is_empty() {
+            let mut fewer = claims.clone();
+            fewer.drop_places(past);
+            // A span can take more bytes than the period that it stands for.
+            if self.holds(&fewer) {
+                *claims = fewer;
             }
+        }
     }
 
-    /// Adds the oldest claim that no call can repeat or waits for to the page's sum, if there is one.
-    fn sum_one(&self, pool: u16, page: &mut Page) -> bool {
-        let is_done = |it: &Claim| {
-            let name = Name { pool, period: page.period, tag: it.tag };
-            !it.is_repeatable && it.since().is_none() && !(self.is_awaited)(name)
-        };
-        let found = page.claims.iter().position(is_done);
-        found.map(|at| page.summed = sum([page.summed, page.claims.remove(at).amount])).is_some()
+    fn periods(&self, pool: u16) -> Period {
+        self.pools.numbered(pool).map_or(Terms::PERIODS_MAX, |it| it.terms.periods).into()
     }
 
-    fn may_go(&self, pool: u16, Page { period, claims, .. }: &Page) -> bool {
-        !claims.iter().any(|it| (self.is_awaited)(Name { pool, period: *period, tag: it.tag }))
+    /// Gives up the next thing, and says whether there was any. Up to `merge_nameless`, every claim on
+    /// an open period stays exact and can be given back.
+    fn shrink(&self, claims: &mut Claims, fronts: &Fronts, need: Need) -> bool {
+        let is_for_bid = matches!(need, Need::Bid(_));
+        let sold = &highest_grants(claims);
+        let is_over = |place, step| [fronts, sold].iter().all(|it| self.is_behind(it, place, step));
+        self.drop_of_earlier_key(claims, fronts)
+            || self.forget_given_back(claims, self.bytes / 8)
+            || self.drop_from_bids(claims, |place| is_over(place, 1))
+            || self.drop_merged_past(claims, fronts, is_over)
+            || self.hash_an_id(claims)
+            || close_a_gap(claims)
+            || !is_for_bid && self.merge_nameless(claims, None)
+            || !is_for_bid && self.drop_wild(claims, fronts, |now, it| it / 2 > now)
+            || !is_for_bid && self.close_lowest(claims, fronts, need)
+            || self.forget_given_back(claims, 0)
+            || self.merge_bid(claims, |place| self.is_behind(fronts, place, 1))
+            || !is_for_bid && self.drop_wild(claims, fronts, |_, _| true)
+            || need == Need::List && self.drop_from_bids(claims, |_| true)
+    }
+
+    /// Whether periods that are `step` apart have left this one behind.
+    fn is_behind(&self, fronts: &Fronts, (pool, period): Place, step: Period) -> bool {
+        fronts.get(&pool).is_some_and(|(first, last)| {
+            period < *first && (last - period) / step >= self.periods(pool)
+        })
+    }
+
+    fn may_go(&self, claims: &Claims, place: Place) -> bool {
+        !claims.reserved(place, place).any(|(name, _)| (self.is_awaited)(*name))
+    }
+
+    /// The places with reservations or merged amounts that can be dropped, in order.
+    fn droppable(&self, claims: &Claims) -> Vec<Place> {
+        let places = claims.loose_places().into_iter();
+        places.filter(|it| self.may_go(claims, *it) && !claims.is_bid_for(*it)).collect()
     }
 
     /// C5: that key's past goes first. Its periods far ahead leave no span, which could come to cover
     /// the site's future. Those near at hand do, since they may be sales that no doubt covers.
-    fn drop_of_earlier_key(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
-        let (earlier, own) = book.pages.split_at(book.of_earlier_key);
-        let periods =
-            sorted(earlier.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it)));
-        let Some((&low, &high)) = periods.first().zip(periods.last()) else { return false };
-        let first = book.dropped.0.first().map_or(low, |span| span.0.min(low));
-        let now = open.or(own.last().map(|it| it.period));
-        let period = if now.is_none_or(|now| low < now) { low } else { high };
-        match is_near(now.unwrap_or(first), period) {
-            true => book.drop_period(period),
-            false => _ = book.remove(period),
+    fn drop_of_earlier_key(&self, claims: &mut Claims, fronts: &Fronts) -> bool {
+        let is_theirs =
+            |(name, bid): &(&Name, &Bid)| bid.is_of_earlier_key && !(self.is_awaited)(**name);
+        let names = Vec::from_iter(claims.bids.iter().filter(is_theirs).map(|(name, _)| *name));
+        if !names.is_empty() {
+            names.into_iter().for_each(|name| claims.merge(name));
+            return true;
         }
+        let merged = claims.merged.iter().filter(|(_, it)| it.is_of_earlier_key);
+        let places = merged.map(|(place, _)| *place).filter(|it| is_of_earlier_key(claims, *it));
+        let places =
+            Vec::from_iter(places.filter(|it| self.may_go(claims, *it) && !claims.is_bid_for(*it)));
+        let Some(&(pool, low)) = places.first() else { return false };
+        let now = fronts.get(&pool).map(|(first, _)| *first);
+        let first =
+            claims.dropped.get(&pool).and_then(|it| it.0.first()).map_or(low, |it| it.0.min(low));
+        // A thief's bids can name thousands of periods, so these go many at a time.
+        let mut places = Vec::from_iter(places.into_iter().filter(|it| it.0 == pool));
+        let count = places.len().div_ceil(16);
+        match now.filter(|now| low >= *now) {
+            Some(_) => places.reverse(),
+            None => places.retain(|it| now.is_none_or(|now| it.1 < now)),
+        }
+        places.truncate(count);
+        let (near, far): (Vec<_>, _) =
+            places.iter().partition(|it| is_near(now.unwrap_or(first), it.1));
+        far.iter().for_each(|place| _ = claims.merged.remove(place));
+        claims.drop_places(near);
         true
     }
 
-    /// Forgets the highest period in which all has been given back. Its ids are then new again.
-    fn forget_one(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
-        let is_spent = |it: &&Page| it.summed == 0 && it.claims.iter().all(|it| it.amount == 0);
-        let pages = book.pages.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it));
-        let highest = pages.filter(is_spent).map(|it| it.period).max();
-        highest.and_then(|period| book.remove(period)).is_some()
+    /// Forgets what the bid that was given back longest ago first claimed, or else the id of one that
+    /// holds nothing. It spares the latest, up to about so many bytes, so that ledgers get to see them.
+    fn forget_given_back(&self, claims: &mut Claims, spared: usize) -> bool {
+        let is_history = |bid: &Bid| bid.first.is_some() || bid.is_spent();
+        let mut history = Vec::from_iter(claims.bids.iter_mut().filter(|it| is_history(it.1)));
+        history.sort_by_key(|(_, bid)| bid.turn);
+        let mut bytes = 0;
+        while bytes < spared
+            && let Some((_, bid)) = history.pop()
+        {
+            bytes += 8 + bid.first.as_ref().map_or(0, |it| it.periods());
+        }
+        let paged = self.encoding == Encoding::Paged;
+        if !paged && history.iter_mut().any(|(_, bid)| bid.first.take().is_some()) {
+            return true;
+        }
+        let spent = history.iter().find(|(name, bid)| bid.is_spent() && !(self.is_awaited)(**name));
+        spent.map(|(name, _)| **name).and_then(|name| claims.bids.remove(&name)).is_some()
     }
 
-    /// Drops a wild period, or else the lowest, but none that comes soon after the `open` one. A book
-    /// in which no call names such a period goes by the last that it began.
-    fn drop_own(&self, pool: u16, book: &mut Book, open: Option<Period>) -> bool {
-        let Some(now) = open.or(book.pages.last().map(|it| it.period)) else { return false };
-        let pages = book.pages.iter().filter(|it| Some(it.period) != open && self.may_go(pool, it));
-        let periods = sorted(pages);
-        let (earlier, later) = periods.split_at(periods.partition_point(|it| *it <= now));
-        // One period alone does not show how far apart periods are.
-        let lone = later.first().filter(|it| later.len() == 1 && **it - now > REACH);
-        // Tomorrow looks as wild if periods are written as dates. So a period goes before the lowest
-        // only if it is of another size altogether, or has been listed for longer.
-        let place = |period| book.pages.iter().position(|it| Some(&it.period) == period);
-        let wild = first_wild(now, later);
-        let sure = wild.filter(|it| **it / 2 > now || place(wild) < place(earlier.first()));
-        let chosen = sure.or(earlier.first()).or(wild).or(lone);
-        chosen.map(|period| book.drop_period(*period)).is_some()
+    /// Drops the lowest few places that bids hold and that `may_go`. A bid leaves with its last.
+    fn drop_from_bids(&self, claims: &mut Claims, may_go: impl Fn(Place) -> bool) -> bool {
+        let is_awaited = |place| {
+            claims.at(place).any(|(name, _, held)| {
+                (self.is_awaited)(*name) && (held > 0 || name.place.is_some())
+            })
+        };
+        let held = claims.named().flat_map(|(_, bid)| bid.legs.places()).filter(|it| it.1 > 0);
+        let past = held.map(|(place, _)| place).filter(|it| may_go(*it));
+        let lowest = BTreeSet::from_iter(past.map(|(pool, period)| (period, pool))).into_iter();
+        let places = lowest.map(|(period, pool)| (pool, period)).filter(|it| !is_awaited(*it));
+        let places = BTreeSet::from_iter(places.take(PLACES_AT_ONCE));
+        claims.merge_bids_in(&places);
+        claims.drop_places(places.iter().copied());
+        !places.is_empty()
     }
+
+    /// Merges a short bid that holds only places which `may_go`. It still counts for just what it holds.
+    /// A site whose list is full of such bids could otherwise never be granted a later one.
+    fn merge_bid(&self, claims: &mut Claims, may_go: impl Fn(Place) -> bool) -> bool {
+        let is_short =
+            |bid: &Bid| bid.legs.periods() <= bid.id.as_deref().map_or(0, str::len).max(4);
+        let is_past = |bid: &Bid| bid.legs.held().iter().all(|(place, _)| may_go(*place));
+        let past = claims
+            .named()
+            .filter(|(name, it)| !(self.is_awaited)(**name) && is_short(it) && is_past(it));
+        let oldest = past.min_by_key(|(_, bid)| bid.turn).map(|(name, _)| *name);
+        oldest.map(|name| claims.merge(name)).is_some()
+    }
+
+    /// Drops a pool's lowest period of reservations, if it is over. Their callers may count in steps of
+    /// any size, such as 900 for seconds.
+    fn drop_merged_past(
+        &self,
+        claims: &mut Claims,
+        fronts: &Fronts,
+        is_over: impl Fn(Place, Period) -> bool,
+    ) -> bool {
+        let past = self.droppable(claims).chunk_by(|a, b| a.0 == b.0).find_map(|places| {
+            let (low, last) = (places[0], fronts.get(&places[0].0)?.1);
+            let periods = claims.periods(low.0).filter(|it| *it < last).chain([last]);
+            let step = periods.map(|it| it.abs_diff(low.1)).fold(0, common_divisor);
+            is_over(low, step.max(1)).then_some(low)
+        });
+        claims.drop_places(past);
+        past.is_some()
+    }
+
+    /// Keeps only the tag of the oldest reservation whose id is longer than that, and its own alone.
+    fn hash_an_id(&self, claims: &mut Claims) -> bool {
+        let mut uses = BTreeMap::<_, Vec<_>>::new();
+        for (name, bid) in claims.bids.iter().filter(|(name, _)| name.place.is_some()) {
+            if let Some(id) = bid.id.as_ref().filter(|id| id.len() > name.tag.len()) {
+                uses.entry(id).or_default().push((bid.turn, *name));
+            }
+        }
+        let saves = |(id, uses): &(&std::sync::Arc<str>, Vec<_>)| id.len() > 9 * uses.len() - 1;
+        let oldest = uses.into_iter().filter(saves).map(|(_, uses)| uses).min();
+        let oldest = oldest.filter(|_| self.encoding == Encoding::Compact).unwrap_or_default();
+        for (_, name) in &oldest {
+            claims.bids.entry(*name).and_modify(|bid| bid.id = None);
+        }
+        !oldest.is_empty()
+    }
+
+    /// Merges the oldest reservation that no call can repeat or waits for, in one place or in any.
+    fn merge_nameless(&self, claims: &mut Claims, place: Option<Place>) -> bool {
+        let (first, last) = place.map_or(((0, 0), (u16::MAX, Period::MAX)), |it| (it, it));
+        let is_done = |(name, bid): &(&Name, &Bid)| {
+            !bid.is_repeatable && bid.stage.since().is_none() && !(self.is_awaited)(**name)
+        };
+        let oldest = claims.reserved(first, last).filter(is_done).min_by_key(|(_, bid)| bid.turn);
+        oldest.map(|(name, _)| *name).map(|name| claims.merge(name)).is_some()
+    }
+
+    /// Drops the highest period of reservations that is far ahead and `is_wild`, as from a wrong clock.
+    fn drop_wild(
+        &self,
+        claims: &mut Claims,
+        fronts: &Fronts,
+        is_wild: fn(Period, Period) -> bool,
+    ) -> bool {
+        let wild = self.droppable(claims).into_iter().rfind(|(pool, period)| {
+            fronts
+                .get(pool)
+                .is_some_and(|(_, now)| !is_near(*now, *period) && is_wild(*now, *period))
+        });
+        claims.drop_places(wild);
+        wild.is_some()
+    }
+
+    /// Merges the reservations of the lowest period, if that is before the new one's. They still count
+    /// for just what they hold. Wire version 8 cannot say that ids were lost, so it drops the period.
+    fn close_lowest(&self, claims: &mut Claims, fronts: &Fronts, need: Need) -> bool {
+        let drops = self.encoding == Encoding::Paged;
+        let is_behind = |(pool, period): &Place| {
+            need == Need::List || fronts.get(pool).is_some_and(|(first, _)| period < first)
+        };
+        let behind = Vec::from_iter(claims.loose_places().into_iter().filter(is_behind));
+        let places = behind.iter().copied().filter(|it| self.may_go(claims, *it));
+        let lag = |(pool, period): &Place| fronts.get(pool).map(|it| it.0.saturating_sub(*period));
+        let has_lines = |it: &Place| claims.reserved(*it, *it).next().is_some();
+        if let Some(place) = places.clone().filter(|it| !drops && has_lines(it)).max_by_key(lag) {
+            claims.merge_reserved(place);
+            return true;
+        }
+        let lowest = places.filter(|it| !claims.is_bid_for(*it)).max_by_key(lag);
+        let lowest = lowest.filter(|_| drops || need == Need::List);
+        claims.drop_places(lowest);
+        lowest.is_some()
+    }
+}
+
+/// Where each pool's market is. The new bid shows that for its own pools, and for those whose periods
+/// are numbered alike. Any other goes by its latest bid.
+fn fronts(claims: &Claims, need: Need) -> Fronts {
+    let ranges = |bid: &Bid| {
+        let held = bid.legs.held();
+        let pools = held.chunk_by(|(a, _), (b, _)| a.0 == b.0);
+        Fronts::from_iter(pools.map(|it| (it[0].0.0, (it[0].0.1, it[it.len() - 1].0.1))))
+    };
+    let mut own = Vec::from_iter(claims.bids.values().filter(|bid| !bid.is_of_earlier_key));
+    own.sort_by_key(|bid| bid.turn);
+    let mut fronts = Fronts::from_iter(own.into_iter().flat_map(ranges));
+    let (Need::Bid(name) | Need::Reservation(name)) = need else { return fronts };
+    let new = claims.bids.get(&name).filter(|bid| bid.stage != Stage::GivenBack).map(ranges);
+    let new = new.unwrap_or_default();
+    if let Some(&(first, last)) = new.values().min() {
+        // The usual units of periods that count from 1970 differ by far more than this.
+        let is_alike = |it: &&mut (Period, Period)| it.1 < first && first - it.1 < first / 20;
+        fronts.values_mut().filter(is_alike).for_each(|it| *it = (first, last));
+    }
+    fronts.extend(new);
+    fronts
+}
+
+/// By pool, the highest period that the present key holds for good.
+fn highest_grants(claims: &Claims) -> Fronts {
+    let decided =
+        claims.bids.values().filter(|it| !it.is_of_earlier_key && it.stage.since().is_none());
+    let mut fronts = Fronts::new();
+    for ((pool, period), _) in decided.flat_map(|it| it.legs.places()).filter(|it| it.1 > 0) {
+        let front = fronts.entry(pool).or_default();
+        *front = (period, period).max(*front);
+    }
+    fronts
+}
+
+/// Whether the place has no reservation or merged amount of the present key.
+fn is_of_earlier_key(claims: &Claims, place: Place) -> bool {
+    claims.reserved(place, place).all(|(_, bid)| bid.is_of_earlier_key)
+        && claims.merged.get(&place).is_none_or(|it| it.is_of_earlier_key)
+}
+
+/// Joins two spans of a pool's past. A pool's only gap may be the site's future, between its past and
+/// a wild period.
+fn close_a_gap(claims: &mut Claims) -> bool {
+    let gapped = claims.dropped.iter().filter(|(_, spans)| spans.0.len() > 2);
+    let ends =
+        Vec::from_iter(gapped.filter_map(|(pool, _)| Some((*pool, claims.periods(*pool).min()?))));
+    ends.into_iter()
+        .any(|(pool, end)| claims.dropped.entry(pool).or_default().close_a_gap(&[], end))
 }
 
 /// Whether a market may be open that far ahead. If periods count from 1970, in any unit, that is about
 /// ten days.
 pub(crate) fn is_near(now: Period, period: Period) -> bool {
-    period.saturating_sub(now) <= REACH + now / 2000
-}
-
-fn undecided_bytes(claims: &Claims) -> usize {
-    size(claims).saturating_sub(size(&decided(claims)))
-}
-
-pub(crate) fn decided(claims: &Claims) -> Claims {
-    let mut decided = claims.clone();
-    for (&pool, book) in &claims.0 {
-        for Page { period, claims, .. } in &book.pages {
-            let open = claims.iter().filter(|it| it.since().is_some());
-            open.for_each(|it| decided.withdraw(Name { pool, period: *period, tag: it.tag }));
-        }
-    }
-    decided
-}
-
-/// The lowest period that the book lists, or that is `open`.
-fn lowest(book: &Book, open: Option<Period>) -> Period {
-    book.pages.iter().map(|it| it.period).chain(open).min().unwrap_or(Period::MAX)
-}
-
-/// An update has a roster's number besides.
-fn size(claims: &Claims) -> usize {
-    claims.encode().len() + size_of::<u32>()
-}
-
-fn sorted<'a>(pages: impl IntoIterator<Item = &'a Page>) -> Vec<Period> {
-    let mut periods = Vec::from_iter(pages.into_iter().map(|it| it.period));
-    periods.sort_unstable();
-    periods
-}
-
-/// The first of the rising periods that is beyond [`REACH`] from `now`. Callers may count in steps of
-/// any size, such as 900 for seconds, so it takes the largest step that meets each period so far.
-fn first_wild(now: Period, later: &[Period]) -> Option<&Period> {
-    let mut step = 0;
-    later.iter().find(|period| {
-        step = common_divisor(step, **period - now);
-        (**period - now) / step > REACH
-    })
+    period.saturating_sub(now) <= Period::from(Terms::PERIODS_MAX) + now / 2000
 }
 
 fn common_divisor(a: u64, b: u64) -> u64 {
     if a == 0 { b } else { common_divisor(b % a, a) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::claims::Stage;
-
-    /// A light site is granted a claim.
-    fn grant(claims: &mut Claims, pool: u16, period: Period) {
-        let room = Room { bytes: 2048, is_awaited: &|_| false };
-        let claim = Claim { tag: [0; 8], amount: 5, stage: Stage::Granted, is_repeatable: true };
-        let name = Name { pool, period, tag: claim.tag };
-        *claims = room.with(claims, name, claim).unwrap();
-        room.tidy(claims, name, 200);
-        assert!(!claims.has_dropped(pool, period + 1));
-    }
-
-    #[test]
-    fn spans_of_dropped_periods_never_fill_the_room() {
-        // Steps of one size, and steps that all differ.
-        for (power, kept) in [(1, 2), (2, 0)] {
-            let mut claims = Claims::default();
-            for (at, pool) in (0..60_u64).flat_map(|at| (0..16).map(move |pool| (at, pool))) {
-                grant(&mut claims, pool, 1_800_000_000 + 900 * at.pow(power));
-            }
-            assert!(claims.0.values().all(|book| book.pages.len() >= kept));
-        }
-    }
-
-    #[test]
-    fn an_idle_pools_past_leaves_before_another_pools_open_periods() {
-        let mut claims = Claims::default();
-        (1_990_000..1_990_096).for_each(|period| grant(&mut claims, 1, period));
-        (2_000_000..2_000_096).for_each(|period| grant(&mut claims, 0, period));
-        assert_eq!(claims.0[&0].pages.len(), 96);
-    }
-
-    #[test]
-    fn a_quiet_pools_past_leaves_before_a_busy_pools_open_periods() {
-        let hours = || (1_999_800..2_000_048).step_by(4).map(|period| (1, period));
-        let quarters = || (2_000_000..2_000_080).map(|period| (0, period));
-        for order in
-            [Vec::from_iter(hours().chain(quarters())), quarters().chain(hours()).collect()]
-        {
-            let mut claims = Claims::default();
-            order.into_iter().for_each(|(pool, period)| grant(&mut claims, pool, period));
-            assert!(claims.has_dropped(1, 1_999_800));
-            assert_eq!(claims.0[&0].pages.len(), 80);
-        }
-    }
-
-    #[test]
-    fn a_day_that_has_begun_outlasts_its_past_quarters_of_an_hour() {
-        for days in [1, 2] {
-            let (mut claims, today) = (Claims::default(), 1_799_971_200);
-            (0..days).for_each(|day| grant(&mut claims, 1, today + 86_400 * day));
-            (1..120).for_each(|quarter| grant(&mut claims, 0, today + 900 * quarter));
-            assert!(claims.has_dropped(0, today + 900) && !claims.has_dropped(1, today));
-        }
-    }
-
-    #[test]
-    fn dates_weeks_and_months_that_are_open_outlast_past_shorter_periods() {
-        for (long, count, first, step) in [
-            (20_270_111, 2, 2_027_010_900, 1),
-            (2976, 2, 2976 * 7 - 118, 1),
-            (1_798_761_600, 1, 1_799_971_200, 3600),
-        ] {
-            let mut claims = Claims::default();
-            (0..count).for_each(|it| grant(&mut claims, 1, long + it));
-            (0..120).for_each(|it| grant(&mut claims, 0, first + step * it));
-            assert!(claims.has_dropped(0, first) && !claims.has_dropped(1, long), "{long}");
-        }
-    }
-
-    #[test]
-    fn past_hours_leave_before_open_quarters_if_pools_count_in_their_own_units_or_from_0() {
-        for (now, unit) in [(2_000_000, 4), (200, 1)] {
-            let mut claims = Claims::default();
-            (now - 200..now + 48).step_by(4).for_each(|it| grant(&mut claims, 1, it / unit));
-            (now..now + 80).for_each(|it| grant(&mut claims, 0, it));
-            assert!(claims.has_dropped(1, (now - 200) / unit));
-            assert!(!claims.has_dropped(1, now / unit) && !claims.has_dropped(0, now));
-        }
-    }
-
-    #[test]
-    fn periods_between_those_that_were_set_aside_are_open_again() {
-        let (room, mut claims) = (Room { bytes: 2048, is_awaited: &|_| false }, Claims::default());
-        (0..90).for_each(|at| grant(&mut claims, 0, 2_000_000 + 2 * at));
-        let name = Name { pool: 0, period: 2_000_191, tag: [0; 8] };
-        let mut aside = room.shrunk(&claims, name, 1000).unwrap();
-        // This one is granted and dropped meanwhile, within a span.
-        aside.own_page(Name { period: 2_000_003, ..name });
-        let mut shelf = crate::shelf::Shelf::default();
-        shelf.keep(&claims, &aside);
-        aside.0.get_mut(&0).unwrap().drop_period(2_000_003);
-        assert!(aside.has_dropped(0, 2_000_001) && shelf.put_back(&mut aside, &room, true));
-        assert!((2_000_000..2_000_192).filter(|it| aside.has_dropped(0, *it)).eq([2_000_003]));
-    }
 }

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use stillframe_kernel::crypto::Digest;
 use stillframe_kernel::lattice::{Body, Round, Seq};
 use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
-use crate::Name;
-use crate::claims::{Claims, Stage};
+use crate::claims::{Claims, Encoding};
+use crate::{Bid, Name, Stage};
+
+/// The hash of a list's bytes, and whether they are an earlier key's.
+pub(crate) type Trace = (Digest, bool);
 
 /// One slot's claims as they were signed, and what they mean.
 struct Listing {
@@ -70,8 +74,8 @@ impl Seen {
         let known = earlier.and_then(|it| it.slots.get(&slot)).filter(is_same).cloned();
         let listing = known.unwrap_or_else(|| {
             let claims = match is_of_earlier_key {
-                true => Some(Claims::decode_of_earlier_key(bytes)),
-                false => Claims::decode(bytes),
+                true => Some(Claims::decode_of_earlier_key(slot, bytes)),
+                false => Claims::decode(slot, bytes),
             };
             Arc::new(Listing { bytes: bytes.into(), is_of_earlier_key, claims })
         });
@@ -90,9 +94,46 @@ impl Seen {
 
     /// Whether the slot has marked that claim as granted.
     pub fn shows_mark(&self, slot: NodeId, name: Name) -> bool {
-        let page = self.claims(slot).and_then(|it| it.page(name.pool, name.period));
-        let mut claims = page.into_iter().flat_map(|it| &it.claims);
-        claims.any(|it| it.tag == name.tag && it.stage == Stage::Granted)
+        self.claims(slot)
+            .and_then(|it| it.bids.get(&name))
+            .is_some_and(|it| it.stage == Stage::Granted)
+    }
+
+    /// The bids that the slot lists, in the order in which it made them or gave them back, and then its
+    /// reservations. `None` if they were not read, or cannot be believed.
+    pub fn bids(&self, slot: NodeId) -> Option<Vec<(Name, &Bid)>> {
+        let mut bids = Vec::from_iter(self.claims(slot)?.bids.iter().map(|(name, it)| (*name, it)));
+        bids.sort_by_key(|(name, bid)| (name.place, bid.turn));
+        Some(bids)
+    }
+
+    /// That bid, as the slot lists it.
+    pub fn bid(&self, slot: NodeId, name: Name) -> Option<&Bid> {
+        self.listed(slot)?.bids.get(&name)
+    }
+
+    /// Whether a release of wire version 8 would take the slot's list for a garbled one.
+    pub fn needs_version_9(&self, slot: NodeId) -> bool {
+        self.slots.get(&slot).is_some_and(|it| Encoding::of(&it.bytes) == Encoding::Compact)
+    }
+
+    /// Whether the slot holds anything that a list of wire version 8 cannot, or more than fits one.
+    pub fn outgrows_version_8(&self, slot: NodeId) -> bool {
+        let Some(claims) = self.claims(slot).filter(|_| self.needs_version_9(slot)) else {
+            return false;
+        };
+        let mut paged = claims.clone();
+        paged.bids.retain(|name, bid| name.place.is_some() || !bid.is_spent());
+        !paged.fits(Encoding::Paged, self.roster.claims_bytes(slot))
+    }
+
+    /// Tells one list of the slot from another. `None` if [`Seen::claims`] is.
+    pub(crate) fn trace(&self, slot: NodeId) -> Option<Trace> {
+        let listing = self.claims(slot).and(self.slots.get(&slot))?;
+        Some((
+            Digest::plain(&listing.bytes),
+            listing.is_of_earlier_key && !listing.bytes.is_empty(),
+        ))
     }
 
     /// `None` if they were not read, or cannot be believed.

@@ -6,9 +6,9 @@ use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::{Cause, Pool};
 
-use crate::claims::{Book, Claims, Page};
+use crate::claims::Claims;
 use crate::room::is_near;
-use crate::{Period, Seen};
+use crate::{Bid, Period, Place, Seen};
 
 /// A sale that speaks against the first period that the operator calls `free`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Objection {
 /// A disaster concerns every site, so any sale disproves a word on it. Other words are of what a site may
 /// have hidden, or of a limit. Only one that lies long before the fleet's sales is taken for a slip.
 pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
-    let pool = seen.roster.pools().all().get(usize::from(next.number))?;
+    let pool = seen.roster.pools().numbered(next.number)?;
     // Each doubt, with the periods that are freed of it.
     let words = Vec::from_iter(next.doubts.iter().enumerate().filter_map(|(at, doubt)| {
         let was = pool.doubts.get(at).and_then(|it| it.free_from).unwrap_or(Period::MAX);
@@ -35,19 +35,20 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
         Cause::Key(slot) => Some(slot),
         _ => None,
     }));
-    let book = |slot| Some((slot, seen.claims(slot)?.0.get(&pool.number)?));
+    let book = |slot| Some((slot, seen.claims(slot)?));
     let books = Vec::from_iter(pool.sites(seen.roster.slots()).filter_map(book));
     // A third have sold this far, so neither a wrong clock decides nor sites that have stopped selling.
     let others = books.iter().filter(|(slot, _)| !suspects.contains(*slot));
-    let mut lasts = Vec::from_iter(others.flat_map(|(slot, book)| Some((last_in(book)?, *slot))));
+    let mut lasts =
+        Vec::from_iter(others.flat_map(|(slot, book)| Some((last_in(book, pool.number)?, *slot))));
     lasts.sort_unstable();
     let pages =
-        books.iter().flat_map(|(slot, book)| book.pages.iter().map(|it| (it.period, *slot)));
+        books.iter().flat_map(|(slot, book)| book.periods(pool.number).map(|it| (it, *slot)));
     let usual = lasts.get((2 * lasts.len()).saturating_sub(1) / 3).copied().or(pages.min());
     words.into_iter().find_map(|(doubt, freed)| {
         let concerned = books.iter().filter(|_| doubt.cause == Cause::Disaster);
         let sales = concerned.flat_map(|(slot, book)| {
-            book.pages.iter().filter(|it| has_sale(it, doubt.roster)).map(|it| (it.period, *slot))
+            sales(book, doubt.roster).filter(|it| it.0 == pool.number).map(|it| (it.1, *slot))
         });
         let disproof = sales.filter(|(period, _)| freed.contains(period)).max();
         let (sold, slot) = disproof.or(usual.filter(|(last, _)| !is_near(freed.start, *last)))?;
@@ -57,31 +58,38 @@ pub fn objection(seen: &Seen, next: &Pool) -> Option<Objection> {
 
 /// A grant looks undecided until its site's next entry. But a bid that was made under the roster of the
 /// `disaster`, or a later one, is listed only until the site has refused it.
-fn has_sale(page: &Page, disaster: u32) -> bool {
-    let is_earlier = |since| number_at(since) < disaster;
-    page.summed > 0 || page.claims.iter().any(|it| it.counts() && it.since().is_none_or(is_earlier))
+fn sales(claims: &Claims, disaster: u32) -> impl Iterator<Item = Place> {
+    let is_earlier = move |since| number_at(since) < disaster;
+    let is_sale = move |bid: &&Bid| bid.stage.counts() && bid.stage.since().is_none_or(is_earlier);
+    let listed = claims.bids.values().filter(is_sale).flat_map(|bid| bid.legs.places());
+    let merged = claims.merged.iter().filter(|(_, it)| it.amount > 0).map(|(place, _)| *place);
+    listed.map(|(place, _)| place).chain(merged)
 }
 
 /// The last period of `pool` that the slot with this `body` shows to have been on sale.
 pub fn last_sold(body: &[u8], pool: u16) -> Option<Period> {
-    last_in(Claims::decode(Body::of(body).claims)?.0.get(&pool)?)
+    // Only the tags depend on the slot.
+    last_in(&Claims::decode(0, Body::of(body).claims)?, pool)
 }
 
 /// Any claim shows it, even one that was given back, since other sites may have been granted theirs.
 /// Wild periods are dropped too, so only the lowest span counts, and only if nothing is listed.
-fn last_in(book: &Book) -> Option<Period> {
-    book.pages.iter().map(|page| page.period).max().or(book.dropped.0.first().map(|it| it.1))
+fn last_in(claims: &Claims, pool: u16) -> Option<Period> {
+    claims.periods(pool).max().or_else(|| Some(claims.dropped.get(&pool)?.0.first()?.1))
 }
 
 #[test]
 fn a_period_was_on_sale_although_its_claim_is_given_back_or_dropped() {
-    use crate::claims::{Claim, Stage};
+    use crate::{Legs, Name, Stage};
 
-    let claim = Claim { tag: [0; 8], amount: 0, stage: Stage::GivenBack, is_repeatable: true };
-    let page = Page { period: 7, summed: 0, claims: vec![claim] };
-    let mut book = Book { pages: vec![page], ..Book::default() };
-    assert_eq!(last_in(&book), Some(7));
-    book.drop_period(7);
-    book.drop_period(1 << 40);
-    assert_eq!(last_in(&book), Some(7));
+    let mut claims = Claims::default();
+    let list = |claims: &mut Claims, period, kept| {
+        let bid = Bid::new(None, Legs::one((0, period), kept), Stage::GivenBack);
+        claims.insert(Name::of_reservation(0, 0, period, ""), bid);
+    };
+    list(&mut claims, 7, 0);
+    assert_eq!(last_in(&claims, 0), Some(7));
+    [7, 1 << 40].into_iter().for_each(|period| list(&mut claims, period, 1));
+    claims.drop_places([(0, 7), (0, 1 << 40)]);
+    assert_eq!(last_in(&claims, 0), Some(7));
 }

@@ -1,11 +1,12 @@
 //! What each site counts for in one period of one pool.
 
 use stillframe_kernel::NodeId;
-use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::pools::{Cause, Pool};
 
-use crate::claims::{Claim, Claims, Stage, sum};
-use crate::{Amount, Name, Period, Seen};
+use crate::bid::{Bid, Stage, Tag};
+use crate::claims::Claims;
+use crate::legs::sum;
+use crate::{Amount, Legs, Name, Period, Place, Seen};
 
 /// Why a site counts as it does. On any basis but the first, that is its full rating, or what it lists
 /// if that is more.
@@ -32,89 +33,125 @@ impl Basis {
     }
 }
 
-pub struct Count<'a> {
+/// What an undecided bid asks of one period.
+pub(crate) struct Share {
+    pub tag: Tag,
+    pub stage: Stage,
+    pub amount: Amount,
+}
+
+impl Share {
+    pub fn counts(&self) -> bool {
+        self.stage.counts()
+    }
+}
+
+pub struct Count {
     pub slot: NodeId,
     pub basis: Basis,
     /// The most that it may be granted now.
     pub rating: Amount,
     /// The most that it can have been granted.
     ceiling: Amount,
-    /// What it counts for besides `claims`.
-    base: Amount,
-    pub(crate) claims: &'a [Claim],
+    /// What it counts for besides its undecided bids.
+    pub(crate) decided: Amount,
+    pub(crate) undecided: Vec<Share>,
 }
 
-impl Count<'_> {
+impl Count {
     /// At least all that the site has been granted and has not given back, if it is correct.
     pub fn amount(&self) -> Amount {
-        self.amount_of(Claim::counts)
+        self.amount_of(Share::counts)
     }
 
-    /// The same, if only some of its claims counted. A liar keeps back no more than its rating.
-    pub(crate) fn amount_of(&self, counts: impl Fn(&Claim) -> bool) -> Amount {
+    /// The same, if only some of its undecided bids counted. A liar keeps back no more than its rating.
+    pub(crate) fn amount_of(&self, counts: impl Fn(&Share) -> bool) -> Amount {
         self.unbounded(counts).min(self.ceiling)
     }
 
-    pub(crate) fn unbounded(&self, counts: impl Fn(&Claim) -> bool) -> Amount {
-        sum(self.claims.iter().filter(|it| counts(it)).map(|it| it.amount).chain([self.base]))
+    pub(crate) fn unbounded(&self, counts: impl Fn(&Share) -> bool) -> Amount {
+        sum(self.undecided.iter().filter(|it| counts(it)).map(|it| it.amount).chain([self.decided]))
+    }
+
+    fn add(&mut self, name: &Name, bid: &Bid, amount: Amount) {
+        match bid.stage.since() {
+            Some(_) if amount == 0 => {}
+            Some(_) => self.undecided.push(Share { tag: name.tag, stage: bid.stage, amount }),
+            None => self.decided = sum([self.decided, amount]),
+        }
     }
 }
 
-pub struct Tally<'a> {
+pub struct Tally {
+    pub place: Place,
     /// The lowest limit that may hold in the period.
     pub limit: Amount,
     /// A disaster may have lost claims on the period, so nothing is free (C5).
     pub is_lost: bool,
     /// Each site that is in the pool or may have been, in order.
-    pub counts: Vec<Count<'a>>,
+    pub counts: Vec<Count>,
 }
 
-impl<'a> Tally<'a> {
+impl Tally {
     /// `pool` is one of the view's roster.
-    pub fn of(seen: &'a Seen, pool: &Pool, period: Period) -> Self {
-        Self::by(seen, |slot| seen.claims(slot), pool, period)
+    pub fn of(seen: &Seen, pool: &Pool, period: Period) -> Self {
+        Self::over(seen, pool, &[period]).swap_remove(0)
     }
 
-    pub(crate) fn by(
+    /// One for each of the `periods`, which must rise.
+    pub fn over(seen: &Seen, pool: &Pool, periods: &[Period]) -> Vec<Self> {
+        Self::by(seen, &|slot| seen.claims(slot), pool, periods)
+    }
+
+    fn by<'a>(
         seen: &'a Seen,
-        claims_of: impl Fn(NodeId) -> Option<&'a Claims>,
+        claims_of: &dyn Fn(NodeId) -> Option<&'a Claims>,
         pool: &Pool,
-        period: Period,
-    ) -> Self {
-        let (mut limit, mut is_lost) = (pool.terms.limit, false);
-        let (mut doubted, mut ratings) = (Members::default(), Vec::new());
-        for cause in pool.doubts_on(period) {
-            match cause {
-                Cause::Disaster => is_lost = true,
-                Cause::Key(slot) => doubted.insert(*slot),
-                Cause::Limit(earlier) => limit = limit.min(*earlier),
-                Cause::Ratings(earlier) => ratings.push(earlier),
+        periods: &[Period],
+    ) -> Vec<Self> {
+        let doubts = Vec::from_iter(periods.iter().map(|it| Vec::from_iter(pool.doubts_on(*it))));
+        let sites = Vec::from_iter(pool.sites(seen.roster.slots()));
+        let mut tallies =
+            Vec::from_iter(periods.iter().zip(&doubts).map(|(period, doubts)| Self {
+                place: (pool.number, *period),
+                limit: pool.limit_in(*period),
+                is_lost: doubts.contains(&&Cause::Disaster),
+                counts: Vec::with_capacity(sites.len()),
+            }));
+        for slot in sites {
+            let (rating, claims) = (pool.terms.rating_of(slot), claims_of(slot));
+            let ceiling = pool.highest_rating(slot);
+            let basis = Basis::Listed;
+            let none =
+                |_| Count { slot, basis, rating, ceiling, decided: 0, undecided: Vec::new() };
+            let mut counts = Vec::from_iter(periods.iter().map(none));
+            // Listed claims count even if the operator has said that there are none.
+            if let Some(listed) = claims.or(seen.listed(slot)) {
+                add_up(listed, pool.number, periods, &mut counts);
+            }
+            for ((tally, doubts), mut count) in tallies.iter_mut().zip(&doubts).zip(counts) {
+                count.basis = match claims {
+                    _ if doubts.contains(&&Cause::Key(slot)) => Basis::InDoubt,
+                    None => Basis::Lying,
+                    Some(claims) if claims.has_dropped(tally.place) => Basis::Dropped,
+                    Some(_) => Basis::Listed,
+                };
+                if count.basis != Basis::Listed {
+                    let earlier = doubts.iter().filter_map(|cause| match cause {
+                        Cause::Ratings(earlier) => Some(earlier.rating_of(slot)),
+                        _ => None,
+                    });
+                    let full = earlier.fold(rating, Amount::max);
+                    let listed = if seen.takes_operators_word { 0 } else { count.amount() };
+                    (count.decided, count.undecided) = (full.max(listed), Vec::new());
+                }
+                tally.counts.push(count);
             }
         }
-        let count = |slot| {
-            let (rating, claims) = (pool.terms.rating_of(slot), claims_of(slot));
-            let full = ratings.iter().map(|it| it.rating_of(slot)).fold(rating, Amount::max);
-            let basis = match claims {
-                _ if doubted.contains(slot) => Basis::InDoubt,
-                None => Basis::Lying,
-                Some(claims) if claims.has_dropped(pool.number, period) => Basis::Dropped,
-                Some(_) => Basis::Listed,
-            };
-            // Listed claims count even if the operator has said that there are none.
-            let ceiling = pool.highest_rating(slot);
-            let page = claims.or(seen.listed(slot)).and_then(|it| it.page(pool.number, period));
-            let (base, claims) = page.map_or((0, &[][..]), |it| (it.summed, &it.claims[..]));
-            let listed = Count { slot, basis, rating, ceiling, base, claims };
-            match basis {
-                Basis::Listed => listed,
-                _ if seen.takes_operators_word => Count { base: full, claims: &[], ..listed },
-                _ => Count { base: full.max(listed.amount()), claims: &[], ..listed },
-            }
-        };
-        Self { limit, is_lost, counts: pool.sites(seen.roster.slots()).map(count).collect() }
+        tallies
     }
 
-    pub fn count(&self, slot: NodeId) -> Option<&Count<'a>> {
+    pub fn count(&self, slot: NodeId) -> Option<&Count> {
         self.counts.binary_search_by_key(&slot, |it| it.slot).ok().map(|at| &self.counts[at])
     }
 
@@ -127,30 +164,84 @@ impl<'a> Tally<'a> {
         if self.is_lost { 0 } else { self.limit.saturating_sub(self.taken()) }
     }
 
+    /// The part of what is free that the site's rating lets it claim.
+    pub fn available(&self, slot: NodeId) -> Amount {
+        self.free().min(self.count(slot).map_or(0, |own| own.rating.saturating_sub(own.amount())))
+    }
+
+    /// Whether the site counts for what it lists, and no disaster may have lost claims.
+    fn believes(&self, slot: NodeId) -> bool {
+        !self.is_lost && self.count(slot).is_some_and(|own| own.basis == Basis::Listed)
+    }
+
     /// C2: whether every claim that counts at the site may be granted on this view.
-    pub fn has_room_at(&self, slot: NodeId) -> bool {
-        let is_within_rating = |own: &Count| own.unbounded(Claim::counts) <= own.rating;
-        !self.is_lost
+    fn has_room_at(&self, slot: NodeId) -> bool {
+        let is_within_rating = |own: &Count| own.unbounded(Share::counts) <= own.rating;
+        self.believes(slot)
             && self.taken() <= self.limit
             && self.count(slot).is_some_and(is_within_rating)
     }
+}
 
-    /// C2: whether this view shows the claim, and has room for it.
-    pub fn allows(&self, slot: NodeId, name: Name, amount: Amount) -> bool {
-        self.shows(slot, name, amount) && self.has_room_at(slot)
+/// Adds a site's claims to its `counts`, of which each of the rising `periods` has one.
+fn add_up(claims: &Claims, pool: u16, periods: &[Period], counts: &mut [Count]) {
+    let Some((&first, &last)) = periods.first().zip(periods.last()) else { return };
+    for (name, bid) in claims.named().chain(claims.reserved((pool, first), (pool, last))) {
+        for leg in bid.legs.iter().filter(|leg| leg.pool == pool) {
+            let start = periods.partition_point(|it| *it < leg.from);
+            let amounts = periods[start..].iter().map_while(|it| leg.at((pool, *it)));
+            counts[start..].iter_mut().zip(amounts).for_each(|(to, it)| to.add(name, bid, it));
+        }
+    }
+    for ((_, period), merged) in claims.merged.range((pool, first)..=(pool, last)) {
+        if let Ok(at) = periods.binary_search(period) {
+            counts[at].decided = sum([counts[at].decided, merged.amount]);
+        }
+    }
+}
+
+/// What a view says of a site's bid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// C2: it shows the bid, and has room for it in every period.
+    Allowed,
+    /// It does not, but the site says that it granted the bid on an earlier view.
+    Marked,
+    Forbidden,
+}
+
+/// A tally for each place in which a bid holds anything, in order.
+pub struct Tallies(pub Vec<Tally>);
+
+impl Tallies {
+    /// `None` if the view's roster lacks one of the pools.
+    pub fn of(seen: &Seen, legs: &Legs) -> Option<Self> {
+        Self::by(seen, &|slot| seen.claims(slot), legs)
     }
 
-    /// Whether the site counts for this claim.
-    pub fn shows(&self, slot: NodeId, name: Name, amount: Amount) -> bool {
-        self.claim(slot, name, amount).is_some_and(|it| it.counts() && it.stage != Stage::GivenBack)
+    pub(crate) fn by<'a>(
+        seen: &'a Seen,
+        claims_of: &dyn Fn(NodeId) -> Option<&'a Claims>,
+        legs: &Legs,
+    ) -> Option<Self> {
+        let mut tallies = Vec::new();
+        for held in legs.held().chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            let pool = seen.roster.pools().numbered(held[0].0.0)?;
+            let periods = Vec::from_iter(held.iter().map(|((_, period), _)| *period));
+            tallies.extend(Tally::by(seen, claims_of, pool, &periods));
+        }
+        Some(Self(tallies))
     }
 
-    /// Whether the site says that it granted this claim on an earlier view.
-    pub fn shows_granted(&self, slot: NodeId, name: Name, amount: Amount) -> bool {
-        !self.is_lost && self.claim(slot, name, amount).is_some_and(|it| it.stage == Stage::Granted)
-    }
-
-    fn claim(&self, slot: NodeId, name: Name, amount: Amount) -> Option<&Claim> {
-        self.count(slot)?.claims.iter().find(|it| it.tag == name.tag && it.amount == amount)
+    /// `legs` hold something in just the places of these tallies, which are of `seen`.
+    pub fn judge(&self, seen: &Seen, slot: NodeId, name: Name, legs: &Legs) -> Verdict {
+        let shown = seen.claims(slot).and_then(|claims| claims.bids.get(&name));
+        let all = |holds: fn(&Tally, NodeId) -> bool| self.0.iter().all(|it| holds(it, slot));
+        match shown.filter(|bid| bid.legs.holds_same(legs)).map(|bid| bid.stage) {
+            None | Some(Stage::Waiting(_) | Stage::GivenBack) => Verdict::Forbidden,
+            Some(_) if all(Tally::has_room_at) => Verdict::Allowed,
+            Some(Stage::Granted) if all(Tally::believes) => Verdict::Marked,
+            Some(_) => Verdict::Forbidden,
+        }
     }
 }

@@ -8,6 +8,7 @@ with stillframe.Client("http://127.0.0.1:7400") as node:
 
 from ._archive import Archive, AsyncArchive
 from ._async_client import VALUE_BYTES_MAX, AsyncClient
+from ._bids import Decision, Doubt, Holding, Leg, Outlook, Pool, Remainder, Short, Span
 from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._history import (
@@ -38,23 +39,32 @@ __all__ = [
     "AsyncClient",
     "AsyncWatch",
     "Client",
+    "Decision",
+    "Doubt",
     "Gap",
     "Holder",
+    "Holding",
     "KeptView",
     "Ledger",
     "LedgerRow",
+    "Leg",
     "NewKey",
     "OutcomeUnknown",
+    "Outlook",
     "PastTotals",
     "PastValue",
     "PastView",
+    "Pool",
     "Proof",
     "Refused",
+    "Remainder",
     "Reservation",
     "Room",
     "Sale",
+    "Short",
     "SiteAmounts",
     "Slot",
+    "Span",
     "Status",
     "StillframeError",
     "Sum",

@@ -2,15 +2,17 @@
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Hashable, Iterable
 from contextlib import closing, suppress
 from functools import partial
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from ._bids import Decision, Holding, Holdings, Leg, Outlook, Pool, Pools, Remainder, answer_in
 from ._choice import Slots, spell
 from ._deadline import SECONDS_MAX, Deadline, node_timeout_ms
 from ._errors import Refused, Unavailable
@@ -267,6 +269,54 @@ class AsyncClient:
         call = partial(self._transport.call, Totals, "GET", "v1/total", deadline, query)
         return await self._totals.run(tuple(query.items()), deadline.seconds, call)
 
+    async def bid(
+        self,
+        legs: Iterable[Leg],
+        *,
+        id: str | None = None,
+        receipt: bool = True,
+        timeout: float | None = None,
+    ) -> Decision:
+        """Asks for all of the legs, or none. The answer is true only if they are granted.
+
+        What correct sites are granted for one period never adds up to more than the pool's limit.
+        Calls with the same `id` are one bid, so after `OutcomeUnknown` repeat it or give it back.
+        """
+        bid = {"id": id, "legs": _listed(legs), "receipt": receipt}
+        answer = await self._post(dict[str, Any], "v1/bids", bid, timeout)
+        with self._transport.own_errors(self.timeout, value=b""):
+            return answer_in(answer, Decision)
+
+    async def give_back_bid(
+        self, id: str, *, keep: int | Iterable[Leg] = 0, timeout: float | None = None
+    ) -> Remainder:
+        """Frees all of a bid but `keep`, and cancels one that is yet to arrive.
+
+        A number is the most that stays in each period. Legs say that for their own periods, and
+        leave the others as they are. It is safe to repeat. Sell no more than `keep` from the moment
+        that it is called, even if it raises.
+        """
+        request = {"legs": _listed(keep)} if isinstance(keep, Iterable) else {"keep": keep}
+        path = f"v1/bids/{_segment(id)}/give-back"
+        answer = await self._post(dict[str, Any], path, request, timeout)
+        with self._transport.own_errors(self.timeout, value=b""):
+            return answer_in(answer, Remainder)
+
+    async def bids(self, *, timeout: float | None = None) -> list[Holding]:
+        """Lists the bids and reservations that this site still holds."""
+        return (await self._read(Holdings, "v1/bids", {}, timeout)).bids
+
+    async def pools(self, *, timeout: float | None = None) -> list[Pool]:
+        """Lists the pools, with their limits and doubts."""
+        return (await self._read(Pools, "v1/pools", {}, timeout)).pools
+
+    async def pool(
+        self, name: str, first: int, count: int, *, timeout: float | None = None
+    ) -> Outlook:
+        """Reads a pool's limit and what is free, in `count` periods from `first` on."""
+        query: Query = {"from": first, "count": count}
+        return await self._read(Outlook, f"v1/pools/{_segment(name)}", query, timeout)
+
     async def reserve(
         self,
         pool: str,
@@ -310,6 +360,13 @@ class AsyncClient:
         call = partial(self._transport.call, Status, "GET", "v1/status", deadline)
         return await self._statuses.run(None, deadline.seconds, call)
 
+    async def _read(self, kind: type[T], path: str, query: Query, timeout: float | None) -> T:
+        deadline = self._deadline(timeout)
+        call = partial(self._transport.call, dict[str, Any], "GET", path, deadline, query)
+        answer = await self._rooms.run((path, *query.values()), deadline.seconds, call)
+        with self._transport.own_errors(self.timeout):
+            return answer_in(answer, kind)
+
     async def _post(self, answer: type[T], path: str, request: object, timeout: float | None) -> T:
         deadline, body = self._deadline(timeout), msgspec.json.encode(request)
         call = partial(self._transport.call, answer, "POST", path, deadline, {}, body)
@@ -347,6 +404,15 @@ class AsyncClient:
 
     def _deadline(self, timeout: float | None) -> Deadline:
         return Deadline(self.timeout if timeout is None else timeout)
+
+
+def _listed(legs: Iterable[Leg]) -> list[Leg]:
+    """JSON takes no other sequence, such as a range."""
+    return [replace(leg, amounts=list(leg.amounts)) for leg in legs]
+
+
+def _segment(text: object) -> str:
+    return quote(str(text), safe="")
 
 
 def _check_interval(interval: float) -> None:

@@ -7,11 +7,12 @@ import asyncio
 import os
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from functools import partial
 from typing import Self, TypeVar
 
 from ._async_client import DEFAULT_TIMEOUT, DEFAULT_URL, AsyncClient, Stamp, Value
+from ._bids import Decision, Holding, Leg, Outlook, Pool, Remainder
 from ._choice import Slots, spell
 from ._pools import Reservation, Room
 from ._totals import Totals
@@ -163,6 +164,37 @@ class Client:
             self._client.watch_total, field, by=by, slots=spell(slots), interval=interval
         )
         return self._watch(partial(begin, min=min, max=max, bound_by=bound_by, max_age=max_age))
+
+    def bid(
+        self,
+        legs: Iterable[Leg],
+        *,
+        id: str | None = None,
+        receipt: bool = True,
+        timeout: float | None = None,
+    ) -> Decision:
+        """Asks for all of the legs, or none. See `AsyncClient.bid`."""
+        return self._worker.run(
+            lambda: self._client.bid(legs, id=id, receipt=receipt, timeout=timeout)
+        )
+
+    def give_back_bid(
+        self, id: str, *, keep: int | Iterable[Leg] = 0, timeout: float | None = None
+    ) -> Remainder:
+        """Frees all of a bid but `keep`. See `AsyncClient.give_back_bid`."""
+        return self._worker.run(lambda: self._client.give_back_bid(id, keep=keep, timeout=timeout))
+
+    def bids(self, *, timeout: float | None = None) -> list[Holding]:
+        """Lists the bids and reservations that this site still holds."""
+        return self._worker.run(lambda: self._client.bids(timeout=timeout))
+
+    def pools(self, *, timeout: float | None = None) -> list[Pool]:
+        """Lists the pools, with their limits and doubts."""
+        return self._worker.run(lambda: self._client.pools(timeout=timeout))
+
+    def pool(self, name: str, first: int, count: int, *, timeout: float | None = None) -> Outlook:
+        """Reads a pool's limit and what is free, in `count` periods from `first` on."""
+        return self._worker.run(lambda: self._client.pool(name, first, count, timeout=timeout))
 
     def reserve(
         self,

@@ -9,7 +9,9 @@ use stillframe_config::{read_roster_and_fate, replace_roster, replace_text};
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
 use stillframe_core::roster::pools::Cause;
-use stillframe_core::roster::{Edit, GuestEdit, Location, Member, OperatorKey, RosterError};
+use stillframe_core::roster::{
+    Edit, FIRST_WIRE_VERSION, GuestEdit, Location, Member, OperatorKey, RosterError,
+};
 use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
 
 use super::Operator;
@@ -260,6 +262,9 @@ async fn switch_version(command: &Command, switch: &Switch, signing: &Signing) -
         switch.ask_voters(earlier.as_ref().unwrap_or(&roster), &client).await?;
     }
     if !is_signed {
+        if version == FIRST_WIRE_VERSION && !switch.despite_bids {
+            super::sales::check_way_back(&roster, &client).await?;
+        }
         sign(command)?;
     }
     let waived = submit::Waived { asked: Some(number), word: false };

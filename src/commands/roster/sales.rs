@@ -1,12 +1,17 @@
-//! Compares the periods that a change frees of doubt with what the fleet has sold.
+//! Compares the periods that a change frees of doubt, or in which it lowers a limit, with what the fleet has sold.
 
-use anyhow::{Result, bail};
-use stillframe_cli::Saved;
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_cli::{Saved, note, say};
 use stillframe_client::Client;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::{NodeId, Roster};
-use stillframe_reserve::{Objection, Seen, objection};
+use stillframe_reserve::{Objection, Seen, objection, oversold};
+
+use crate::commands::pools::is_cut;
+
+/// A report names no more sites or ranges of periods than this.
+const NAMED_MAX: usize = 20;
 
 /// C5: refuses the last change of `next` if a scan speaks against its `--free-from`.
 pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> Result<()> {
@@ -17,17 +22,7 @@ pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> R
     let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
     let has_word = edits.any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. })));
     let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
-    let scan = async {
-        // The operator's pass shows only slots that are asked for. A choice of all is the whole view.
-        let all = client.clone().with_slots((0..current.slots() as NodeId).collect());
-        let mut view = all.with_proofs(true).scan().await?;
-        let Some(proof) = view.proof.as_mut().filter(|it| it.roster == current.number()) else {
-            return Ok(None);
-        };
-        (view.chosen, proof.path) = (None, None);
-        Saved::check(view, next).map(Some)
-    };
-    let saved = match scan.await {
+    let saved = match scan_under(&current, next, client).await {
         Ok(Some(saved)) => saved,
         // The change is in force already.
         Ok(None) => return Ok(()),
@@ -52,4 +47,81 @@ pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> R
         }
     }
     Ok(())
+}
+
+/// A checked scan of all slots, unless the fleet is under another roster than `current`.
+async fn scan_under(current: &Roster, newest: &Roster, client: &Client) -> Result<Option<Saved>> {
+    // The operator's pass shows only slots that are asked for. A choice of all is the whole view.
+    let all = client.clone().with_slots((0..current.slots() as NodeId).collect());
+    let mut view = all.with_proofs(true).scan().await?;
+    let Some(proof) = view.proof.as_mut().filter(|it| it.roster == current.number()) else {
+        return Ok(None);
+    };
+    (view.chosen, proof.path) = (None, None);
+    Saved::check(view, newest).map(Some)
+}
+
+/// Says which periods are oversold in each pool that has a lower limit than under `before`. The `roster`
+/// is in force, so no grant can be added to them.
+pub async fn report_oversold(before: &Roster, roster: &Roster, client: &Client) {
+    let pools = before.pools().all().iter().zip(roster.pools().all());
+    let cut = Vec::from_iter(pools.filter(|(was, pool)| is_cut(was, pool)));
+    if cut.is_empty() {
+        return;
+    }
+    let Some(seen) = seen_under(roster, client).await else {
+        return note!(
+            "warning: the sales could not be read. `stillframe pools NAME` shows what is oversold"
+        );
+    };
+    for (was, pool) in cut {
+        let mut over = oversold(&seen, pool);
+        over.retain(|(period, _)| pool.limit_in(*period) < was.limit_in(*period));
+        let name = &pool.terms.name;
+        if over.is_empty() {
+            say!("Pool {name}: the lower limit has room for all that is sold.");
+            continue;
+        }
+        say!("Pool {name}: {} period(s) are now OVERSOLD, until sites give some back:", over.len());
+        let ranges = over.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1);
+        for range in ranges.clone().take(NAMED_MAX) {
+            match *range {
+                [(first, excess), .., (last, _)] => {
+                    say!("  periods {first} to {last}, by {excess}")
+                }
+                _ => say!("  period {}, by {}", range[0].0, range[0].1),
+            }
+        }
+        if ranges.count() > NAMED_MAX {
+            say!("  `stillframe pools {name} --from {}` shows the rest", over[0].0);
+        }
+    }
+}
+
+/// H13: refuses the way back to wire version 8 while a site holds what its list cannot.
+pub async fn check_way_back(roster: &Roster, client: &Client) -> Result<()> {
+    if roster.pools().all().is_empty() {
+        return Ok(());
+    }
+    let seen = seen_under(roster, client).await.context(
+        "nothing was changed, for the sites' bids could not be read. Submit any pending change first",
+    )?;
+    let slots = (0..roster.slots() as NodeId).filter(|it| roster.owners().contains(*it));
+    let sites = Vec::from_iter(
+        slots.filter(|it| seen.outgrows_version_8(*it)).map(|it| roster.title(it).to_string()),
+    );
+    ensure!(
+        sites.is_empty(),
+        "nothing was changed: {} site(s) hold bids that wire version 8 cannot list: {}. Release 0.4.1 \
+         would count each at its full rating in every period, and could not sell there. Have them give \
+         back what `stillframe bids` lists, or give --despite-bids",
+        sites.len(),
+        sites[..sites.len().min(NAMED_MAX)].join(", ")
+    );
+    Ok(())
+}
+
+async fn seen_under(roster: &Roster, client: &Client) -> Option<Seen> {
+    let saved = scan_under(roster, roster, client).await.ok()??;
+    Seen::of(roster.follow(&[]).ok()?.into(), &saved.snapshot, None)
 }

@@ -57,6 +57,10 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
             say!("Roster {number} is in force.");
         }
     }
+    if let Some(before) = roster.earlier(first as u32).filter(|_| !connection.json) {
+        let client = operator.client(connection, &roster).await?;
+        sales::report_oversold(&before, &roster, &client).await;
+    }
     idle_guests::await_them(&roster, first as u32 + 1, &hidden, &operator.key_path(), connection)
         .await;
     Ok(())

@@ -29,6 +29,9 @@ pub struct Switch {
     /// Switch though some light sites or observers cannot follow. Their scans fail until they are upgraded
     #[arg(long)]
     leave_guests: bool,
+    /// Go back to version 8 though some sites hold bids that its release cannot read
+    #[arg(long)]
+    pub despite_bids: bool,
     #[command(flatten)]
     pub connection: Connection,
 }

@@ -138,5 +138,5 @@ async fn a_sale_has_its_own_view_or_those_on_both_sides() {
     assert_eq!(fleet.verify("missed").unwrap()["scans"], 2);
     assert_says(fleet.history("sale grants/missed.json").unwrap(), "missed that grant's view");
     let amounts = fleet.archive().ledger("line", 50, 1).await.unwrap().amounts;
-    assert_eq!((amounts.kept, amounts.partial), (100, true));
+    assert_eq!((amounts.claimed, amounts.kept, amounts.partial), (400, 100, false));
 }

@@ -2,7 +2,7 @@
 //!
 //! It starts at the first call, so a fleet that reserves nothing pays nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -51,19 +51,21 @@ impl Sight {
 
 /// The views that acknowledge a light site's updates.
 type Updates = watch::Receiver<Option<Arc<Snapshot>>>;
-type Answer = (Outcome, Arc<Sight>);
+pub(super) type Answer = (Outcome, Arc<Sight>);
 
 enum Letter {
     /// A view that the caller has scanned.
     Show(Arc<Snapshot>),
-    Call(Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
-    Hurry(Haste),
-    Cancel,
+    Call(CallId, Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
+    Hurry(CallId, Name, Haste),
+    Cancel(CallId, Name),
+    /// Asks which bids the desk has granted.
+    Granted(oneshot::Sender<BTreeSet<Name>>),
 }
 
 /// The server's end.
 pub(super) struct Clerk {
-    letters: mpsc::UnboundedSender<(CallId, Name, Letter)>,
+    letters: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
     next_call: AtomicU64,
 }
@@ -83,25 +85,30 @@ impl Clerk {
         Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
     }
 
-    /// The call has no effect until this returns. It begins from the `scanned` view, or a later one.
-    pub(super) async fn call(
-        &self,
-        name: Name,
-        request: Request,
-        scanned: Arc<Snapshot>,
-    ) -> Call<'_> {
+    /// The call has no effect until this returns. It begins from the last view shown, or a later one.
+    pub(super) async fn call(&self, request: Request) -> Call<'_> {
         let place = self.places.clone().acquire_owned().await.expect("nothing closes it");
         let (id, (reply, answer)) =
             (self.next_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        let call = Call { clerk: self, id, name, answer };
-        self.show(name, scanned);
-        call.send(Letter::Call(request, reply, place));
+        let call = Call { clerk: self, id, name: request.name, answer };
+        self.send(Letter::Call(id, request, reply, place));
         call
     }
 
-    /// Passes on a view that was scanned for the sake of that claim.
-    pub(super) fn show(&self, name: Name, scanned: Arc<Snapshot>) {
-        self.letters.send((CallId::MAX, name, Letter::Show(scanned))).ok();
+    /// Passes on a view that was scanned.
+    pub(super) fn show(&self, scanned: Arc<Snapshot>) {
+        self.send(Letter::Show(scanned));
+    }
+
+    /// The bids of which all that they hold may be sold.
+    pub(super) async fn granted(&self) -> BTreeSet<Name> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Letter::Granted(reply));
+        answer.await.unwrap_or_default()
+    }
+
+    fn send(&self, letter: Letter) {
+        self.letters.send(letter).ok();
     }
 }
 
@@ -116,18 +123,14 @@ pub(super) struct Call<'a> {
 
 impl Call<'_> {
     pub fn hurry(&self, haste: Haste) {
-        self.send(Letter::Hurry(haste));
-    }
-
-    fn send(&self, letter: Letter) {
-        self.clerk.letters.send((self.id, self.name, letter)).ok();
+        self.clerk.send(Letter::Hurry(self.id, self.name, haste));
     }
 }
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
         if !self.answer.is_terminated() {
-            self.send(Letter::Cancel);
+            self.clerk.send(Letter::Cancel(self.id, self.name));
         }
     }
 }
@@ -144,7 +147,7 @@ async fn run(
     fresh: Sight,
     receipts: &Receipts,
     mut updates: Updates,
-    mut inbox: mpsc::UnboundedReceiver<(CallId, Name, Letter)>,
+    mut inbox: mpsc::UnboundedReceiver<Letter>,
 ) -> Result<(), Stopped> {
     let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
     let (mut sight, mut newest) = (Arc::new(fresh), handle.newest());
@@ -165,19 +168,20 @@ async fn run(
             Ok(()) = newest.changed(), if !replies.is_empty() => {}
             Ok(()) = updates.changed(), if !answers.is_empty() => {}
         }
-        for (call, name, letter) in letters.drain(..) {
+        for letter in letters.drain(..) {
             match letter {
-                Letter::Call(request, reply, place) => {
-                    replies.insert(call, (reply, name, Patience::default(), place));
-                    desk.handle_call(call, name, request);
+                Letter::Call(call, request, reply, place) => {
+                    replies.insert(call, (reply, request.name, Patience::default(), place));
+                    desk.handle_call(call, request);
                 }
                 Letter::Show(view) => highest = higher(highest, view),
-                Letter::Hurry(haste) => {
+                Letter::Granted(reply) => _ = reply.send(desk.granted()),
+                Letter::Hurry(call, name, haste) => {
                     replies.entry(call).and_modify(|it| it.2.haste = haste);
                     let calls = replies.values_mut().filter(|it| it.1 == name).map(|it| &mut it.2);
                     desk.hurry(name, patience::shared(calls.collect()));
                 }
-                Letter::Cancel => {
+                Letter::Cancel(call, name) => {
                     replies.remove(&call);
                     if let Some((_, (_, sight))) = answers.remove(&call) {
                         receipts.note_unanswered(sight);

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use base64_simd::STANDARD as BASE64;
-use stillframe_core::crypto::{SecretKeys, encode};
-use stillframe_reserve::{Grant, Receipt};
+use stillframe_core::crypto::{Digest, SecretKeys, encode, hash_of};
+use stillframe_reserve::{Act, Receipt};
 
 use super::clerk::Sight;
 
@@ -17,8 +17,8 @@ pub(super) struct Receipts(Mutex<Kept>);
 
 #[derive(Default)]
 struct Kept {
-    /// The oldest first. The grants have no time.
-    texts: VecDeque<(Grant, String)>,
+    /// The oldest first. Each has the hash of what it proves, without the time.
+    texts: VecDeque<(Digest, String)>,
     bytes: usize,
     /// The last views on which a light site made a grant that its caller did not wait for.
     sights: VecDeque<Arc<Sight>>,
@@ -33,18 +33,25 @@ impl Receipts {
         sights.push_front(sight);
     }
 
-    /// In base64: one on this view if that proves the grant, or else an earlier one.
-    pub fn of(&self, grant: Grant, sight: &Sight, keys: &SecretKeys) -> Option<String> {
-        let claim = Grant { time_ms: 0, ..grant.clone() };
+    /// In base64: one on this view if that proves the act, or else an earlier one. `timeless` is the
+    /// act with no time.
+    pub fn of<A: Act>(
+        &self,
+        timeless: A,
+        act: A,
+        sight: &Sight,
+        keys: &SecretKeys,
+    ) -> Option<String> {
+        let (claim, is_proved) = (hash_of(A::DOMAIN, &timeless), act.check(&sight.seen).is_ok());
         let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let sight = if grant.is_proved_by(&sight.seen) {
+        let sight = if is_proved {
             sight
         } else if let Some((_, text)) = kept.texts.iter().find(|it| it.0 == claim) {
             return Some(text.clone());
         } else {
-            kept.sights.iter().find(|it| grant.is_proved_by(&it.seen))?
+            kept.sights.iter().find(|it| act.check(&it.seen).is_ok())?
         };
-        let receipt = Receipt::sign(grant, &sight.seen.roster, &sight.snapshot, keys)?;
+        let receipt = Receipt::sign(act, &sight.seen.roster, &sight.snapshot, keys)?;
         let text = BASE64.encode_to_string(encode(&receipt));
         kept.bytes += text.len();
         while kept.bytes > KEPT_BYTES_MAX

@@ -9,7 +9,7 @@ use stillframe_client::Client;
 use stillframe_client::pools::Claim;
 use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
-use stillframe_reserve::{Desk, Name, Request, Seen};
+use stillframe_reserve::{Desk, Request, Seen};
 
 use crate::fixture::{Served, healthy};
 use crate::snapshots::{after, in_second_roster, second_roster};
@@ -27,11 +27,7 @@ async fn beside_a_rival(calls: impl AsyncFnOnce(Client, Claim, &Cell<bool>)) {
     let mut view = after(&in_second_roster(&node.genesis), []);
     let seen = Seen::of(roster, &view, None).unwrap();
     let mut rival = Desk::open(1, &seen);
-    rival.handle_call(
-        0,
-        Name::new(1, 0, 1, "a"),
-        Request::Reserve { amount: 6, is_repeatable: true },
-    );
+    rival.handle_call(0, Request::reserve(1, (0, 1), "a", 6, true));
     rival.advance(&seen);
     view = after(&view, [(1, saved(&rival.poll_write().unwrap().1))]);
 

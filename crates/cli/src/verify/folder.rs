@@ -12,14 +12,16 @@ use stillframe_client::history::Ledger;
 use stillframe_core::lattice::{Height, Part};
 use stillframe_core::{NodeId, Roster, Snapshot};
 use stillframe_reserve::ledger::{Account, Balance, Key, changed};
-use stillframe_reserve::{Grant, Seen};
+use stillframe_reserve::{Deal, Grant, NamedLeg, Seen};
 
 use super::{check_scan, contents, decode, load, scan_in};
 use crate::display::escape;
+use crate::receipt::Kind;
 use crate::{note, print, print_json, receipt};
 
 enum Proof {
     Grant(Grant),
+    Deal(Deal),
     /// It proves nothing, and is often saved beside grants.
     Refusal,
     Scan(Height, Seen),
@@ -47,7 +49,7 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
         files.par_iter().progress_with(bar).map(|it| check(it, &rosters)).collect();
 
     let (mut grants, mut scans, mut ledgers) = (BTreeSet::new(), Vec::new(), Vec::new());
-    let (mut refusals, mut failures) = (0, 0);
+    let (mut refusals, mut give_backs, mut failures) = (0, 0, 0);
     let mut fail = |path: &Path, error: anyhow::Error| {
         note!("{}", escape(&format!("{} is NOT verified: {error:#}", path.display())));
         failures += 1;
@@ -56,8 +58,14 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
         match proof {
             // A repeated call has a receipt too, and claims only once.
             Ok(Proof::Grant(Grant { pool, period, slot, id, amount, .. })) => {
-                grants.insert((pool, period, slot, id, amount));
+                grants.insert((
+                    slot,
+                    id,
+                    vec![NamedLeg { pool, from: period, amounts: vec![amount] }],
+                ));
             }
+            Ok(Proof::Deal(Deal { is_give_back: true, .. })) => give_backs += 1,
+            Ok(Proof::Deal(Deal { slot, id, legs, .. })) => _ = grants.insert((slot, id, legs)),
             Ok(Proof::Refusal) => refusals += 1,
             Ok(Proof::Scan(height, seen)) => scans.push((height, seen)),
             Ok(Proof::Ledger(ledger)) => ledgers.push((path, ledger)),
@@ -71,9 +79,16 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
     ensure!(failures == 0, "{failures} of {} files are NOT verified", files.len());
 
     let mut pools = BTreeMap::<&str, [BTreeMap<u64, u128>; 2]>::new();
-    for (pool, period, slot, _, amount) in &grants {
+    // A repeat may cut the same amounts into other legs.
+    let claims = BTreeSet::from_iter(grants.iter().flat_map(|(slot, id, legs)| {
+        let places = legs
+            .iter()
+            .flat_map(|leg| (leg.from..=u64::MAX).zip(&leg.amounts).map(|it| (&leg.pool, it)));
+        places.filter(|(_, (_, amount))| **amount > 0).map(move |it| (slot, id, it))
+    }));
+    for (slot, _, (pool, (period, amount))) in claims {
         let [periods, sites] = pools.entry(pool).or_default();
-        *periods.entry(*period).or_default() += u128::from(*amount);
+        *periods.entry(period).or_default() += u128::from(*amount);
         *sites.entry((*slot).into()).or_default() += u128::from(*amount);
     }
     let total = |sums: &BTreeMap<_, u128>| sums.values().sum::<u128>();
@@ -90,10 +105,12 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
         });
         return print_json(&json!({
             "verified": true, "files": files.len(), "grants": grants.len(), "scans": scans.len(),
-            "refusals": refusals, "pools": Vec::from_iter(pools), "ledgers": Vec::from_iter(ledgers),
+            "refusals": refusals, "give_backs": give_backs,
+            "pools": Vec::from_iter(pools), "ledgers": Vec::from_iter(ledgers),
         }));
     }
     let mut words = format!("Verified: {} grant(s) and {} scan(s).\n", grants.len(), scans.len());
+    words.extend((give_backs > 0).then(|| format!("So are {give_backs} give-back(s).\n")));
     words.extend((refusals > 0).then(|| format!("{refusals} refusal(s) prove nothing.\n")));
     for (pool, [periods, sites]) in &pools {
         let (pool, granted, count) = (escape(pool), total(sites), periods.len());
@@ -134,9 +151,16 @@ fn files_in(folder: &Path, roster: &Path) -> Result<Vec<PathBuf>> {
 fn check(path: &Path, rosters: &Rosters) -> Result<Proof> {
     let saved = load(path)?;
     let text = encoding_rs::UTF_8.decode(&saved).0;
-    match receipt::is_granted(&text) {
-        Some(false) => return Ok(Proof::Refusal),
-        Some(true) => return Ok(Proof::Grant(receipt::check(&text, &rosters.0)?.0.grant)),
+    match receipt::kind_of(&text) {
+        Some(Kind::Refusal) => return Ok(Proof::Refusal),
+        Some(Kind::Reservation) => {
+            return Ok(Proof::Grant(receipt::check(&text, &rosters.0)?.0.act));
+        }
+        Some(Kind::Bid) => {
+            let receipt = receipt::bids::read(&text)?;
+            receipt.check(&rosters.0)?;
+            return Ok(Proof::Deal(receipt.act));
+        }
         None => {}
     }
     if let Ok(ledger) = serde_json::from_str(&text) {

@@ -195,6 +195,7 @@ impl Edition {
         if !self.guests.locations.is_empty() && self.wire_version < super::FOLLOWERS_FROM_VERSION {
             return Err(RosterError::TooOldForFollowers);
         }
+        self.pools.check_version(self.wire_version)?;
         self.digest = change.digest();
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());

@@ -3,7 +3,8 @@
 //! `docs/dev/spec.md` has the rules. All of this follows from what the operator has signed, so
 //! every site that reads one view counts by the same figures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,6 +49,11 @@ impl Terms {
         self.ratings.get(&slot).copied().unwrap_or(self.rating)
     }
 
+    pub fn lowers_a_rating_of(&self, old: &Self) -> bool {
+        let mut rated = old.ratings.keys().chain(self.ratings.keys());
+        self.rating < old.rating || rated.any(|slot| self.rating_of(*slot) < old.rating_of(*slot))
+    }
+
     fn raise_ratings_to(&mut self, other: &Self) {
         let rated = self.ratings.keys().chain(other.ratings.keys());
         let higher = rated.map(|it| (*it, self.rating_of(*it).max(other.rating_of(*it))));
@@ -75,6 +81,8 @@ pub enum PoolEdit {
     /// number `since` and later ones have cast so far: nothing had been granted for them by then.
     /// It also brings forward the limits that those rosters raised, so sign [`Pool::settling`].
     FreeFrom { pool: String, period: Period, since: u32 },
+    /// That limit holds from one period to another, both included. It needs wire version 9.
+    Limit { pool: String, from: Period, until: Period, limit: Amount },
 }
 
 impl From<Terms> for super::Edit {
@@ -100,6 +108,13 @@ pub enum PoolError {
     Unknown(String),
     #[error("pool {0:?} is given twice")]
     Twice(String),
+    #[error("a range of periods cannot end before it begins")]
+    Range,
+    #[error(
+        "a limit for a range of periods needs wire version 9, and a fleet that has had one cannot go \
+         back to version 8"
+    )]
+    TooOld,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -129,12 +144,23 @@ impl Doubt {
     }
 }
 
+/// A limit for a range of periods.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Exception {
+    periods: RangeInclusive<Period>,
+    limit: Amount,
+    /// The pool's own limit when this was set. A lower one holds at once, and so here too.
+    usual: Amount,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pool {
     /// Claims name it by this. A pool is never removed.
     pub number: u16,
     pub terms: Terms,
     pub doubts: Vec<Doubt>,
+    /// The last that has a period decides its limit.
+    exceptions: Vec<Exception>,
     /// It has each site's highest rating so far, which a call looks up for every site.
     highest: Terms,
 }
@@ -152,6 +178,37 @@ impl Pool {
 
     pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
         self.doubts.iter().filter(move |it| it.is_on(period)).map(|doubt| &doubt.cause)
+    }
+
+    /// The lowest limit that may hold in the period.
+    pub fn limit_in(&self, period: Period) -> Amount {
+        if let Some(it) = self.exceptions.iter().rfind(|it| it.periods.contains(&period)) {
+            let is_cut = self.terms.limit < it.usual;
+            return if is_cut { it.limit.min(self.terms.limit) } else { it.limit };
+        }
+        let earlier = self.doubts_on(period).filter_map(|cause| match cause {
+            Cause::Limit(earlier) => Some(*earlier),
+            _ => None,
+        });
+        earlier.fold(self.terms.limit, Amount::min)
+    }
+
+    /// Whether the operator has given a limit to a range that has this period.
+    pub fn has_own_limit(&self, period: Period) -> bool {
+        self.exceptions.iter().any(|it| it.periods.contains(&period))
+    }
+
+    /// The ranges of periods whose limit is not that of the terms, in order.
+    pub fn other_limits(&self) -> Vec<(RangeInclusive<Period>, Amount)> {
+        let ranges = self.exceptions.iter().map(|it| &it.periods);
+        let edges = ranges.flat_map(|it| [Some(*it.start()), it.end().checked_add(1)]);
+        let steps = self.timetable().into_iter().map(|(_, end)| end);
+        let starts = BTreeSet::from_iter(edges.chain(steps).flatten().chain([0]));
+        let mut steps = Vec::from_iter(starts.into_iter().map(|it| (it, self.limit_in(it))));
+        steps.dedup_by_key(|(_, limit)| *limit);
+        let ends = steps.iter().skip(1).map(|(next, _)| next - 1).chain([Period::MAX]);
+        let all = steps.iter().zip(ends).map(|((start, limit), end)| (*start..=end, *limit));
+        all.filter(|(_, limit)| *limit != self.terms.limit).collect()
     }
 
     /// The earlier limits that still hold, in rising order, each with the period in which it ends.
@@ -216,6 +273,10 @@ impl Pools {
         self.all.iter().find(|pool| pool.terms.name == name)
     }
 
+    pub fn numbered(&self, number: u16) -> Option<&Pool> {
+        self.all.get(usize::from(number))
+    }
+
     /// The pools that the site is in, or has been.
     pub fn of(&self, slot: NodeId) -> impl Iterator<Item = &Pool> {
         self.all.iter().filter(move |pool| pool.highest_rating(slot) > 0)
@@ -224,6 +285,16 @@ impl Pools {
     /// Whether the slot's entry at `seq` was signed by a key that has been replaced or retired.
     pub fn is_of_earlier_key(&self, slot: NodeId, seq: Seq) -> bool {
         self.key_ends.get(&slot).is_some_and(|end| number_at(seq) < *end)
+    }
+
+    /// H13: a release of wire version 8 cannot read a history that has a limit for a range.
+    pub(super) fn check_version(&self, version: u16) -> Result<(), PoolError> {
+        let has_ranges = self.all.iter().any(|pool| !pool.exceptions.is_empty());
+        if has_ranges && version <= super::FIRST_WIRE_VERSION {
+            Err(PoolError::TooOld)
+        } else {
+            Ok(())
+        }
     }
 
     /// C5: the roster with that number casts this doubt on every pool that it can concern.
@@ -239,14 +310,17 @@ impl Pools {
     }
 
     pub(super) fn edit(&mut self, roster: u32, edit: &PoolEdit) -> Result<(), PoolError> {
-        let (PoolEdit::Set(Terms { name, .. }) | PoolEdit::FreeFrom { pool: name, .. }) = edit;
+        let (PoolEdit::Set(Terms { name, .. })
+        | PoolEdit::FreeFrom { pool: name, .. }
+        | PoolEdit::Limit { pool: name, .. }) = edit;
         let count = self.all.len();
         match (edit, self.all.iter_mut().find(|pool| pool.terms.name == *name)) {
             (PoolEdit::Set(_), None) if count == POOLS_MAX => return Err(PoolError::TooMany),
             (PoolEdit::Set(terms), None) => {
                 terms.check()?;
                 let (terms, highest) = (terms.clone(), terms.clone());
-                self.all.push(Pool { number: count as u16, terms, doubts: vec![], highest });
+                let (doubts, exceptions) = Default::default();
+                self.all.push(Pool { number: count as u16, terms, doubts, exceptions, highest });
             }
             (PoolEdit::Set(_), Some(_)) if roster == 0 => {
                 return Err(PoolError::Twice(name.clone()));
@@ -255,14 +329,18 @@ impl Pools {
                 terms.check()?;
                 pool.highest.raise_ratings_to(terms);
                 let old = std::mem::replace(&mut pool.terms, terms.clone());
-                let mut rated = old.ratings.keys().chain(terms.ratings.keys());
-                let is_lowered = terms.rating < old.rating
-                    || rated.any(|slot| terms.rating_of(*slot) < old.rating_of(*slot));
+                let is_lowered = terms.lowers_a_rating_of(&old);
                 let limit = (old.limit < terms.limit).then_some(Cause::Limit(old.limit));
                 let causes = limit.into_iter().chain(is_lowered.then_some(Cause::Ratings(old)));
                 pool.doubts.extend(causes.map(|cause| Doubt { cause, roster, free_from: None }));
             }
-            (PoolEdit::FreeFrom { .. }, None) => return Err(PoolError::Unknown(name.clone())),
+            (_, None) => return Err(PoolError::Unknown(name.clone())),
+            (&PoolEdit::Limit { from, until, limit, .. }, Some(pool)) => {
+                (from <= until).then_some(()).ok_or(PoolError::Range)?;
+                (limit <= AMOUNT_MAX).then_some(()).ok_or(PoolError::Amount)?;
+                let usual = pool.terms.limit;
+                pool.exceptions.push(Exception { periods: from..=until, limit, usual });
+            }
             (PoolEdit::FreeFrom { period, since, .. }, Some(pool)) => {
                 for doubt in pool.doubts.iter_mut().filter(|doubt| doubt.roster >= *since) {
                     doubt.free_from = Some(doubt.free_from.map_or(*period, |it| it.min(*period)));

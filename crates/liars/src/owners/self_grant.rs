@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_core::lattice::{Body, Seq};
-use stillframe_reserve::{Desk, Name, Request, Seen};
+use stillframe_reserve::{Desk, Request, Seen};
 
 use super::scrawl::insist_on;
 use crate::context::Context;
@@ -22,8 +22,11 @@ fn granted_alone(cx: &Context) -> Option<Bytes> {
     (0..cx.roster.slots()).for_each(|slot| seen.read(slot as _, 0, Some(Body::default()), None));
     let (mut desk, mut last) = (Desk::open(cx.me, &seen), None);
     for (call, pool) in (0..).zip(cx.roster.pools().of(cx.me)) {
-        let request = Request::Reserve { amount: pool.terms.rating_of(cx.me), is_repeatable: true };
-        desk.handle_call(call, Name::new(cx.me, pool.number, 0, "self-grant"), request);
+        let amount = pool.terms.rating_of(cx.me);
+        desk.handle_call(
+            call,
+            Request::reserve(cx.me, (pool.number, 0), "self-grant", amount, true),
+        );
     }
     loop {
         desk.advance(&seen);

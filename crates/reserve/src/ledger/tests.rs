@@ -7,9 +7,12 @@ use stillframe_kernel::roster::Edit;
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 
 use super::*;
-use crate::claims::Stage::{Asked, GivenBack, Granted, Unsure, Waiting};
-use crate::claims::{Book, Claims, Page};
+use crate::Legs;
+use crate::Stage::{Asked, GivenBack, Granted, Unsure, Waiting};
+use crate::claims::{Encoding, Merged};
+use crate::dropped::Dropped;
 
+const PLACE: Place = (KEY.pool, KEY.period);
 const KEY: Key = Key { pool: 0, period: 7, slot: 1 };
 const RATING: Amount = 1_000_000;
 
@@ -30,9 +33,9 @@ impl Books {
     }
 
     /// Returns what was given back, is kept and is undecided.
-    fn show_book(&mut self, book: Book) -> [Amount; 3] {
+    fn show_book(&mut self, book: Claims) -> [Amount; 3] {
         let mut seen = Seen::new(self.roster.clone(), 1).unwrap();
-        let claims = &Claims([(KEY.pool, book)].into()).encode();
+        let claims = &book.encode(Encoding::Compact).unwrap();
         seen.read(KEY.slot, 4, Some(Body { claims, ..Body::default() }), self.last.as_ref());
         if changed(self.last.as_ref(), &seen).contains(&KEY) {
             self.account.observe(KEY, &seen, 0, std::mem::replace(&mut self.follows, true));
@@ -43,20 +46,33 @@ impl Books {
     }
 
     fn show(&mut self, summed: Amount, claims: &[(u64, Amount, Stage)]) -> [Amount; 3] {
-        let claim = |&(id, amount, stage): &(u64, _, _)| Claim {
-            tag: id.to_le_bytes(),
-            amount,
-            stage,
-            is_repeatable: false,
+        let claim = |&(id, amount, stage): &(u64, _, _)| {
+            let name = Name { place: Some(PLACE), tag: id.to_le_bytes() };
+            (name, Bid::new(None, Legs::one(PLACE, amount), stage))
         };
-        let page = Page { period: KEY.period, summed, claims: claims.iter().map(claim).collect() };
-        self.show_book(Book { pages: vec![page], ..Book::default() })
+        let merged = [(PLACE, Merged { amount: summed, ..Merged::default() })].into();
+        self.show_book(Claims {
+            bids: claims.iter().map(claim).collect(),
+            merged,
+            ..Claims::default()
+        })
     }
 
     fn drop_period(&mut self) -> [Amount; 3] {
-        let mut book = Book::default();
-        book.drop_period(KEY.period);
-        self.show_book(book)
+        let dropped = [(KEY.pool, Dropped(vec![(KEY.period, KEY.period)]))].into();
+        self.show_book(Claims { dropped, ..Claims::default() })
+    }
+}
+
+#[test]
+fn a_bid_that_is_first_seen_given_back_still_shows_what_it_claimed() {
+    for first in [Some(Legs::one(PLACE, 400)), None] {
+        let (mut books, mut claims, is_partial) =
+            (Books::new(), Claims::default(), first.is_none());
+        let bid = Bid::new(Some("day".into()), Legs::one(PLACE, 150), GivenBack);
+        claims.insert(Name::of_bid(KEY.slot, "day"), Bid { first, ..bid });
+        assert_eq!(books.show_book(claims), [if is_partial { 0 } else { 250 }, 150, 0]);
+        assert_eq!(books.account.balance().is_partial, is_partial);
     }
 }
 
@@ -64,7 +80,7 @@ impl Books {
 fn a_refused_claim_leaves_nothing_and_may_be_tried_with_another_amount() {
     let mut books = Books::new();
     assert_eq!(books.show(0, &[(1, 400, Waiting(1))]), [0, 0, 400]);
-    assert_eq!(books.show_book(Book::default()), [0, 0, 0]);
+    assert_eq!(books.show_book(Claims::default()), [0, 0, 0]);
     assert!(books.account.is_empty());
     books.show(0, &[(1, 400, Asked(1))]);
     assert_eq!(books.show(0, &[(1, 300, Granted)]), [0, 300, 0]);
@@ -117,7 +133,7 @@ fn an_id_that_its_site_has_forgotten_makes_a_new_claim() {
         let mut books = Books::new();
         books.show(0, &[(1, 400, Granted)]);
         books.show(0, &[(1, 0, GivenBack)]);
-        sees_it_go.then(|| books.show_book(Book::default()));
+        sees_it_go.then(|| books.show_book(Claims::default()));
         assert_eq!(books.show(0, &[(1, 70, Granted)]), [400, 70, 0]);
     }
 }
@@ -127,8 +143,8 @@ fn a_liars_amounts_overflow_nothing_and_are_called_doubtful() {
     let mut books = Books::new();
     books.show(0, &[(1, RATING, Granted)]);
     assert!(!books.account.balance().is_doubtful);
-    let shown = books.show(0, &[(2, Amount::MAX, Granted), (2, 9, Waiting(0))]);
-    assert_eq!(shown, [0, Amount::MAX, 0]);
+    let shown = books.show(0, &[(2, Amount::MAX, Granted), (3, 9, Waiting(0))]);
+    assert_eq!(shown, [0, Amount::MAX, 9]);
     assert!(books.account.balance().is_doubtful);
 }
 

@@ -1,4 +1,4 @@
-//! What a site keeps on its list: through days of trading, when it is full, and after a thief.
+//! What a site keeps on the list of wire version 8: through days of trading, when it is full, and after a thief.
 
 use std::ops::Range;
 
@@ -6,12 +6,12 @@ use bytes::Bytes;
 use stillframe_kernel::lattice::{Body, CLAIMS_BYTES_MAX};
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{Full, Granted, Kept, Refused};
-use stillframe_reserve::{Amount, CLAIMS_A_PERIOD_MAX, Period, Refusal, Request};
+use stillframe_reserve::{Amount, CLAIMS_A_PERIOD_MAX, Period, Refusal};
 
 use crate::waves::Fleet;
-use crate::world::Call;
 use crate::world::Change::{Periods, Rekey};
 use crate::world::Step::{self, Change, Crash, Steal};
+use crate::world::{Call, Request};
 use crate::{give_back, reserve};
 
 const NOW: Period = 2_000_000;
@@ -60,12 +60,9 @@ fn today_and_tomorrow_stay_for_sale_through_a_week_of_bids_in_any_order() {
 }
 
 #[test]
-fn claims_that_are_refused_or_cancelled_push_nothing_off_a_full_list() {
+fn claims_that_are_refused_push_nothing_off_a_full_list() {
     let (mut fleet, listed) = full_market();
     (listed.start..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 601)));
-    fleet.finish();
-    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 1)));
-    fleet.take(Step::Cancel(0));
     fleet.finish();
     assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
 }
@@ -250,25 +247,6 @@ fn a_full_list_takes_a_days_bids_in_one_write() {
     day.clone().for_each(|it| _ = fleet.take(reserve(0, it, 0, 1)));
     assert_eq!(fleet.finish(), 1);
     assert!(day.all(|it| fleet.free(it) == 999));
-}
-
-#[test]
-fn a_period_that_is_set_aside_counts_in_full_and_its_calls_wait() {
-    let (mut fleet, listed) = full_market();
-    for period in listed.end..listed.end + 96 {
-        fleet.take(reserve(1, period, 0, 600));
-    }
-    // Site 0 sees a later round, so its claims are the younger.
-    for step in [Step::Age(1), reserve(0, listed.end - 1, 0, 1), Step::Look(0)] {
-        fleet.take(step);
-    }
-    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 0, 600)));
-    let back = fleet.take(give_back(0, listed.start, 0, 0));
-    fleet.wave();
-    assert_eq!(fleet.free(listed.start), 400);
-    fleet.finish();
-    assert_eq!(fleet.world.calls[&back].1, Some(Kept(0)));
-    assert!(listed.skip(1).all(|it| fleet.free(it) == 996));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
+mod bids;
+mod capacity;
 mod known_issues;
 mod lists;
 mod orders;
@@ -9,9 +11,9 @@ mod world;
 
 use stillframe_kernel::NodeId;
 use stillframe_kernel::roster::pools::Terms;
-use stillframe_reserve::{Amount, Period, Request};
+use stillframe_reserve::{Amount, Keep, Leg, Legs, Period};
 
-use crate::world::{Call, Step};
+use crate::world::{Call, Request, Step};
 
 const LIMIT: Amount = 10;
 const RATING: Amount = 6;
@@ -26,4 +28,22 @@ fn reserve(site: NodeId, period: Period, id: u32, amount: Amount) -> Step {
 
 fn give_back(site: NodeId, period: Period, id: u32, keep: Amount) -> Step {
     Step::Call(Call { site, period, id, request: Request::GiveBack { keep } })
+}
+
+/// Each leg has a pool's number, its first period and its amounts.
+fn legs(legs: &[(u16, Period, &[Amount])]) -> Legs {
+    let leg = |&(pool, from, amounts): &(_, _, &[_])| Leg { pool, from, amounts: amounts.into() };
+    Legs::new(legs.iter().map(leg).collect()).unwrap()
+}
+
+fn bid(site: NodeId, id: u32, asked: &[(u16, Period, &[Amount])]) -> Step {
+    Step::Call(Call { site, period: 0, id, request: Request::Bid(legs(asked)) })
+}
+
+fn keep(site: NodeId, id: u32, keep: Keep) -> Step {
+    Step::Call(Call { site, period: 0, id, request: Request::Keep(keep) })
+}
+
+fn cancel(site: NodeId, id: u32) -> Step {
+    keep(site, id, Keep::default())
 }

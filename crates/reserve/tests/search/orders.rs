@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
-use stillframe_reserve::{Haste, Outcome, Request, STALE_ROUNDS};
+use stillframe_reserve::{Action, Haste, Outcome, STALE_ROUNDS};
 
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
@@ -15,7 +15,7 @@ use crate::{LIMIT, RATING, give_back, reserve, terms};
 
 /// The steps of each of `threads` come in order, and anything else may come between them.
 /// `at_rest` is given each state in which nothing more can happen.
-fn search(
+pub fn search(
     start: World,
     threads: &[&[Step]],
     mut at_rest: impl FnMut(&World) -> Result<(), String>,
@@ -54,23 +54,24 @@ fn search(
     assert!(has_granted, "no order grants anything, so the search shows nothing");
 }
 
+/// Under both wire versions.
 fn never_oversells(terms: Terms, threads: &[&[Step]]) {
-    search(World::new(3, terms), threads, |_| Ok(()));
+    search(World::new(3, terms.clone()), threads, |_| Ok(()));
+    search(World::with_bids(3, terms), threads, |_| Ok(()));
 }
 
-fn nobody_starves(world: &World) -> Result<(), String> {
+pub fn nobody_starves(world: &World) -> Result<(), String> {
     for (call, outcome) in world.calls.values() {
-        let own = world.sold(call.period, |site| site == call.site);
-        let left = LIMIT - world.sold(call.period, |_| true);
-        match (call.request, outcome) {
-            (_, None) => return Err(format!("{call:?} never ends")),
-            (Request::Reserve { amount, .. }, Some(Outcome::Refused(_)))
-                if amount <= left.min(RATING - own) =>
-            {
-                return Err(format!("{call:?} was refused, and fits in what is left"));
-            }
-            _ if world.view.free(call.period) != left => return Err("a loser still counts".into()),
-            _ => {}
+        let outcome = outcome.ok_or_else(|| format!("{call:?} never ends"))?;
+        let Action::Claim { legs, .. } = call.request().action else { continue };
+        let left = |place| LIMIT - world.sold_in(place, |_| true);
+        let own = |place| RATING - world.sold_in(place, |site| site == call.site);
+        let fits = legs.places().all(|(place, amount)| amount <= left(place).min(own(place)));
+        if fits && matches!(outcome, Outcome::Refused(_)) {
+            return Err(format!("{call:?} was refused, and fits in what is left"));
+        }
+        if legs.places().any(|(place, _)| world.view.free_in(place) != left(place)) {
+            return Err("a loser still counts".into());
         }
     }
     Ok(())

@@ -8,11 +8,11 @@ use stillframe_kernel::lattice::{Ballot, Body, Certificate, Draft, Entry, Versio
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, Listing, Member};
 use stillframe_kernel::{Roster, Snapshot};
-use stillframe_reserve::{Desk, Flaw, Grant, Name, Receipt, Request, Seen, Tally};
+use stillframe_reserve::{Deal, Desk, Flaw, Grant, Keep, NamedLeg, Receipt, Request, Seen, Tally};
 
 use crate::waves::Fleet;
 use crate::world::{Change, Step, World};
-use crate::{reserve, terms};
+use crate::{bid, keep, reserve, terms};
 
 fn keys(slot: u8) -> SecretKeys {
     SecretKeys::from_seed(&[slot; 32])
@@ -64,7 +64,7 @@ fn certify_under(roster: Roster, view: View, values: Vec<Bytes>) -> Snapshot {
     }
 }
 
-fn receipt(snapshot: &Snapshot, amount: u64) -> Receipt {
+fn receipt(snapshot: &Snapshot, amount: u64) -> Receipt<Grant> {
     let grant =
         Grant { slot: 0, pool: "line".into(), period: 1, amount, id: "0".into(), time_ms: 5 };
     Receipt::sign(grant, &roster(), snapshot, &keys(0)).unwrap()
@@ -83,7 +83,7 @@ fn a_receipt_holds_no_value_and_is_void_with_any_bit_changed() {
         let mut changed = bytes.clone();
         changed[at] ^= 1 << (at % 8);
         let passes =
-            borsh::from_slice::<Receipt>(&changed).is_ok_and(|it| it.check(&roster).is_ok());
+            borsh::from_slice::<Receipt<Grant>>(&changed).is_ok_and(|it| it.check(&roster).is_ok());
         assert!(!passes, "byte {at}");
     }
 }
@@ -139,8 +139,7 @@ fn a_desk_builds_on_the_view_that_acknowledges_its_first_write() {
         (Seen::of(roster.clone(), &snapshot, None).unwrap(), snapshot)
     });
     let (mut desk, mut draft) = (Desk::open(0, &before.0), Draft::default());
-    let name = Name::new(0, roster.pools().all()[0].number, 1, "second");
-    desk.handle_call(1, name, Request::Reserve { amount: 1, is_repeatable: true });
+    desk.handle_call(1, Request::reserve(0, (0, 1), "second", 1, true));
     desk.advance(&before.0);
     for sum in [4, 5] {
         let (edition, update) = desk.poll_write().unwrap();
@@ -162,7 +161,7 @@ fn a_rivals_digest_does_not_pass_for_that_of_a_bare_value() {
     let mut bytes = encode(&receipt(&snapshot, 6));
     let at = bytes.windows(opening.len()).position(|it| it == opening).unwrap();
     bytes.splice(at..at + opening.len(), encode(&(snapshot.view.version(1).digest, &b""[..])));
-    let forged: Receipt = borsh::from_slice(&bytes).unwrap();
+    let forged: Receipt<Grant> = borsh::from_slice(&bytes).unwrap();
     assert_eq!(forged.check(&roster()).err(), Some(Flaw::NotCertified));
 }
 
@@ -197,7 +196,41 @@ fn a_receipt_takes_the_operators_word_that_a_retired_site_was_granted_nothing() 
 
     let values = vec![asking(0, 6), "idle".into(), "idle".into(), asking(1, 6)];
     let snapshot = certify_under(later(), view_of(&values), values);
-    let grant = receipt(&certified(snapshot.values.iter().take(3).cloned().collect()), 6).grant;
+    let grant = receipt(&certified(snapshot.values.iter().take(3).cloned().collect()), 6).act;
     let receipt = Receipt::sign(grant, &later(), &snapshot, &keys(0)).unwrap();
     assert_eq!(receipt.check(&later()).err(), None);
+}
+
+/// Site 0 bids for two periods, and site 1 for `rival` in the second. Neither has seen the other.
+fn two_bids(rival: u64, then: Option<Step>) -> Snapshot {
+    let body = |site, steps: Vec<Step>| {
+        let mut fleet = Fleet::of(World::with_bids(3, terms()));
+        steps.into_iter().for_each(|step| _ = fleet.call(step));
+        fleet.body(site).unwrap()
+    };
+    let own = [bid(0, 1, &[(0, 1, &[6, 5])])].into_iter().chain(then).collect();
+    certified(vec![body(0, own), body(1, vec![bid(1, 1, &[(0, 2, &[rival])])]), "idle".into()])
+}
+
+fn flaw_of(snapshot: &Snapshot, is_give_back: bool, amounts: &[u64]) -> Option<Flaw> {
+    let legs = vec![NamedLeg { pool: "line".into(), from: 1, amounts: amounts.into() }];
+    let deal = Deal { slot: 0, id: "bid-1".into(), is_give_back, legs, time_ms: 5 };
+    Receipt::sign(deal, &roster(), snapshot, &keys(0)).unwrap().check(&roster()).err()
+}
+
+#[test]
+fn a_bids_receipt_needs_room_in_every_period_and_just_its_amounts() {
+    assert_eq!(flaw_of(&two_bids(5, None), false, &[6, 5]), None);
+    assert_eq!(flaw_of(&two_bids(6, None), false, &[6, 5]), Some(Flaw::OwnWord(0)));
+    for other in [&[6][..], &[6, 4], &[6, 5, 1], &[0, 0]] {
+        assert_eq!(flaw_of(&two_bids(1, None), false, other), Some(Flaw::NoRoom(0)));
+    }
+}
+
+#[test]
+fn a_give_backs_receipt_proves_just_what_stays_and_no_grant() {
+    let snapshot = two_bids(5, Some(keep(0, 1, Keep::everywhere(2))));
+    assert_eq!(flaw_of(&snapshot, true, &[2, 2]), None);
+    assert_eq!(flaw_of(&snapshot, true, &[2, 0]), Some(Flaw::NoRoom(0)));
+    assert_eq!(flaw_of(&snapshot, false, &[2, 2]), Some(Flaw::NoRoom(0)));
 }

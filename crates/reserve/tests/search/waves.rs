@@ -7,11 +7,11 @@ use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{self, Granted, Kept, Refused};
-use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Haste, Refusal, Request, objection};
+use stillframe_reserve::{CLAIMS_A_PERIOD_MAX, Haste, Refusal, objection};
 
 use crate::world::Change::{Disaster, Limit, Rating, Rekey, Retire, Settle};
 use crate::world::Step::{self, Age, Change, Crash, Die, Steal, Telemetry};
-use crate::world::{Call, World};
+use crate::world::{Call, Request, World};
 use crate::{LIMIT, RATING, give_back, reserve, terms};
 
 pub struct Fleet {
@@ -21,7 +21,11 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(sites: usize, terms: Terms) -> Self {
-        Self { world: World::new(sites, terms), steps: 0 }
+        Self::of(World::new(sites, terms))
+    }
+
+    pub fn of(world: World) -> Self {
+        Self { world, steps: 0 }
     }
 
     pub fn take(&mut self, step: Step) -> u64 {

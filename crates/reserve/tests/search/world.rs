@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys};
-use stillframe_kernel::lattice::{Body, CLAIMS_BYTES_MAX, Draft, Round, Seq};
+use stillframe_kernel::lattice::{Body, Draft, Round, Seq};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
-use stillframe_kernel::roster::{Edit, Member};
+use stillframe_kernel::roster::{Edit, GuestEdit, Limits, Member};
 use stillframe_kernel::{NodeId, Roster};
 use stillframe_reserve::{
-    Amount, Desk, Edition, Haste, Name, Outcome, Period, Request, Seen, Tally,
+    self as reserve, Action, Amount, Desk, Edition, Haste, Keep, Legs, Name, Outcome, Period,
+    Place, Seen, Tally,
 };
 
 /// What the operator signs.
@@ -22,18 +23,48 @@ pub enum Change {
     Limit(Amount),
     Rating(Amount),
     Periods(u16),
+    /// A limit for one period.
+    LimitIn(Period, Amount),
+    Version(u16),
     /// A restart from the view of the last [`Step::Backup`], or from the empty one.
     Disaster,
     /// It only names a period, for every earlier doubt.
     Settle,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Request {
+    Reserve { amount: Amount, is_repeatable: bool },
+    GiveBack { keep: Amount },
+    Bid(Legs),
+    Keep(Keep),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Call {
     pub site: NodeId,
+    /// That of a reservation, which is in the first pool.
     pub period: Period,
     pub id: u32,
     pub request: Request,
+}
+
+impl Call {
+    pub fn request(&self) -> reserve::Request {
+        let (site, place, id) = (self.site, (0, self.period), self.id.to_string());
+        match self.request.clone() {
+            Request::Reserve { amount, is_repeatable } => {
+                reserve::Request::reserve(site, place, &id, amount, is_repeatable)
+            }
+            Request::GiveBack { keep } => {
+                reserve::Request::give_back(site, Some(place), &id, Keep::everywhere(keep))
+            }
+            Request::Bid(legs) => reserve::Request::bid(site, &format!("bid-{id}"), legs),
+            Request::Keep(keep) => {
+                reserve::Request::give_back(site, None, &format!("bid-{id}"), keep)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -97,7 +128,11 @@ impl View {
     }
 
     pub fn free(&self, period: Period) -> Amount {
-        Tally::of(&self.seen(), &self.roster.pools().all()[0], period).free()
+        self.free_in((0, period))
+    }
+
+    pub fn free_in(&self, (pool, period): Place) -> Amount {
+        Tally::of(&self.seen(), self.roster.pools().numbered(pool).unwrap(), period).free()
     }
 
     /// Casting a doubt frees nothing, and settling one changes no limit.
@@ -111,7 +146,8 @@ impl View {
         for period in (0..10).chain([Period::MAX]) {
             let [old, new] =
                 seen.each_ref().map(|it| Tally::of(it, &it.roster.pools().all()[0], period));
-            let is_in_doubt = change != Change::Settle && free_from.is_none_or(|it| period < it);
+            let is_in_doubt = !matches!(change, Change::Settle | Change::LimitIn(..))
+                && free_from.is_none_or(|it| period < it);
             if is_in_doubt && new.free() > old.free() {
                 return Err(format!("a doubt frees power in period {period}"));
             }
@@ -120,7 +156,10 @@ impl View {
                 let steps = it.roster.pools().all()[0].timetable();
                 steps.into_iter().find(|it| it.1.is_none_or(|end| period < end)).map(|it| it.0)
             });
-            if !matches!(change, Change::Limit(_)) && (new.limit, is) != (old.limit, was) {
+            if !matches!(change, Change::Limit(_))
+                && !matches!(change, Change::LimitIn(it, _) if it == period)
+                && (new.limit, is) != (old.limit, was)
+            {
                 return Err(format!("the limit of period {period} has moved"));
             }
         }
@@ -162,15 +201,17 @@ pub struct World {
     backup: Arc<View>,
     sites: Vec<Site>,
     pub calls: BTreeMap<u64, (Call, Option<Outcome>)>,
-    /// By period, site and id: what callers were granted, and the least that they have asked to keep.
-    granted: BTreeMap<(Period, NodeId, u32), Amount>,
-    kept: BTreeMap<(Period, NodeId, u32), Amount>,
+    /// What callers were granted, and what they have asked to keep.
+    granted: BTreeMap<(NodeId, Name), Legs>,
+    kept: BTreeMap<(NodeId, Name), Vec<Keep>>,
     /// The calls that came after the last give-back.
     repeats: BTreeSet<u64>,
     /// Each limit that was raised, with the period from which it no longer holds.
     limits: Vec<(Amount, Period)>,
-    /// Periods in which a thief hid a grant while another was made. No rule can mend those.
-    spoilt: Vec<Period>,
+    /// The places that have had a grant under a limit of their own.
+    granted_within: BTreeMap<Place, Amount>,
+    /// Places in which a thief hid a grant while another was made. No rule can mend those.
+    spoilt: Vec<Place>,
 }
 
 fn operator() -> SecretKeys {
@@ -178,15 +219,40 @@ fn operator() -> SecretKeys {
 }
 
 impl World {
+    /// One pool, under wire version 8.
     pub fn new(sites: usize, terms: Terms) -> Self {
-        let roster = Roster::stand_in(sites, 1).0.founded(vec![terms.into()], &operator()).unwrap();
+        Self::founded(Roster::stand_in(sites, 1).0, vec![terms.into()])
+    }
+
+    /// Four pools with those terms, under wire version 9. Changes are to the first.
+    pub fn with_bids(sites: usize, terms: Terms) -> Self {
+        let pool = |name: &str| Edit::from(Terms { name: name.into(), ..terms.clone() });
+        let edits = [pool(&terms.name), pool("b"), pool("c"), pool("d"), Edit::Version(9)];
+        Self::founded(Roster::stand_in(sites, 1).0, edits.into())
+    }
+
+    /// The same with three voters, and a light site in slot 3.
+    pub fn with_a_home(terms: Terms) -> Self {
+        let voters = Self::with_bids(3, terms).view.roster.clone();
+        let keys = vec![(&SecretKeys::stand_in(3, 0).public()).into()];
+        let admit = GuestEdit::Admit(keys, Some(Limits::default()));
+        let signed = voters.propose(vec![Edit::Guests(admit)]).sign(&operator());
+        Self::under(voters.follow(&[signed]).unwrap())
+    }
+
+    fn founded(roster: Roster, edits: Vec<Edit>) -> Self {
+        Self::under(roster.founded(edits, &operator()).unwrap())
+    }
+
+    fn under(roster: Roster) -> Self {
+        let (sites, round) = (roster.slots(), roster.first_round());
         let slots = vec![(0, Some(Bytes::new())); sites];
-        let view = Arc::new(View { roster: Arc::new(roster), round: 0, slots, robbed: None });
+        let view = Arc::new(View { roster: Arc::new(roster), round, slots, robbed: None });
         let process = Some(Process::start(&view));
         let site = Site { process, paused: None, orphan: None, has_lost_first_key: false };
-        let (calls, granted, kept, repeats, limits, spoilt) = Default::default();
+        let (calls, granted, kept, repeats, limits, granted_within, spoilt) = Default::default();
         let (backup, sites) = (view.clone(), vec![site; sites]);
-        Self { view, backup, sites, calls, granted, kept, repeats, limits, spoilt }
+        Self { view, backup, sites, calls, granted, kept, repeats, limits, granted_within, spoilt }
     }
 
     /// What the store can do next for this site, besides show it a view.
@@ -222,23 +288,22 @@ impl World {
     /// The calls at that site that have no answer yet.
     pub fn waiting(&self, site: NodeId) -> impl Iterator<Item = (u64, Name)> {
         let open = self.calls.iter().filter(move |(_, it)| it.0.site == site && it.1.is_none());
-        open.map(|(number, (call, _))| {
-            (*number, Name::new(call.site, 0, call.period, &call.id.to_string()))
-        })
+        open.map(|(number, (call, _))| (*number, call.request().name))
     }
 
     /// `number` names a call. An error is a broken promise.
     pub fn take(&mut self, number: u64, step: &Step) -> Result<(), String> {
         match step.clone() {
             Step::Call(call) => {
-                if let Request::GiveBack { keep } = call.request {
-                    let kept = self.kept.entry((call.period, call.site, call.id)).or_insert(keep);
-                    *kept = keep.min(*kept);
+                let (request, site) = (call.request(), call.site);
+                if let Action::GiveBack(keep) = &request.action {
+                    let kept = self.kept.entry((site, request.name)).or_default();
+                    kept.extend((!kept.contains(keep)).then(|| keep.clone()));
                     self.repeats.clear();
-                } else if self.kept.contains_key(&(call.period, call.site, call.id)) {
+                } else if self.kept.contains_key(&(site, request.name)) {
                     self.repeats.insert(number);
                 }
-                self.calls.insert(number, (call, None));
+                self.calls.insert(number, (call.clone(), None));
                 let (fresh, process) = (self.view.clone(), self.process(call.site));
                 // The scan with which a later call begins may be old by the time the desk has it.
                 let desk = process.desk.get_or_insert_with(|| {
@@ -246,11 +311,7 @@ impl World {
                     process.certified.iter_mut().for_each(|(_, view)| *view = None);
                     Desk::open(call.site, &process.view.seen())
                 });
-                desk.handle_call(
-                    number,
-                    Name::new(call.site, 0, call.period, &call.id.to_string()),
-                    call.request,
-                );
+                desk.handle_call(number, request);
                 return self.advance(call.site);
             }
             Step::Cancel(id) => {
@@ -329,6 +390,10 @@ impl World {
         Ok(())
     }
 
+    pub fn desk(&self, id: NodeId) -> &Desk {
+        self.sites[usize::from(id)].process.as_ref().unwrap().desk.as_ref().unwrap()
+    }
+
     fn process(&mut self, id: NodeId) -> &mut Process {
         self.sites[usize::from(id)].process.as_mut().unwrap()
     }
@@ -353,52 +418,64 @@ impl World {
         let Some(desk) = &mut process.desk else { return Ok(()) };
         desk.advance(&process.view.seen());
         if let Some((edition, update)) = desk.poll_write() {
-            assert!(Body::of(&update).claims.len() <= CLAIMS_BYTES_MAX, "too large a write");
+            let room = process.view.roster.claims_bytes(id);
+            assert!(Body::of(&update).claims.len() <= room, "too large a write");
             process.draft.take(update);
             (process.written, process.has_unsigned) = (edition, true);
         }
         for (number, outcome) in Vec::from_iter(std::iter::from_fn(|| desk.poll_answer())) {
             let (call, answer) = self.calls.get_mut(&number).unwrap();
             assert_eq!(answer.replace(outcome), None, "{call:?} was answered twice");
-            if let (Outcome::Granted, Request::Reserve { amount, .. }) = (outcome, call.request) {
-                let period = call.period;
-                self.granted.insert((period, id, call.id), amount);
+            let reserve::Request { name, action, .. } = call.request();
+            if let (Outcome::Granted, Action::Claim { legs, .. }) = (outcome, action) {
+                self.granted.insert((id, name), legs.clone());
                 // A program that has no disk sells it, unless it has given it back since it asked.
                 if self.repeats.contains(&number) {
-                    self.kept.remove(&(period, id, call.id));
+                    self.kept.remove(&(id, name));
                 }
-                self.check(period, id)?;
+                legs.held().into_iter().try_for_each(|(place, _)| self.check(place, id))?;
             }
         }
         Ok(())
     }
 
-    /// All that callers at the chosen sites may have sold.
+    /// All that callers at the chosen sites may have sold of the first pool.
     pub fn sold(&self, period: Period, is_chosen: impl Fn(NodeId) -> bool) -> Amount {
-        let grants =
-            self.granted.iter().filter(|((it, site, _), _)| *it == period && is_chosen(*site));
-        grants.map(|(claim, amount)| *self.kept.get(claim).unwrap_or(amount).min(amount)).sum()
+        self.sold_in((0, period), is_chosen)
+    }
+
+    pub fn sold_in(&self, place: Place, is_chosen: impl Fn(NodeId) -> bool) -> Amount {
+        let grants = self.granted.iter().filter(|((site, _), _)| is_chosen(*site));
+        let sales = grants.filter_map(|(bid, legs)| {
+            let (amount, kept) = (legs.at(place)?, self.kept.get(bid).into_iter().flatten());
+            Some(kept.map(|it| it.legs.at(place).unwrap_or(it.elsewhere)).fold(amount, Amount::min))
+        });
+        sales.sum()
     }
 
     /// The promise, from what callers were told alone.
-    fn check(&mut self, period: Period, id: NodeId) -> Result<(), String> {
-        let earlier = self.limits.iter().filter(|(_, end)| period < *end).map(|(limit, _)| *limit);
-        let limit = earlier.fold(self.sites_terms(id).limit, Amount::min);
-        let robbed = self.process(id).view.robbed;
-        let sold = self.sold(period, |site| Some(site) != robbed);
-        if sold > limit && !self.spoilt.contains(&period) {
-            return Err(format!("period {period} is oversold: {sold} of {limit}"));
+    fn check(&mut self, place @ (pool, period): Place, id: NodeId) -> Result<(), String> {
+        let view = self.process(id).view.clone();
+        let terms = &view.roster.pools().numbered(pool).unwrap().terms;
+        let earlier = self.limits.iter().filter(|(_, end)| pool == 0 && period < *end);
+        let usual = earlier.map(|(limit, _)| *limit).fold(terms.limit, Amount::min);
+        let edits = view.roster.changes().iter().flat_map(|it| &it.change.edits);
+        let own = edits.rev().find_map(|edit| match edit {
+            Edit::Pool(PoolEdit::Limit { from, limit, .. }) if (0, *from) == place => Some(*limit),
+            _ => None,
+        });
+        // The limit is that of the period's latest grant, whose caller may not be the last to hear.
+        self.granted_within.extend(own.map(|limit| (place, limit)));
+        let limit = self.granted_within.get(&place).copied().unwrap_or(usual);
+        let sold = self.sold_in(place, |site| Some(site) != view.robbed);
+        if sold > limit && !self.spoilt.contains(&place) {
+            return Err(format!("{place:?} is oversold: {sold} of {limit}"));
         }
-        if self.sold(period, |_| true) > limit {
-            self.spoilt.push(period);
+        if self.sold_in(place, |_| true) > limit {
+            self.spoilt.push(place);
         }
-        let (own, rating) = (self.sold(period, |site| site == id), self.sites_terms(id).rating);
-        (own <= rating).then_some(()).ok_or(format!("site {id} sold {own}, over its rating"))
-    }
-
-    /// The terms in the view on which the site decides.
-    fn sites_terms(&self, id: NodeId) -> &Terms {
-        &self.sites[usize::from(id)].process.as_ref().unwrap().view.roster.pools().all()[0].terms
+        let own = self.sold_in(place, |site| site == id);
+        (own <= terms.rating).then_some(()).ok_or(format!("site {id} sold {own}, over its rating"))
     }
 
     fn change(&mut self, change: Change, free_from: Option<Period>) {
@@ -417,7 +494,7 @@ impl World {
         let ended = match change {
             Change::Rekey(id) | Change::Retire(id) => id..id + 1,
             Change::Disaster => self.ids(),
-            Change::Limit(_) | Change::Rating(_) | Change::Periods(_) | Change::Settle => 0..0,
+            _ => 0..0,
         };
         for id in ended {
             let process = self.view.roster.keys(id).map(|_| Process::start(&self.view));
@@ -447,6 +524,10 @@ fn follow(roster: &Roster, change: Change, free_from: Option<Period>) -> Arc<Ros
             Change::Limit(limit) => Some(Edit::Pool(PoolEdit::Set(Terms { limit, ..terms }))),
             Change::Rating(rating) => Some(Edit::Pool(PoolEdit::Set(Terms { rating, ..terms }))),
             Change::Periods(periods) => Some(Terms { periods, ..terms }.into()),
+            Change::LimitIn(from, limit) => {
+                Some(Edit::Pool(PoolEdit::Limit { pool: terms.name, from, until: from, limit }))
+            }
+            Change::Version(version) => Some(Edit::Version(version)),
             Change::Disaster => Some(Edit::Restart { view: Digest::default(), weight: 0 }),
             Change::Settle => None,
         };

@@ -8,7 +8,9 @@ use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot};
-use stillframe_reserve::{Amount, Desk, Edition, Haste, Name, Outcome, Period, Request, Seen};
+use stillframe_reserve::{
+    Action, Amount, Desk, Edition, Haste, Keep, Leg, Legs, Name, Outcome, Period, Request, Seen,
+};
 
 use crate::World;
 use crate::process::Pid;
@@ -33,7 +35,7 @@ struct Stall {
     highest: Option<Arc<Snapshot>>,
     /// The scan with which it opens, as edition 0, and then its writes.
     awaited: VecDeque<(Edition, RequestId)>,
-    calls: BTreeMap<u64, (Name, Request)>,
+    calls: BTreeMap<u64, (String, Request)>,
 }
 
 pub(super) struct Market {
@@ -41,7 +43,8 @@ pub(super) struct Market {
     pub sellers: Vec<Pid>,
     pub is_open: bool,
     stalls: BTreeMap<Pid, Stall>,
-    sold: BTreeMap<(Pid, Name), Amount>,
+    /// Each grant with its id, less what has been given back.
+    sold: BTreeMap<(Pid, Name), (String, Legs)>,
     calls: u64,
     rng: Rng,
 }
@@ -89,19 +92,20 @@ impl Market {
             stall.desk.get_or_insert_with(|| Desk::open(id, &seen)).handle_saved(edition);
         }
         let desk = stall.desk.as_mut()?;
-        if let Some((name, request)) = self.next_call(world, pid, &seen.roster) {
-            stall.calls.insert(self.calls, (name, request));
-            desk.handle_call(self.calls, name, request);
+        if let Some((id, request)) = self.next_call(world, pid, &seen.roster) {
+            stall.calls.insert(self.calls, (id, request.clone()));
+            desk.handle_call(self.calls, request);
         }
-        for (name, _) in stall.calls.values().filter(|_| self.rng.u8(..32) == 0) {
-            desk.hurry(*name, Haste::Out);
+        for (_, request) in stall.calls.values().filter(|_| self.rng.u8(..32) == 0) {
+            desk.hurry(request.name, Haste::Out);
         }
         desk.advance(&seen);
         while let Some((call, outcome)) = desk.poll_answer() {
-            if let (Some((name, Request::Reserve { amount, .. })), Outcome::Granted) =
-                (stall.calls.remove(&call), outcome)
+            if let (Some((id, request)), Outcome::Granted) = (stall.calls.remove(&call), outcome)
+                && let Action::Claim { legs, .. } = request.action
             {
-                self.sell(world, pid, name, amount);
+                self.sold.insert((pid, request.name), (id, legs.clone()));
+                legs.held().into_iter().for_each(|((_, period), _)| self.check(world, pid, period));
             }
         }
         desk.nudge();
@@ -114,26 +118,38 @@ impl Market {
         Some(())
     }
 
-    fn next_call(&mut self, world: &World, pid: Pid, roster: &Roster) -> Option<(Name, Request)> {
+    fn next_call(&mut self, world: &World, pid: Pid, roster: &Roster) -> Option<(String, Request)> {
         (self.is_open && !roster.pools().all().is_empty() && self.rng.u8(..8) == 0).then_some(())?;
         self.calls += 1;
         let own = Vec::from_iter(self.sold.iter_mut().filter(|it| it.0.0 == pid));
-        if let Some(((_, name), kept)) = self.rng.choice(own).filter(|_| self.rng.u8(..4) == 0) {
-            *kept = self.rng.u64(..=*kept);
-            return Some((*name, Request::GiveBack { keep: *kept }));
+        let slot = pid as NodeId;
+        if let Some(((_, name), (id, kept))) =
+            self.rng.choice(own).filter(|_| self.rng.u8(..4) == 0)
+        {
+            let keep = Keep::everywhere(self.rng.u64(..=kept.total()));
+            *kept = kept.lowered(&keep);
+            return Some((id.clone(), Request::give_back(slot, name.place, id, keep)));
         }
-        let period: Period = world.now().as_secs() / 2 + self.rng.u64(..2);
-        let request = Request::Reserve { amount: self.rng.u64(1..=RATING), is_repeatable: true };
-        Some((Name::new(pid as NodeId, 0, period, &self.calls.to_string()), request))
+        let (from, id) = (world.now().as_secs() / 2 + self.rng.u64(..2), self.calls.to_string());
+        let amount = self.rng.u64(1..=RATING);
+        let request = match roster.has_takes() && self.calls.is_multiple_of(2) {
+            true => {
+                let amounts = vec![amount, amount % 2 * 100, RATING - amount];
+                Request::bid(slot, &id, Legs::new(vec![Leg { pool: 0, from, amounts }]).ok()?)
+            }
+            false => Request::reserve(slot, (0, from), &id, amount, true),
+        };
+        Some((id, request))
     }
 
-    fn sell(&mut self, world: &mut World, pid: Pid, name: Name, amount: Amount) {
-        self.sold.insert((pid, name), amount);
-        let sales = self.sold.iter().filter(|it| it.0.1.period == name.period);
-        let own: Amount = sales.clone().filter(|it| it.0.0 == pid).map(|it| it.1).sum();
+    /// The promise, once `pid` has been granted something in that period.
+    fn check(&self, world: &mut World, pid: Pid, period: Period) {
+        let sales =
+            self.sold.iter().filter_map(|(it, (_, legs))| Some((it.0, legs.at((0, period))?)));
+        let own: Amount = sales.clone().filter(|it| it.0 == pid).map(|it| it.1).sum();
         let all: Amount = sales.map(|it| it.1).sum();
         if all > LIMIT || own > RATING {
-            let detail = format!("has sold {own} of the {all} in period {}", name.period);
+            let detail = format!("has sold {own} of the {all} in period {period}");
             world.watch.report(pid as NodeId, "oversold", detail);
         }
     }

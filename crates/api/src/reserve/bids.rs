@@ -1,0 +1,223 @@
+//! Bid for ranges of periods, list what the site holds, and give it back.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use stillframe_client::bids::{self as wire, Decision, Holding, Holdings, Remainder, Short};
+use stillframe_client::wire::Problem;
+use stillframe_core::{NodeId, Roster};
+use stillframe_reserve::{
+    Amount, Deal, Keep, Leg, Legs, Name, NamedLeg, Outcome, Refusal, Request, Seen, Stage, Tallies,
+};
+
+use super::visit::{CallQuery, Visit, check_id, draw_id, now_ms, pool_in};
+use crate::app::App;
+use crate::failure::Failure;
+use crate::floor::{Demand, Naming};
+use crate::request::{Params, Upload};
+
+/// Bid for ranges of periods in one or more pools, all or nothing
+#[utoipa::path(
+    post,
+    path = "/v1/bids",
+    params(CallQuery),
+    request_body = wire::Bid,
+    responses(
+        (status = 200, description = "Granted or not", body = Decision),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "Not granted, but it may count: repeat it by its id", body = Problem),
+    )
+)]
+pub(crate) async fn bid(
+    State(app): State<Arc<App>>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+    upload: Upload,
+) -> Result<(Naming, Json<Decision>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.limit());
+    let wire::Bid { id, legs: asked, receipt } = visit.read(upload).await?;
+    let (slot, id) = (app.handle.slot(), check_id(id.unwrap_or_else(draw_id))?);
+    let roster = visit.enter(&pool_names(&asked)).await?;
+    let legs = numbered(&roster, &asked)?;
+    if legs.is_nothing() {
+        return Err(Failure::bad_request("a bid needs a leg with an amount above 0"));
+    }
+    let request = Request::bid(slot, &id, legs.clone());
+    let name = request.name;
+    let (outcome, sight) = visit.claim(&roster, &id, request).await?;
+    let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
+    let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
+    let receipt = keys.and_then(|keys| {
+        let deal = |time_ms| deal(slot, &id, false, &asked, time_ms);
+        app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
+    });
+    let is_short = refusal.is_some_and(|it| it != Refusal::GivenBack);
+    let short =
+        is_short.then(|| short(&sight.seen, slot, name, &legs)).flatten().unwrap_or_default();
+    let message = refusal.map(|why| match short.split_first() {
+        None => why.to_string(),
+        Some((Short { pool, period, asked, free, .. }, [])) => {
+            format!("{why}. Pool {pool} has {free} of {asked} for period {period}")
+        }
+        Some((Short { pool, period, asked, free, .. }, more)) => format!(
+            "{why}. Pool {pool} has {free} of {asked} for period {period}, and {} more are short",
+            more.len()
+        ),
+    });
+    let (granted, reason) = (outcome == Outcome::Granted, refusal.map(|it| it.code().into()));
+    let answer = Decision { granted, slot, id, legs: asked, reason, message, short, receipt };
+    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
+}
+
+/// Give back what has not been sold of a bid, or cancel one that is yet to arrive
+#[utoipa::path(
+    post,
+    path = "/v1/bids/{id}/give-back",
+    params(("id" = String, Path, min_length = 1, max_length = 200), CallQuery),
+    request_body = wire::Keep,
+    responses(
+        (status = 200, description = "Saved", body = Remainder),
+        (status = "4XX", description = "Refused, with no effect", body = Problem),
+        (status = 503, description = "Refused, with no effect", body = Problem),
+        (status = 504, description = "It may still take effect, and is safe to repeat", body = Problem),
+    )
+)]
+pub(crate) async fn give_back_bid(
+    State(app): State<Arc<App>>,
+    id: Result<Path<String>, PathRejection>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+    upload: Upload,
+) -> Result<(Naming, Json<Remainder>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.limit());
+    let wire::Keep { keep, legs } = visit.read(upload).await?;
+    let (slot, id) = (app.handle.slot(), check_id(id.map_err(Failure::bad_request)?.0)?);
+    let elsewhere = keep.unwrap_or(if legs.is_some() { Amount::MAX } else { 0 });
+    let legs = legs.unwrap_or_default();
+    let roster = visit.enter(&pool_names(&legs)).await?;
+    let keep = Keep { legs: numbered(&roster, &legs)?, elsewhere };
+    // The id stands for all that the site lists under it, which is one bid or any number of reservations.
+    let mut names = Vec::new();
+    let requests = |fresh: &Seen| {
+        let listed = fresh.bids(slot).unwrap_or_default().into_iter();
+        let own = listed.filter(|(name, bid)| !bid.is_spent() && name.has_id(bid, slot, &id));
+        let mut places = Vec::from_iter(own.map(|(name, _)| name.place));
+        if places.is_empty() {
+            places.push(None);
+        }
+        let request = |place| Request::give_back(slot, place, &id, keep.clone());
+        let requests = Vec::from_iter(places.into_iter().map(request));
+        names.extend(requests.iter().map(|it| it.name));
+        requests
+    };
+    let answers = visit.call(&id, requests).await?;
+    let (mut legs, mut kept, mut round, mut receipt) = (Vec::new(), 0, 0, None);
+    for (name, (outcome, sight)) in names.into_iter().zip(answers) {
+        match outcome {
+            Outcome::Refused(why) => {
+                return Err(Failure::new(StatusCode::CONFLICT, why.code(), why));
+            }
+            Outcome::Kept(amount) => kept = amount.saturating_add(kept),
+            // A reservation that was undecided has been refused meanwhile.
+            _ => {}
+        }
+        let seen = &sight.seen;
+        legs.extend(
+            seen.bid(slot, name).into_iter().flat_map(|bid| named(&seen.roster, &bid.legs)),
+        );
+        round = seen.round.max(round);
+        receipt = app.handle.secret_keys().filter(|_| name.place.is_none()).and_then(|keys| {
+            let deal = |time_ms| deal(slot, &id, true, &legs, time_ms);
+            app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
+        });
+    }
+    Ok((visit.demand.naming(round), Json(Remainder { slot, id, kept, legs, receipt })))
+}
+
+/// List the bids and reservations that this site still holds
+#[utoipa::path(
+    get,
+    path = "/v1/bids",
+    params(CallQuery),
+    responses(
+        (status = 200, description = "What a fresh scan shows", body = Holdings),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn bids(
+    State(app): State<Arc<App>>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+) -> Result<(Naming, Json<Holdings>), Failure> {
+    let (mut visit, slot) = (Visit::new(&app, demand, query.limit()), app.handle.slot());
+    if usize::from(slot) >= app.handle.roster().slots() {
+        app.handle.check_limits(0, query.limit()).await?;
+    }
+    let seen = visit.scan(&Some(Arc::new([slot].into_iter().collect()))).await?.seen;
+    // C3: the view's marks may be those of an earlier process, and lack this one's last grants.
+    let granted = match app.reservations.clerk.get() {
+        Some(clerk) => clerk.granted().await,
+        None => Default::default(),
+    };
+    let why = Refusal::Lying;
+    let listed = seen.bids(slot).ok_or(Failure::new(StatusCode::CONFLICT, why.code(), why))?;
+    let held = listed.into_iter().filter(|(_, bid)| bid.stage.counts() && !bid.legs.is_nothing());
+    let bids = held.map(|(name, bid)| Holding {
+        id: bid.id.as_deref().map(Into::into),
+        legs: named(&seen.roster, &bid.legs).collect(),
+        state: match bid.stage {
+            _ if !granted.contains(&name) => "unsure",
+            Stage::GivenBack => "kept",
+            _ => "granted",
+        }
+        .into(),
+        reservation: name.place.is_some(),
+    });
+    let answer = Holdings { round: seen.round, slot, bids: bids.collect() };
+    Ok((visit.demand.naming(seen.round), Json(answer)))
+}
+
+fn pool_names(legs: &[wire::Leg]) -> Vec<&str> {
+    legs.iter().map(|leg| leg.pool.as_str()).collect()
+}
+
+fn numbered(roster: &Roster, legs: &[wire::Leg]) -> Result<Legs, Failure> {
+    let leg = |wire::Leg { pool, from, amounts }: &wire::Leg| {
+        Ok(Leg { pool: pool_in(roster, pool)?.number, from: *from, amounts: amounts.clone() })
+    };
+    Legs::new(legs.iter().map(leg).collect::<Result<_, Failure>>()?).map_err(Failure::bad_request)
+}
+
+/// It leaves out any leg that a thief has listed for a pool which does not exist.
+fn named(roster: &Roster, legs: &Legs) -> impl Iterator<Item = wire::Leg> {
+    legs.iter().filter_map(|Leg { pool, from, amounts }| {
+        let pool = &roster.pools().numbered(*pool)?.terms.name;
+        Some(wire::Leg::new(pool, *from, amounts.iter().copied()))
+    })
+}
+
+fn deal(slot: NodeId, id: &str, is_give_back: bool, legs: &[wire::Leg], time_ms: u64) -> Deal {
+    let leg = |wire::Leg { pool, from, amounts }| NamedLeg { pool, from, amounts };
+    Deal {
+        slot,
+        id: id.into(),
+        is_give_back,
+        legs: legs.iter().cloned().map(leg).collect(),
+        time_ms,
+    }
+}
+
+fn short(seen: &Seen, slot: NodeId, name: Name, legs: &Legs) -> Option<Vec<Short>> {
+    let shortfalls = Tallies::of(seen, legs)?.shortfalls(slot, name, legs).into_iter();
+    let short = shortfalls.map(|it| {
+        let pool = seen.roster.pools().numbered(it.place.0)?.terms.name.clone();
+        let reason = it.reason.code().into();
+        Some(Short { pool, period: it.place.1, asked: it.asked, free: it.free, reason })
+    });
+    short.collect()
+}

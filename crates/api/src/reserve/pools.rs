@@ -1,0 +1,192 @@
+//! Read the pools, and what is free in them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use serde::Deserialize;
+use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, Span};
+use stillframe_client::wire::Problem;
+use stillframe_core::roster::pools::{Cause, Pool};
+use stillframe_core::{NodeId, Roster};
+use stillframe_reserve::{BID_PERIODS_MAX, Basis, Period, Seen, Tally};
+use utoipa::IntoParams;
+
+use super::visit::{CallQuery, Visit, pool_in};
+use crate::app::App;
+use crate::chosen;
+use crate::failure::Failure;
+use crate::floor::{Demand, Naming};
+use crate::operations::default_timeout;
+use crate::request::{Millis, Params};
+
+/// A tally has a row for each site, so a long range is added up in parts.
+pub(super) const PERIODS_AT_ONCE: usize = 64;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct FreeQuery {
+    pool: String,
+    period: u64,
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+/// Read what is free in one period of a pool
+#[utoipa::path(
+    get,
+    path = "/v1/free",
+    params(FreeQuery),
+    responses(
+        (status = 200, description = "What a fresh scan shows", body = Room),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn free(
+    State(app): State<Arc<App>>,
+    Params(query): Params<FreeQuery>,
+    demand: Demand,
+) -> Result<(Naming, Json<Room>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
+    let seen = visit.scan_pool(&query.pool).await?;
+    let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
+    let holders = tally.counts.iter().filter(|it| it.amount() > 0);
+    let sites = holders.map(|it| Holder {
+        slot: it.slot,
+        amount: it.amount(),
+        basis: it.basis.code().into(),
+    });
+    let room = Room {
+        round: seen.round,
+        limit: tally.limit,
+        free: tally.free(),
+        available: tally.available(app.handle.slot()),
+        lost: tally.is_lost,
+        sites: sites.collect(),
+    };
+    Ok((visit.demand.naming(seen.round), Json(room)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct RangeQuery {
+    /// The first period.
+    from: u64,
+    /// How many periods.
+    #[param(minimum = 1, maximum = 4096)]
+    count: u64,
+    /// How long to wait.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
+}
+
+/// Read a pool's limit and what is free, in a range of periods
+#[utoipa::path(
+    get,
+    path = "/v1/pools/{name}",
+    params(("name" = String, Path), RangeQuery),
+    responses(
+        (status = 200, description = "What one fresh scan shows", body = Outlook),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn pool(
+    State(app): State<Arc<App>>,
+    name: Result<Path<String>, PathRejection>,
+    Params(RangeQuery { from, count, timeout_ms }): Params<RangeQuery>,
+    demand: Demand,
+) -> Result<(Naming, Json<Outlook>), Failure> {
+    let Path(name) = name.map_err(Failure::bad_request)?;
+    let last = from.checked_add(count.wrapping_sub(1));
+    let last = last.filter(|_| (1..=BID_PERIODS_MAX as u64).contains(&count)).ok_or_else(|| {
+        Failure::bad_request(format!(
+            "`count` must be 1 to {BID_PERIODS_MAX}, and end below period 2^64"
+        ))
+    })?;
+    let mut visit = Visit::new(&app, demand, timeout_ms.0);
+    let seen = visit.scan_pool(&name).await?;
+    let pool = pool_in(&seen.roster, &name)?;
+    let mut outlook = Outlook { round: seen.round, pool: name, from, ..Outlook::default() };
+    for periods in Vec::from_iter(from..=last).chunks(PERIODS_AT_ONCE) {
+        extend(&mut outlook, &seen, pool, periods, app.handle.slot());
+        tokio::task::yield_now().await;
+    }
+    Ok((visit.demand.naming(seen.round), Json(outlook)))
+}
+
+fn extend(outlook: &mut Outlook, seen: &Seen, pool: &Pool, periods: &[Period], me: NodeId) {
+    for tally in Tally::over(seen, pool, periods) {
+        let state = state_of(&tally);
+        let known = |figure| (!matches!(state, "lost" | "dropped")).then_some(figure);
+        outlook.limit.push(tally.limit);
+        outlook.taken.push(known(tally.taken()));
+        outlook.free.push(known(tally.free()));
+        outlook.available.push(tally.available(me));
+        outlook.state.push(state.into());
+    }
+}
+
+/// The worst reason for which the period counts for more than its claims.
+pub(super) fn state_of(tally: &Tally) -> &'static str {
+    let has = |basis: &Basis| tally.counts.iter().any(|it| it.basis == *basis && it.amount() > 0);
+    let worst = [Basis::Dropped, Basis::InDoubt, Basis::Lying].into_iter().find(has);
+    if tally.is_lost { "lost" } else { worst.map_or("exact", Basis::code) }
+}
+
+/// List the pools, with their limits and doubts
+#[utoipa::path(
+    get,
+    path = "/v1/pools",
+    params(CallQuery),
+    responses(
+        (status = 200, description = "Those of the roster of a fresh scan", body = Pools),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = "5XX", description = "No fresh view could be had", body = Problem),
+    )
+)]
+pub(crate) async fn pools(
+    State(app): State<Arc<App>>,
+    Params(query): Params<CallQuery>,
+    demand: Demand,
+) -> Result<(Naming, Json<Pools>), Failure> {
+    let mut visit = Visit::new(&app, demand, query.limit());
+    let Seen { roster, round, .. } = visit.scan(&chosen::none()).await?.seen;
+    let pools = roster.pools().all().iter().map(|pool| terms_of(&roster, pool, app.handle.slot()));
+    Ok((visit.demand.naming(round), Json(Pools { round, pools: pools.collect() })))
+}
+
+fn terms_of(roster: &Roster, pool: &Pool, me: NodeId) -> PoolTerms {
+    let doubts = pool.doubts.iter().filter_map(|doubt| {
+        let (cause, slot) = match doubt.cause {
+            Cause::Disaster => ("restart", None),
+            Cause::Key(slot) => ("key", Some(slot)),
+            Cause::Ratings(_) => ("ratings", None),
+            Cause::Limit(_) => return None,
+        };
+        Some(Doubt { cause: cause.into(), slot, roster: doubt.roster, free_from: doubt.free_from })
+    });
+    let span = |(periods, limit): (std::ops::RangeInclusive<Period>, _)| Span {
+        from: *periods.start(),
+        until: *periods.end(),
+        limit,
+    };
+    let members = pool.sites(roster.slots()).filter(|slot| pool.terms.rating_of(*slot) > 0);
+    let is_site = usize::from(me) < roster.slots();
+    PoolTerms {
+        name: pool.terms.name.clone(),
+        limit: pool.terms.limit,
+        other_limits: pool.other_limits().into_iter().map(span).collect(),
+        rating: if is_site { pool.terms.rating_of(me) } else { 0 },
+        sites: members.count(),
+        periods: pool.terms.periods,
+        doubts: doubts.collect(),
+    }
+}

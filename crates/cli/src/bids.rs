@@ -1,0 +1,187 @@
+//! `stillframe bid`, `bids` and `pools`.
+
+use anyhow::{Context, Result};
+use stillframe_client::bids::{Holding, Short};
+use stillframe_client::pools::{Doubt, Outlook, PoolTerms, Span};
+use stillframe_client::{Client, Leg};
+
+use crate::connection::Connection;
+use crate::display::escape;
+use crate::reserve::NotGranted;
+use crate::update::Effect;
+use crate::{print, print_json};
+
+/// A bid has no more periods than this, so a slip in a count takes no more memory.
+const REPEATS_MAX: usize = stillframe_reserve::BID_PERIODS_MAX;
+/// A refusal in words names no more periods than this.
+const SHORT_NAMED_MAX: usize = 12;
+
+/// Reads `POOL@FROM=AMOUNTS`, where an amount such as `400x96` stands for so many periods.
+pub(crate) fn leg(text: &str) -> Result<Leg, String> {
+    let run = |run: &str| {
+        let (amount, count) = run.split_once(['x', 'X', '*']).unwrap_or((run, "1"));
+        let count = count.trim().parse().ok().filter(|it| (1..=REPEATS_MAX).contains(it))?;
+        Some(vec![amount.trim().parse().ok()?; count])
+    };
+    let leg = text.split_once('=').and_then(|(place, amounts)| {
+        let (pool, from) = place.split_once('@')?;
+        let amounts: Option<Vec<Vec<u64>>> = amounts.split(',').map(run).collect();
+        Some(Leg::new(pool.trim(), from.trim().parse().ok()?, amounts?.concat()))
+    });
+    leg.ok_or(
+        "give a pool, its first period and whole amounts, such as line@1999488=400x95,250".into(),
+    )
+}
+
+/// As [`leg`] reads them.
+pub(crate) fn legs_text(legs: &[Leg]) -> String {
+    let run = |run: &[u64]| match run.len() {
+        1 => run[0].to_string(),
+        count => format!("{}x{count}", run[0]),
+    };
+    let leg = |Leg { pool, from, amounts }: &Leg| {
+        let runs = Vec::from_iter(amounts.chunk_by(|a, b| a == b).map(run));
+        format!("{}@{from}={}", escape(pool), runs.join(","))
+    };
+    Vec::from_iter(legs.iter().map(leg)).join(" ")
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Bid {
+    /// Each is POOL@FROM=AMOUNTS, with an amount for each period. 400x96 stands for 96 of them
+    #[arg(value_name = "LEG", required = true, value_parser = leg)]
+    legs: Vec<Leg>,
+    /// Names the bid, so that the command is safe to repeat
+    #[arg(long)]
+    id: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Bid {
+    pub async fn run(self) -> Result<()> {
+        let Self { legs, id, connection } = self;
+        let bid = stillframe_client::Bid { id, legs, receipt: connection.json };
+        let answer = connection.client()?.bid(&bid).await?;
+        let line = |Short { pool, period, asked, free, reason }: &Short| {
+            format!("  {pool}@{period} has {free} of {asked} ({reason})\n")
+        };
+        let printed = match (connection.json, answer.granted) {
+            (true, _) => print_json(&answer),
+            (false, true) => print(format!(
+                "Granted, with the id {:?}: {}\n",
+                answer.id,
+                legs_text(&answer.legs)
+            )),
+            (false, false) => {
+                print(String::from_iter(answer.short.iter().take(SHORT_NAMED_MAX).map(line)))
+            }
+        };
+        anyhow::ensure!(answer.granted, NotGranted(answer.message.unwrap_or_default()));
+        printed.context(Effect::Unreported)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Bids {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Bids {
+    pub async fn run(self) -> Result<()> {
+        let holdings = self.connection.client()?.bids().await?;
+        if self.connection.json {
+            return print_json(&holdings);
+        }
+        let line = |Holding { id, legs, state, .. }: &Holding| {
+            let id = id.as_ref().map_or("(id not kept)".into(), |id| format!("{id:?}"));
+            format!("  {id} {state}: {}\n", legs_text(legs))
+        };
+        let lines = String::from_iter(holdings.bids.iter().map(line));
+        print(format!("Site {} holds {} bid(s).\n{lines}", holdings.slot, holdings.bids.len()))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Pools {
+    /// Show this pool's limit and what is free, in a range of periods
+    #[arg(requires = "from")]
+    name: Option<String>,
+    /// The first period
+    #[arg(long, value_name = "PERIOD", requires = "name")]
+    from: Option<u64>,
+    /// How many periods
+    #[arg(long, default_value_t = 96, requires = "name")]
+    count: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Pools {
+    pub async fn run(self) -> Result<()> {
+        let (client, json) = (self.connection.client()?, self.connection.json);
+        let Some((name, from)) = self.name.zip(self.from) else { return list(&client, json).await };
+        let outlook = client.pool(&name, from, self.count).await?;
+        if json { print_json(&outlook) } else { print(table(&outlook)) }
+    }
+}
+
+async fn list(client: &Client, json: bool) -> Result<()> {
+    let answer = client.pools().await?;
+    if json {
+        return print_json(&answer);
+    }
+    let mut text = String::new();
+    for PoolTerms { name, limit, other_limits, rating, sites, doubts, .. } in &answer.pools {
+        text += &format!(
+            "Pool {name}: limit {limit}, {sites} site(s). This site's rating is {rating}.\n"
+        );
+        for Span { from, until, limit } in other_limits {
+            text += &format!("  The limit is {limit} in periods {from} to {until}\n");
+        }
+        for Doubt { cause, slot, roster, free_from } in doubts {
+            let site = slot.map(|it| format!(" of site {it}")).unwrap_or_default();
+            let when =
+                free_from.map_or("in EVERY period".into(), |it| format!("before period {it}"));
+            text += &format!("  Roster {roster} cast a doubt ({cause}{site}) {when}\n");
+        }
+    }
+    print(if text.is_empty() {
+        "There is no pool. `stillframe roster pool` makes one.\n"
+    } else {
+        &text
+    })
+}
+
+/// Periods that follow each other with the same figures share a row.
+fn table(outlook: &Outlook) -> String {
+    let Outlook { limit, taken, free, available, state, .. } = outlook;
+    let figure = |it: &Option<u64>| it.map_or("unknown".into(), |it| it.to_string());
+    let figures = limit.iter().zip(taken).zip(free).zip(available).zip(state);
+    let rows = figures.map(|((((limit, taken), free), available), state)| {
+        format!("{limit:>10} {:>10} {:>10} {available:>10}  {state}", figure(taken), figure(free))
+    });
+    let rows = Vec::from_iter((outlook.from..=u64::MAX).zip(rows));
+    let mut text = format!(
+        "{:<19} {:>10} {:>10} {:>10} {:>10}  STATE\n",
+        "PERIODS", "LIMIT", "TAKEN", "FREE", "AVAILABLE"
+    );
+    for run in rows.chunk_by(|a, b| a.1 == b.1) {
+        let (first, last) = (run[0].0, run[run.len() - 1].0);
+        let periods = if first == last { first.to_string() } else { format!("{first}-{last}") };
+        text += &format!("{periods:<19} {}\n", run[0].1);
+    }
+    text
+}
+
+#[test]
+fn a_leg_reads_as_it_is_written_and_a_slip_is_refused() {
+    let read = leg(" line @ 7 = 400x3, 0,250 ").unwrap();
+    assert_eq!(read, Leg::new("line", 7, [400, 400, 400, 0, 250]));
+    assert_eq!(legs_text(&[read]), "line@7=400x3,0,250");
+    for slip in ["line=4", "line@7", "line@7=", "line@7=1.5", "line@7=4x0", "line@7=4x99999999999"]
+    {
+        assert!(leg(slip).is_err(), "{slip}");
+    }
+}

@@ -1,0 +1,113 @@
+//! One claim of one site. A reservation is a bid of one period, whose id holds only in that period.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stillframe_kernel::NodeId;
+use stillframe_kernel::crypto::{Digest, hash_of};
+use stillframe_kernel::lattice::Round;
+
+use crate::{Legs, Period, Place};
+
+/// A hash of a bid's id. It also orders rivals of one age, differently for each id.
+pub(crate) type Tag = [u8; 8];
+
+/// Names one bid of one site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    /// That of a reservation.
+    pub place: Option<Place>,
+    pub(crate) tag: Tag,
+}
+
+impl Name {
+    pub fn of_bid(slot: NodeId, id: &str) -> Self {
+        Self { place: None, tag: tag(hash_of("bid", &(slot, id))) }
+    }
+
+    pub fn of_reservation(slot: NodeId, pool: u16, period: Period, id: &str) -> Self {
+        Self { place: Some((pool, period)), tag: tag(hash_of("claim", &(slot, pool, period, id))) }
+    }
+
+    pub(crate) fn of(slot: NodeId, place: Option<Place>, id: &str) -> Self {
+        match place {
+            Some((pool, period)) => Self::of_reservation(slot, pool, period, id),
+            None => Self::of_bid(slot, id),
+        }
+    }
+
+    /// Whether `bid`, which has this name, has that id. Its site may have kept only the tag.
+    pub fn has_id(self, bid: &Bid, slot: NodeId, id: &str) -> bool {
+        bid.id.as_deref().map_or_else(|| Self::of(slot, self.place, id) == self, |it| it == id)
+    }
+}
+
+fn tag(hash: Digest) -> Tag {
+    std::array::from_fn(|at| hash.0[at])
+}
+
+/// The list of wire version 8 has this encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has a place in the queue since that round, and counts for nothing.
+    Waiting(#[serde(with = "postcard::fixint::le")] Round),
+    /// It has that place and counts, since it may have been granted by now.
+    Asked(#[serde(with = "postcard::fixint::le")] Round),
+    Granted,
+    /// An earlier process or key may have granted it.
+    Unsure,
+    /// It holds what its caller has kept.
+    GivenBack,
+}
+
+impl Stage {
+    /// Its place in the queue, while it is undecided.
+    pub fn since(self) -> Option<Round> {
+        match self {
+            Self::Waiting(since) | Self::Asked(since) => Some(since),
+            Self::Granted | Self::Unsure | Self::GivenBack => None,
+        }
+    }
+
+    pub fn counts(self) -> bool {
+        !matches!(self, Self::Waiting(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Bid {
+    /// A reservation may have only its tag.
+    pub id: Option<Arc<str>>,
+    /// What it holds.
+    pub legs: Legs,
+    pub stage: Stage,
+    /// What it held before it was given back, in the same ranges. Only ledgers need it.
+    pub(crate) first: Option<Legs>,
+    /// It was given back while it was unsure, so what stays may never have been granted.
+    pub(crate) is_unproven: bool,
+    /// Its caller gave the id, and so may repeat the call.
+    pub(crate) is_repeatable: bool,
+    pub(crate) is_of_earlier_key: bool,
+    /// It is higher for a bid that was made or given back later.
+    pub(crate) turn: u64,
+}
+
+impl Bid {
+    pub(crate) fn new(id: Option<Arc<str>>, legs: Legs, stage: Stage) -> Self {
+        Self {
+            id,
+            legs,
+            stage,
+            first: None,
+            is_unproven: false,
+            is_repeatable: true,
+            is_of_earlier_key: false,
+            turn: 0,
+        }
+    }
+
+    /// Whether all of it has been given back, so that it only keeps its id from being used again.
+    pub fn is_spent(&self) -> bool {
+        self.stage == Stage::GivenBack && self.legs.is_nothing()
+    }
+}

@@ -1,0 +1,49 @@
+# Bids
+
+**Problem.** A model tester could not run a day-ahead market on 0.4.1. A site listed one item for each period, at 18 bytes, and dropped the lowest periods when its room was full.
+Two homes that each bid 3 kW for tomorrow closed a 1,000 kW line for 35 periods. Of two rivals for one day, nobody won in 10 tries of 10. After a crash a program could not find its ids.
+
+**What stays.** Rule C2: save the claim, then grant it on a view that shows it and has room. A bid has one stage for all its periods, so the argument is the old one, applied to each period.
+
+## One model, two encodings
+
+| Option | Result |
+|---|---|
+| Keep the pages, and add bids beside them | Every rule of the desk would stand twice |
+| Fold a bid into per-period sums, with ids in a side table | A give-back and a repeat need the bid's own amounts anyway |
+| **A reservation is a bid whose name has a place** | Chosen. The desk, the tally and the queue know only bids. The list of version 8 is one more encoding of them |
+
+That removed the shelf, which set periods aside for undecided claims, and the guesses at the units of other pools' periods.
+An amount is a varint, and a run of equal ones takes four bytes. Packing bits would save a third on amounts below 1,024, and the stated capacities do not need it. Reservations that share an id and follow each other take three bytes each.
+An undecided bid has its age in two bytes and not its round in eight, so no change of stage makes a list longer.
+
+## When is a period over?
+
+No node has a clock that it may trust, and a site that sells only the next period makes the very calls of one that sells two days ahead.
+
+| Option | Result |
+|---|---|
+| Drop 200 periods behind each grant, at once | One bid with a slip in its period would drop everything. Kept only for reservations, where 0.4.1 documents it |
+| Drop 200 behind the new bid, only when room is needed | Built first. A model tester then dropped 80 of today's periods with one far bid at a nearly full home |
+| Never drop | A home is refused for good after five days |
+| Guess that periods are quarters of an hour since 1970 | Right for most fleets, and silently wrong for the rest |
+| **Drop 200 behind both the new bid and an earlier grant, only when room is needed** | Chosen. Two far bids in a row can still do it |
+
+A bid first left only whole. A home with one bid for a month then could not list its daily bids, whose past stayed as merged amounts under the long one. Now a period leaves all bids at once.
+
+**Reservations that are never given back** fill any list: a home holds about 130 with long ids. Refusing would stop a program that 0.4.1 serves for ever. So a reservation may merge those of lower periods. The amounts stay exact and the line is not blocked, but those ids are gone.
+
+## The queue
+
+A plan over all periods of all undecided bids would let one liar's 16,384 periods cost every site a tally for each. A site plans only for the periods of its own bid.
+Two sites can then disagree on a third bid that is held up elsewhere. That costs a wait until it is refused. In 200 random contests of up to 29 sites, every call ended and no refused bid fitted in what was left.
+
+## Going back to version 8
+
+The new list begins `ff fe 01`, which 0.4.1 reads as more books than fit, so it counts the site at its full rating. A site writes the old list again once that loses no bid, and `roster version 8` refuses until then unless it is told to go on.
+Merging bids into the old list would have lost their ids.
+
+## Wrong at first
+
+- What stayed of an unsure bid after a give-back was listed as `kept`, although it may never have been granted. A model tester found that by reading. The list now says which it was.
+- The search reported an oversale under a raised limit for one period. Its check took the limit of the caller that heard last, and the promise is that of the latest grant.
