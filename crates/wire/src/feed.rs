@@ -74,7 +74,7 @@ pub const VIEWS_KEPT: usize = 3;
 /// A correct upstream sends no more views than this between two certificates.
 pub const UNCERTIFIED_MAX: usize = 4;
 
-/// How long after this arrives the next wave of entries leaves the voters, and how far apart waves are.
+/// How long after this is sent the next wave of entries leaves the voters, and how far apart waves are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Beat {
     pub wave_in_micros: u32,

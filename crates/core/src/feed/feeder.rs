@@ -276,9 +276,8 @@ impl Feeder {
         loop {
             if let Some(certificate) = subscription.next_certificate(&self.offer) {
                 let (wave_at, period) = self.offer.beat;
-                let [wave_in_micros, period_micros] =
-                    [wave_at.saturating_sub(now + seat.window.one_way()), period]
-                        .map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
+                let [wave_in_micros, period_micros] = [wave_at.saturating_sub(now), period]
+                    .map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
                 let beat = Beat { wave_in_micros, period_micros };
                 self.send(id, Down::Certified(certificate.into(), beat));
             }

@@ -56,11 +56,6 @@ impl Window {
         }
     }
 
-    /// How long a small message takes to reach the subscriber.
-    pub fn one_way(&self) -> Duration {
-        self.least_trip.unwrap_or_default() / 2
-    }
-
     pub fn is_quick(&self) -> bool {
         self.least_trip.is_some_and(|it| it <= QUICK_TRIP_MAX)
             && self.per_kib.is_none_or(|it| it <= QUICK_PER_KIB_MAX)

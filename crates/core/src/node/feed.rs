@@ -8,7 +8,8 @@ use crate::lattice::Entry;
 
 impl Node {
     pub(super) fn offer_snapshot(&self) {
-        let beat = (self.stock.wave.starts_at, self.stock.wave.period());
+        let wave = &self.stock.wave;
+        let beat = (wave.starts_at, wave.period().max(wave.round_time()));
         self.board.tray.lock().offer_snapshot(self.snapshot.clone(), beat);
     }
 

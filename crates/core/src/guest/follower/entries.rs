@@ -1,7 +1,8 @@
 //! When a follower signs, and what it does while its entry is left out.
 //!
 //! It signs once for each view, as late as still reaches its gateway before the next wave. So the entry has the
-//! newest update that the wave can take.
+//! newest update that the wave can take. On a busy fleet a wave follows its certificate too closely to be reached
+//! after it. The follower then signs before that certificate, for the round that is ending.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,9 @@ use crate::message::feed::Up;
 use crate::samples::Samples;
 use crate::spread::LARGE_BYTES_MIN;
 
-/// For the work at both ends. To miss a wave costs a whole period, so a tenth of one is added for jitter.
+/// For the work at both ends. To miss a wave costs a whole period, so this part of one is added for jitter.
 const MARGIN: Duration = Duration::from_millis(3);
+const JITTER_PARTS: u32 = 8;
 /// An upstream can put an entry off by no more than this.
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 const SLACK: Duration = Duration::from_millis(150);
@@ -47,6 +49,8 @@ pub(super) struct Entries {
     sign_at: Time,
     /// That of its highest view, at its last turn.
     round: Round,
+    /// Its gateway at its last turn, until that is used to sign early.
+    gateway: Option<LinkId>,
     /// Its last entry, until a view covers that.
     uncovered: Option<Arc<Held>>,
     wait: Option<Wait>,
@@ -59,17 +63,33 @@ impl Entries {
         (self.wait.is_some(), self.ended)
     }
 
-    /// A certificate has come, with word of the next wave. A follower that is too far to reach that aims at the one after.
+    /// A higher certificate is about to be taken. Each round has one seq, so this is the last chance to use its own.
+    pub fn sign_early(&mut self, cx: &mut Context) {
+        let link =
+            self.gateway.take().filter(|it| cx.links.is_open(*it) && self.uncovered.is_some());
+        if let Some(link) =
+            link.filter(|_| self.sign_at > cx.now && cx.kernel.has_unsigned_update())
+        {
+            self.sign(cx).then(|| self.send(cx, link));
+        }
+    }
+
+    /// A certificate has been taken, with word of the next wave. One whose last entry is on its way to that wave aims at
+    /// the one after, unless there is plenty of time: the next certificate may leave less.
     pub fn note_beat(
         &mut self,
-        now: Time,
+        cx: &Context,
         (wave_in, period): (Duration, Duration),
         trip: Duration,
     ) {
-        let wave_in = if wave_in >= trip / 2 { wave_in } else { wave_in + period };
-        let at = now + wave_in.min(WAVE_IN_MAX).saturating_sub(trip / 2 + MARGIN + period / 10);
-        // Rounds that come sooner than was said must not put it off for ever.
-        self.sign_at = if self.sign_at > now { self.sign_at.min(at) } else { at };
+        let lead = trip + MARGIN + period / JITTER_PARTS;
+        let shown = cx.kernel.highest().map_or(0, |it| it.view.seq(cx.kernel.id()));
+        let is_served = self.uncovered.as_ref().is_some_and(|it| it.entry().seq > shown);
+        let is_close = wave_in < lead + period / 4;
+        let wave_in = if is_served && is_close { wave_in + period } else { wave_in };
+        let at = cx.now + wave_in.min(WAVE_IN_MAX).saturating_sub(lead);
+        // Rounds that come sooner than was said must not put off for ever one that has nothing on its way.
+        self.sign_at = if self.sign_at > cx.now && !is_served { self.sign_at.min(at) } else { at };
     }
 
     /// Says whether it is time for a poll, which shows whether the upstream lags.
@@ -100,6 +120,7 @@ impl Entries {
         let awaits_poll = cx.kernel.overdue().is_some();
         let has_reason = cx.kernel.has_unsigned_update() || self.uncovered.is_none();
         let is_time = cx.is_due(self.sign_at);
+        self.gateway = Some(link);
         if has_reason && is_time && self.sign(cx) {
             self.send(cx, link);
         }

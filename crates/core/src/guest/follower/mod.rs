@@ -220,10 +220,11 @@ impl Follower {
         let Some(stream) = self.upstreams.stream(link) else { return Some(()) };
         let contents = stream.certify(&certificate.ballot)?;
         if certificate.height() > cx.kernel.height() {
+            self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
             let (wave_in, period) = self.upstreams.note_higher(cx, contents, beat);
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
-            self.entries.note_beat(cx.now, (wave_in, period), self.gateways.trip());
+            self.entries.note_beat(cx, (wave_in, period), self.gateways.trip());
         }
         self.upstreams.note_certificate(cx, link, certificate.height());
         Some(())
