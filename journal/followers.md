@@ -89,6 +89,8 @@ With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own.
 **The question.** One machine cannot hold 600 sites, and the simulator has no TCP, no tunnel and no cost for a follower's work. Which stage of a follower's scan and acknowledgment misses its roofline on real links?
 Do quicker waves, a higher priority or a flatter tree of feeds help? That takes the mixed fleet's 150 machines, since a view's bytes and each voter's load follow from the number of sites.
 
+**The second question.** The first runs showed that the cut waits about 40 ms for stragglers, which only machines with other tenants have. For whom does it wait, and what does a shorter wait cost in missed entries? Does signing early end the followers' misses?
+
 ## Checks
 
 The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. The same seed passes without followers.
