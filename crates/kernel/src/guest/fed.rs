@@ -9,6 +9,7 @@ use rand_chacha::rand_core::CryptoRng;
 use super::{GuestKernel, Poll, State, Taken};
 use crate::confirmation::OpenVote;
 use crate::lattice::{Ballot, Height};
+use crate::witness::WitnessState;
 use crate::{Certified, Contents, LastVote, NodeId, Nonce, Release, Snapshot, Time};
 
 impl GuestKernel {
@@ -62,7 +63,14 @@ impl GuestKernel {
         (is_true && certified.roster == self.roster.digest()).then_some(())?;
         let (view, values) = (contents.view().clone(), contents.values().clone());
         let certificate = certified.certificate.clone();
-        Some(self.adopt(Snapshot { certificate, view, values, part: None }, certified.seen_at))
+        let (is_higher, seen_at) = (certificate.height() > self.height(), certified.seen_at);
+        let taken = self.adopt(Snapshot { certificate, view, values, part: None }, seen_at);
+        // No view comes with a poll's answers, so later polls need this one, though none may be open now.
+        if is_higher {
+            let snapshot = taken.snapshot.clone();
+            self.witness.publish(WitnessState { stated: None, snapshot, seen_at, open: None });
+        }
+        Some(taken)
     }
 
     /// F1: the scans of the newest poll in which a quorum has named a ballot for `contents`. Only they get

@@ -265,6 +265,24 @@ fn a_fed_view_acknowledges_nothing_until_its_own_certificate_comes() {
 }
 
 #[test]
+fn a_view_that_came_while_no_poll_was_open_serves_the_next() {
+    let (mut hosts, mut guest) = serving();
+    guest.handle_update(1, "value".into(), None);
+    scan(&hosts, &mut guest);
+    let seal = sealed(&hosts, guest.sign_update(NOW).unwrap());
+    let votes = hosts.kernels[..3].iter_mut().flat_map(|kernel| vote(kernel, &seal));
+    let (ballot, contents) = votes.last().unwrap();
+    let certified = guest.check_certificate(NOW, &hosts::certificate(&ROSTER, ballot, &[0, 1, 2]));
+    guest.take_contents(&certified.unwrap(), &contents).unwrap();
+
+    guest.handle_scan(2, None);
+    guest.add_poll(NOW, &mut world::rng());
+    (0..3).for_each(|voter| hosts.answer(voter, &mut guest));
+    let Taken { snapshot, scans } = guest.release();
+    assert_eq!((scans, snapshot.height()), (vec![2], ballot.height()));
+}
+
+#[test]
 fn a_view_with_cells_replaced_is_the_view_that_has_those_cells() {
     let claims = |slot, seq| Entry { slot, seq, digest: Digest::of(&world::body(None, 1)) };
     let views = [
