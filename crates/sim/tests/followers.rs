@@ -33,6 +33,15 @@ fn the_seeds_pass_with_followers() {
 /// Voters and followers with the main job's load, in four regions 20 ms apart.
 fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
     let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(20) };
+    fleet_in(geography, voters, crowd, feed_bytes_per_second)
+}
+
+fn fleet_in(
+    geography: Geography,
+    voters: usize,
+    crowd: Crowd,
+    feed_bytes_per_second: u64,
+) -> World {
     let mut setup = Setup { geography, ..Setup::new(voters) };
     setup.tuning.feed_bytes_per_second = feed_bytes_per_second;
     let mut world = World::new(setup);
@@ -99,18 +108,35 @@ fn a_scan_takes_one_poll_and_an_update_no_more_rounds_than_a_voters() {
     let mut world = fleet(16, crowd(32), u64::MAX);
     warm_up(&mut world);
     run(&mut world, ms(3000));
-    let [scans, updates] =
-        [Wish::Scan, Wish::Update].map(|it| waits(&guests(&world).visitors, it, WARM_UP));
+    let scans = waits(&guests(&world).visitors, Wish::Scan, WARM_UP);
     // A poll takes 20 ms to the other regions, up to 10 for a hub's turn, and the ticks of four hops.
     assert!(p99(&scans) < ms(50), "{:?}", p99(&scans));
     assert!(guests(&world).confirmed.0 > scans.len() / 20, "F1 was hardly used");
 
+    let medians = median_acknowledgments(&world);
+    assert!(medians[0] < medians[1] + ms(20), "{medians:?}");
+}
+
+/// At followers, and at voters.
+fn median_acknowledgments(world: &World) -> [Duration; 2] {
     let timed =
         world.clients.operations.iter().filter(|it| it.start >= WARM_UP && it.value.is_some());
     let mut voters = Vec::from_iter(timed.flat_map(|it| Some(it.answer.as_ref()?.at - it.start)));
     voters.sort_unstable();
-    let medians = [&updates, &voters].map(|it| it[it.len() / 2]);
-    assert!(medians[0] < medians[1] + ms(20), "{medians:?}");
+    [waits(&guests(world).visitors, Wish::Update, WARM_UP), voters].map(|it| it[it.len() / 2])
+}
+
+#[test]
+fn a_follower_reaches_waves_that_leave_as_soon_as_a_round_ends() {
+    let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(80) };
+    let mut world = fleet_in(geography, 16, crowd(16), u64::MAX);
+    visitors(&mut world).for_each(|it| it.one_way = ms(8));
+    warm_up(&mut world);
+    run(&mut world, ms(6000));
+    // A round takes about 200 ms, so a missed wave would show.
+    let medians = median_acknowledgments(&world);
+    println!("{medians:?}");
+    assert!(medians[0] < medians[1] + ms(80), "{medians:?}");
 }
 
 #[test]

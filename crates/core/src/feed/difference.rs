@@ -1,6 +1,6 @@
 //! A view as the cells in which it differs from another.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::fields;
 use super::tray::Offer;
 use crate::crypto::Digest;
-use crate::lattice::Version;
+use crate::lattice::{Version, View};
 use crate::message::feed::{Cell, CellBody};
 use crate::spread::{Packer, decompress};
 use crate::{NodeId, Snapshot};
@@ -48,12 +48,9 @@ impl Differences {
         if let Some(known) = known.find(|it| (it.from, it.to) == (from, to)) {
             return known.clone();
         }
-        let all = old.into_iter().chain([new]).flat_map(|it| it.view.entries());
-        let is_changed = |cell: &NodeId| {
-            old.map(|it| it.view.version(*cell)).unwrap_or_default() != new.view.version(*cell)
-        };
-        let changed = BTreeSet::from_iter(all.map(|entry| entry.slot).filter(is_changed));
-        let cells = changed.into_iter().map(|cell| self.cell(offer, cell, old, new)).collect();
+        let empty = View::empty(0);
+        let changed = new.view.changes_from(old.map_or(&empty, |it| &it.view));
+        let cells = changed.map(|(cell, _)| self.cell(offer, cell, old, new)).collect();
         self.cached.truncate(CACHED_MAX - 1);
         self.cached.push_front(Arc::new(Difference { from, to, cells }));
         self.cached[0].clone()

@@ -32,20 +32,26 @@ type Reader<'a> = BitReader<&'a [u8], LittleEndian>;
 
 /// The rest of the field with which `text` begins.
 fn field(text: &[u8]) -> &[u8] {
-    let is_in = |byte: &&u8| byte.is_ascii_alphanumeric() || b".-+".contains(byte);
+    let is_in =
+        |byte: &&u8| matches!(byte, b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'.' | b'-' | b'+');
     &text[..text.iter().take_while(is_in).count()]
 }
 
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
-    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
-    let at = 8 * words.take_while(|(a, b)| a == b).count();
+    let mut at = 0;
+    for (a, b) in a.as_chunks().0.iter().zip(b.as_chunks().0) {
+        match u128::from_le_bytes(*a) ^ u128::from_le_bytes(*b) {
+            0 => at += a.len(),
+            bits => return at + bits.trailing_zeros() as usize / 8,
+        }
+    }
     at + a[at..].iter().zip(&b[at..]).take_while(|(a, b)| a == b).count()
 }
 
-/// How many bits the digits of `field` take together. `None` if it has none, or too many.
+/// How many bits the digits of `field` take together, at 3.322 each. `None` if it has none, or too many.
 fn digit_bits(field: &[u8]) -> Option<u32> {
     let digits = field.iter().filter(|it| it.is_ascii_digit()).count();
-    (1..=DIGITS_MAX).contains(&digits).then(|| (10_u64.pow(digits as u32) - 1).ilog2() + 1)
+    (1..=DIGITS_MAX).contains(&digits).then(|| digits as u32 * 3322 / 1000 + 1)
 }
 
 /// After `skip` bytes that are the same, `new` replaces `old`.
@@ -76,7 +82,7 @@ fn next_edit<'a>(new: &'a [u8], old: &'a [u8]) -> Option<Edit<'a>> {
 
 /// `None` unless the two have the same shape, and this saves half of `new`.
 pub(super) fn pack(new: &[u8], old: &[u8]) -> Option<Vec<u8>> {
-    let (mut edits, mut new_rest, mut old_rest) = (Vec::new(), new, old);
+    let (mut edits, mut new_rest, mut old_rest) = (Vec::with_capacity(128), new, old);
     while new_rest != old_rest {
         let edit = next_edit(new_rest, old_rest)?;
         new_rest = &new_rest[edit.skip as usize + edit.new.len()..];
@@ -86,7 +92,7 @@ pub(super) fn pack(new: &[u8], old: &[u8]) -> Option<Vec<u8>> {
     // Skips are in a Rice code, whose low part is as wide as their mean.
     let skipped: u32 = edits.iter().map(|it| it.skip).sum();
     let width = (skipped / (edits.len() as u32).max(1)).max(1).ilog2();
-    let mut bits = Writer::new(Vec::new());
+    let mut bits = Writer::new(Vec::with_capacity(edits.len() * 4 + 16));
     bits.write::<5, _>(width).and(bits.write::<16, _>(edits.len() as u32)).ok()?;
     for edit in edits {
         bits.write_unary::<0>(edit.skip >> width).ok()?;
