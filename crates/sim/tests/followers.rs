@@ -111,10 +111,19 @@ fn a_scan_takes_one_poll_and_an_update_no_more_rounds_than_a_voters() {
     let scans = waits(&guests(&world).visitors, Wish::Scan, WARM_UP);
     // A poll takes 20 ms to the other regions, up to 10 for a hub's turn, and the ticks of four hops.
     assert!(p99(&scans) < ms(50), "{:?}", p99(&scans));
-    assert!(guests(&world).confirmed.0 > scans.len() / 20, "F1 was hardly used");
 
     let medians = median_acknowledgments(&world);
     assert!(medians[0] < medians[1] + ms(20), "{medians:?}");
+}
+
+#[test]
+fn far_down_the_feeds_a_scan_does_not_wait_for_the_certificate() {
+    let mut world = fleet(16, crowd(96), 0);
+    warm_up(&mut world);
+    run(&mut world, ms(3000));
+    let scans = waits(&guests(&world).visitors, Wish::Scan, WARM_UP);
+    assert!(p99(&scans) < ms(50), "{:?}", p99(&scans));
+    assert!(guests(&world).confirmed.0 > scans.len() / 20, "F1 was hardly used");
 }
 
 /// At followers, and at voters.
@@ -133,9 +142,8 @@ fn a_follower_reaches_waves_that_leave_as_soon_as_a_round_ends() {
     visitors(&mut world).for_each(|it| it.one_way = ms(8));
     warm_up(&mut world);
     run(&mut world, ms(6000));
-    // A round takes about 200 ms, so a missed wave would show.
+    // A missed wave would cost a round of about 170 ms.
     let medians = median_acknowledgments(&world);
-    println!("{medians:?}");
     assert!(medians[0] < medians[1] + ms(80), "{medians:?}");
 }
 
