@@ -14,7 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from ..scenario import lies_told
-from . import cases, guards, hour, planted, record, rules
+from . import bids, cases, guards, hour, planted, record, rules
 from .changes import Changes
 from .manual import Manual
 from .plans import HOUR, PLANS, Plan
@@ -30,7 +30,7 @@ APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mo
 
 def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts = Counter(it["what"] for it in events["fault"] if not it["what"].startswith("calm"))
-    for kind in "update", "scan", "watch", "give-back", "free", "reserve":
+    for kind in "update", "scan", "watch", "give-back", "free", "reserve", *bids.KINDS:
         for call in events[kind]:
             if call["status"] == 200:
                 counts.update([kind, f"by {call['client']}", f"at {call['role']}"])
@@ -38,6 +38,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
                 counts["dropped"] += call.get("reason") == "dropped"
             else:
                 counts["failed"] += 1
+    counts.update(f"bid {it.get('reason', 'granted')}" for it in events["bid"] if it["status"] == 200)
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
     for log in fleet.folder.glob("node-*.log"):
         text = log.read_text(errors="replace")

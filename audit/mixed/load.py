@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ..market import RATING
+from .bidder import Bidder
 from .clients import WATCH_MS, Client, Commands, Http, Python, Reply, Rust
 from .record import OPEN_PERIODS, Event, name_of, now, period
 from .sites import Fleet, Mood, Site
@@ -47,7 +48,7 @@ class Load:
 
     def run(self) -> None:
         acts = [self.stamped, self.fenced] * 2 if self.plan.ranked else [self.update, self.late_update]
-        acts += [self.scan, self.scan]
+        acts += [self.scan, self.scan] + [Bidder(self).act] * self.plan.bidders
         acts += [self.market] * self.plan.traders + [self.ages] * self.plan.asks_ages + [self.watch]
         threads = [threading.Thread(target=self.repeat, args=[act], daemon=True) for act in acts]
         for thread in threads:

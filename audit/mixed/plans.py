@@ -27,6 +27,7 @@ class Plan:
     upgrades: bool = False  # It needs a next release.
     from_release: bool = False  # The first program is the last release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
+    bidders: int = 0  # The same for bids, which have two pools of their own.
     asks_ages: bool = False  # Each site's status page is open.
     gap: float = 0.1  # A client's mean pause, in seconds.
     storms: int = 2
@@ -108,6 +109,14 @@ PLANS = {
         "lower_terms lower_terms periods rekey_light blackout wipe wipe_guest pause",
         traders=4,
         needs="terms, dropped",
+    ),
+    "bids": Plan(
+        "kill restart pause cut wipe blackout copy wipe_guest wipe_guest old_guest move",
+        voters=4,
+        followers=2,
+        bidders=2,
+        gap=0.2,
+        needs="bid granted, bid limit, bid given_back, bid-list, bid-range, verified",
     ),
     "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
     "followers": Plan(

@@ -1,10 +1,13 @@
 """Spoils a clean record in one way for each rule. The checker must name that rule."""
 
 import pickle
+from collections import Counter
 from collections.abc import Callable
 from operator import itemgetter
 
-from .record import Event, Events
+from ..market import LIMIT, RATING
+from .bids import held
+from .record import OPEN_PERIODS, Event, Events
 from .rules import verdict
 
 
@@ -89,7 +92,73 @@ def alter_a_fed_value(events: Events) -> None:
     slots[0] = slots[0][0], "other"
 
 
+def after_a_grant(events: Events, kind: str, **answer: object) -> Event:
+    """Adds a call just after a bid of several places was granted for good."""
+    given = {it["id"] for it in events["bid-back"]}
+    grants = (it for it in events["bid"] if it.get("granted") and it["id"] not in given)
+    grant = next(it for it in grants if len(held(it["legs"])) > 1)
+    times = {"start": grant["end"] + 1e-6, "end": grant["end"] + 2e-6}
+    events[kind].append(grant | times | {"kind": kind, "granted": kind == "bid"} | answer)
+    return events[kind][-1]
+
+
+def oversell_one_period(events: Events) -> None:
+    """Three other sites take all of the limit in a period of a grant, each within its rating."""
+    for slot, amount in enumerate([RATING, RATING, LIMIT - 2 * RATING], 100):
+        bid = after_a_grant(events, "bid", id=f"other-{slot}", slot=slot)
+        pool, period = max(held(bid["legs"]))
+        bid["legs"] = [{"pool": pool, "from": period, "amounts": [amount]}]
+
+
+def grant_a_bid_again(events: Events) -> None:
+    back = after_a_grant(events, "bid-back", keeps={}, left=[], total=0)
+    times = {"start": back["end"] + 1e-6, "end": back["end"] + 2e-6}
+    events["bid"].append(back | times | {"kind": "bid", "granted": True})
+
+
+def list_half_a_bid(events: Events) -> None:
+    call = after_a_grant(events, "bid-list", open_from=0)
+    (pool, period), amount = min(held(call["legs"]).items())
+    legs = [{"pool": pool, "from": period, "amounts": [amount]}]
+    call["bids"] = [{"id": call["id"], "legs": legs, "reservation": False}]
+
+
+def list_a_refused_bid(events: Events) -> None:
+    ids = Counter(it["id"] for it in events["bid"])
+    bid = next(it for it in events["bid"] if it.get("reason") == "limit" and ids[it["id"]] == 1)
+    times = {"start": bid["end"] + 1e-6, "end": bid["end"] + 2e-6}
+    events["bid-list"].append(bid | times | {"open_from": 0, "bids": [bid | {"reservation": False}]})
+
+
+def keep_too_much(events: Events) -> None:
+    call = after_a_grant(events, "bid-back", keeps={})
+    call.update(left=call["legs"], total=sum(held(call["legs"]).values()))
+
+
+def set_free(events: Events, free: int) -> None:
+    for call in events["bid-range"]:
+        call["free"] = [free] * OPEN_PERIODS
+
+
+def refuse_an_empty_period(events: Events) -> None:
+    legs = [{"pool": "east", "from": 10**6, "amounts": [1]}]
+    short = [{"pool": "east", "period": 10**6, "asked": 1, "free": 0}]
+    after_a_grant(events, "bid", id="other", legs=legs, granted=False, reason="limit", short=short)
+
+
 Plants = dict[str, Callable[[Events], object]]
+BID_PLANTS: Plants = {
+    "bid-oversold": oversell_one_period,
+    "bid-granted-again": grant_a_bid_again,
+    "bid-whole bid-unlisted": list_half_a_bid,
+    "bid-listed": list_a_refused_bid,
+    "bid-kept": keep_too_much,
+    "bid-repeat": lambda it: after_a_grant(it, "bid", granted=False, reason="contested"),
+    "bid-false-reason": lambda it: after_a_grant(it, "bid", granted=False, reason="given_back"),
+    "bid-short": refuse_an_empty_period,
+    "bid-free": lambda it: set_free(it, LIMIT),
+    "bid-stranded": lambda it: set_free(it, 0),
+}
 FOLLOWER_PLANTS: Plants = {
     "stale incomparable": lambda it: set_back(it, at_followers(views(it))[-1]),
     "stale": lose_a_followers_update,
@@ -139,7 +208,7 @@ PLANTS: Plants = {
 }
 
 
-BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS}
+BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS, "bids": BID_PLANTS}
 
 
 def missed(run: str, events: Events) -> list[str]:

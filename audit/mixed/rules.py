@@ -9,6 +9,7 @@ from itertools import groupby, pairwise
 from operator import itemgetter
 
 from ..market import LIMIT, RATING
+from .bids import KINDS, Bids
 from .claims import Claims
 from .record import NO_ANSWER, NOT_SENT, Event, Events
 
@@ -50,6 +51,7 @@ class Rules:
         yield from self.ages()
         yield from self.ranks()
         yield from Claims(self.events).violations()
+        yield from Bids(self.events).violations()
 
     def answers(self) -> Violations:
         """What can be judged from one answer alone."""
@@ -68,7 +70,7 @@ class Rules:
         for call in self.events["update"] + self.events["scan"]:
             if any(words in call.get("error", "") for words in ("has seen round", "has shown round")):
                 yield "floor", call
-        for kind in "update", "scan", "reserve", "give-back", "free":
+        for kind in "update", "scan", "reserve", "give-back", "free", *KINDS:
             for call in self.events[kind]:
                 if call["status"] == 500 or any(it in call.get("error", "") for it in FALSE_ERRORS):
                     yield "false-error", call

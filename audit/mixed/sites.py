@@ -13,13 +13,14 @@ import subprocess
 from pathlib import Path
 
 from ..fleet import Network, SlowNetwork
-from ..market import POOL_FLAGS
+from ..market import LIMIT, POOL_FLAGS
 from .plans import Plan
 from .record import Record, now
 
 Done = subprocess.CompletedProcess[str]
 
 SPARE_HOSTS = 24
+BID_POOLS = ["east", "west"]
 EXT4_SHUTDOWN, WITHOUT_FLUSH = 0x8004_587D, 2
 LOOP_DEVICES = 7
 NAT = """table ip nat {
@@ -193,6 +194,7 @@ class Fleet:
 
     def make_cluster(self) -> None:
         flags: list[object] = [*POOL_FLAGS]
+        flags += [f"--pool={name}={LIMIT}" for name in BID_POOLS if self.plan.bidders]
         for role in "voter", "follower", "light", "observer":
             if rows := [f"{site.ip},r{site.slot % 2}\n" for site in self.live(role)]:
                 (hosts := self.folder / f"{role}.csv").write_text("".join(["host,region\n", *rows]))
