@@ -112,6 +112,8 @@ pub struct Network {
     pub packet_loss: Vec<f64>,
     /// Added to only what a member sends: a delay, and a loss of packets.
     pub uplink: Vec<(Duration, f64)>,
+    /// So many members, in the order of their ids, share each of those uplinks, and reach each other without it.
+    pub members_an_uplink: usize,
     /// When each lossy connection's last message left, and when it arrives.
     last: BTreeMap<(NodeId, NodeId, Lane), (Time, Time)>,
     rng: Rng,
@@ -127,6 +129,7 @@ impl Network {
             lag: vec![Duration::ZERO; members],
             packet_loss: vec![0.0; members],
             uplink: vec![(Duration::ZERO, 0.0); members],
+            members_an_uplink: 1,
             last: BTreeMap::new(),
             rng,
         }
@@ -146,7 +149,12 @@ impl Network {
         let Geography { regions, round_trip_near, round_trip_far } = self.geography;
         let region = |id| id * regions / self.lag.len();
         let round_trip = if region(from) == region(to) { round_trip_near } else { round_trip_far };
-        round_trip / 2 + self.lag[from] + self.lag[to] + self.uplink[from].0
+        round_trip / 2 + self.lag[from] + self.lag[to] + self.uplink_between(from, to).0
+    }
+
+    fn uplink_between(&self, from: usize, to: usize) -> (Duration, f64) {
+        let is_inside = from / self.members_an_uplink == to / self.members_an_uplink;
+        if is_inside { Default::default() } else { self.uplink[from] }
     }
 
     pub(crate) fn round_trip(&self, a: NodeId, b: NodeId) -> Duration {
@@ -166,8 +174,10 @@ impl Network {
         }
         let mut at = left + one_way + noise.jitter.mul_f64(self.rng.f64());
         let own_loss = |id: NodeId| self.packet_loss[usize::from(id)];
-        let packet_loss =
-            noise.packet_loss + own_loss(from) + own_loss(to) + self.uplink[usize::from(from)].1;
+        let packet_loss = noise.packet_loss
+            + own_loss(from)
+            + own_loss(to)
+            + self.uplink_between(from.into(), to.into()).1;
         if packet_loss > 0.0 && is_datagram(lane, bytes) {
             if self.rng.f64() > (1.0 - packet_loss).powi(packets(lane, bytes) as i32) {
                 return [None, None];

@@ -26,6 +26,8 @@ use self::turns::Tenant;
 use crate::process::{Input, Parcel, Pid, Process};
 
 const PAUSE_MIN_MS: f64 = 1.0;
+/// No machine pauses more often than the worst of a hundred.
+const RAREST_MACHINE: f64 = 0.01;
 
 /// The machines that nodes run on.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +43,8 @@ pub struct Hardware {
     /// cores. Virtual machines that share a server lose their cores most when all want them.
     pub pauses_per_second: [f64; 2],
     pub pause_max: Duration,
+    /// How much the machines differ in that. The worst in `k` pauses about `k` to this power times as often.
+    pub pause_skew: f64,
     /// The driver's priority, where other threads have 0. The lower, the more urgent.
     pub driver_nice: i8,
 }
@@ -133,12 +137,16 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    fn new(hardware: Hardware, pids: Range<Pid>, mut rng: Rng) -> Self {
+    fn new(mut hardware: Hardware, pids: Range<Pid>, mut rng: Rng) -> Self {
         let nices = pids.clone().flat_map(|_| Role::ALL).map(|role| match role {
             Role::Driver => hardware.driver_nice,
             _ => 0,
         });
         let slowness = crate::any_magnitude(&mut rng, hardware.slowness.0, hardware.slowness.1);
+        if hardware.pause_skew > 0.0 {
+            let factor = rng.f64().max(RAREST_MACHINE).powf(-hardware.pause_skew);
+            hardware.pauses_per_second = hardware.pauses_per_second.map(|rate| rate * factor);
+        }
         Self {
             cores: Cores::new(hardware.cores, slowness, nices),
             tenants: pids.clone().map(|_| Tenant::default()).collect(),

@@ -54,6 +54,7 @@ const HARDWARE: Hardware = Hardware {
     tunnel_packet_bytes: Some(1500),
     pauses_per_second: [0.0; 2],
     pause_max: Duration::ZERO,
+    pause_skew: 0.0,
     driver_nice: 0,
 };
 

@@ -174,6 +174,7 @@ impl Options {
         world.transport.hints = if self.no_hints { Hints::Absent } else { Hints::Right };
         if self.work > 0.0 {
             world.put_on_hosts(self.hardware());
+            world.network.members_an_uplink = self.nodes_a_machine.get();
         }
         (0..self.n).for_each(|pid| self.set_link(&mut world, pid, self.link_mbit));
         world
@@ -188,6 +189,7 @@ impl Options {
             tunnel_packet_bytes: self.tunnel_mtu.map(Into::into),
             pauses_per_second: [self.pauses, self.busy_pauses],
             pause_max: self.pause_max,
+            pause_skew: self.pause_skew,
             driver_nice: self.driver_nice,
         }
     }

@@ -176,6 +176,9 @@ pub struct Options {
     /// Pauses last from 1 ms to this, with every order of magnitude as likely as any other
     #[arg(long, default_value = "15ms", value_parser = parse_duration)]
     pub(super) pause_max: Duration,
+    /// Some machines pause far more often: the worst in k about k to this power times. Busy servers' are like 0.6
+    #[arg(long, default_value_t = 0.0, value_name = "POWER")]
+    pub(super) pause_skew: f64,
     /// With --work: the driver thread yields to threads with a lower number. The others have 0
     #[arg(long, default_value_t = 5, allow_negative_numbers = true)]
     pub(super) driver_nice: i8,
