@@ -286,6 +286,22 @@ impl Cuts {
             && self.incumbency.cutters_of(self.round) >= JAMMED_BY as usize
     }
 
+    /// Whether a correct member has found the round jammed, since liars alone are too few for so many empty cuts.
+    /// Each voter times a jam by its own steps, and a bare quorum would otherwise wait for the longest.
+    fn others_are_jammed(&self, base: &Base) -> bool {
+        let faults = base.cx.roster.faults();
+        self.offers.len() > faults
+            && self.first.is_some_and(|it| it.gain > 0)
+            && self.cutters_of_nothing().count() > faults
+    }
+
+    /// Those that offer this round's empty cut.
+    fn cutters_of_nothing(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let batch = Filled::new(Vec::new()).expect("it is in order").batch().id();
+        let empty = Cut { round: self.round, batch, root: None, renewed: false };
+        self.offers.iter().filter(move |(_, it)| it.proposal.cut == empty).map(|it| *it.0)
+    }
+
     /// Whether the member at `rank` may stand in yet.
     pub fn is_open_to(base: &mut Base, rank: u32) -> bool {
         let step = base.pace.held_back(base.pace.cut_step());
@@ -306,12 +322,9 @@ impl Cuts {
             return;
         }
         let mut advocates = self.advocates(base, stock, voter);
-        if voter.first_vote_at.is_none() && self.is_jammed(base) {
+        if voter.first_vote_at.is_none() && (self.is_jammed(base) || self.others_are_jammed(base)) {
             self.jammed_in = Some(self.round);
-            let batch = Filled::new(Vec::new()).expect("it is in order").batch().id();
-            let empty = Cut { round: self.round, batch, root: None, renewed: false };
-            advocates
-                .extend(self.offers.iter().find(|(_, it)| it.proposal.cut == empty).map(|it| it.0));
+            advocates.extend(self.cutters_of_nothing().next());
         }
         for &cutter in &advocates {
             self.serve(base, stock, pleas, voter, cutter, true);

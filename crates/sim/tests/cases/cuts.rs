@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stillframe_core::Message;
-use stillframe_core::lattice::{Cut, Published, Round, may_cut, round_of};
+use stillframe_core::lattice::{Batch, Cut, Published, Round, may_cut, round_of};
 use stillframe_sim::chaos::TIMEOUT;
 use stillframe_sim::network::Noise;
 use stillframe_sim::process::Pid;
@@ -329,5 +329,33 @@ fn a_slow_voter_among_a_few_is_soon_sent_a_cut_that_it_missed() {
         script.update(correct[1]);
         script.until("a cut", |world| correct.iter().any(|pid| cuts_of(world, *pid).count() > 0));
         assert_round_ends(&mut script, round, TIMEOUT);
+    });
+}
+
+/// One voter's slow disk makes its steps the longest, so it is the last to find the round jammed. Seed 521393 found this.
+#[test]
+fn a_voter_ends_a_jam_that_more_than_f_others_have_found() {
+    let mut setup = spread_out(14, 5, 100);
+    (setup.tuning.leaderless, setup.tuning.least_caps) = (true, true);
+    with_seeds(0..12, &setup, |setup| {
+        let mut script = Script::settled(setup);
+        let correct = script.leave_a_bare_quorum();
+        let (late, empty) = (correct[0], Batch::new(Vec::new()).unwrap().id());
+        script.set_disk(late, ms(300), false);
+        script.wait(ms(5000));
+        (0..3).for_each(|_| script.finish(&[late]));
+        script.forget();
+        script.block(Verdict::Drop, move |_, _, message| match message {
+            Message::Bundle(_) | Message::Plea(_) => true,
+            _ => vouch_in(message).is_some_and(|cut| cut.batch != empty),
+        });
+        correct.iter().for_each(|pid| _ = script.update(*pid));
+        let faults = script.roster.faults();
+        let has_given_up = |world: &World, pid| cuts_of(world, pid).any(|cut| cut.batch == empty);
+        let is_found =
+            |it: &World| correct.iter().filter(|pid| has_given_up(it, **pid)).count() > faults;
+        assert!(script.run_until(ms(30_000), is_found).unwrap(), "the round is not jammed");
+        script.wait(ms(100));
+        assert!(vouches_of(&script, late).any(|cut| cut.batch == empty));
     });
 }
