@@ -472,10 +472,7 @@ impl Cuts {
                 self.timed = Some((offer.proposal.cut, offer.arrived_at));
             }
             base.stopwatch.end(Stage::Cut, offer.arrived_at);
-            stock.wave.note_cut(
-                offer.arrived_at,
-                Duration::from_micros(offer.proposal.wave_in_micros.into()),
-            );
+            stock.wave.note_cut(base, offer.arrived_at, &offer.proposal);
             // Where so many cutters have failed, the collectors may well fail too.
             if self.first.is_some() || rank >= SINGLE_FILE {
                 voter.add_stand_in(cutter);

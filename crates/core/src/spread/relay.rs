@@ -253,6 +253,8 @@ impl Relay {
         let sent = self.bundles.1 * u32::from(self.bundles.0 == round);
         let send_at = match base.cx.grid.row_members(base.cx.row()).iter().all(is_in) {
             true if wave.is_quiet() && sent == 0 => Time::ZERO,
+            // Voters wait for an entry that has been cut. Once the round has ended, they would have to fetch it.
+            _ if ready.iter().any(|id| wave.is_in_cut(id)) => self.sent_at + linger / 2,
             // Owners that write seldom are not expected, but they too sign on the beat.
             true if base.cx.row_mates().any(may_come) => {
                 let gap = if wave.awaited().is_empty() { linger } else { linger / 2 };

@@ -10,6 +10,7 @@ use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
+use crate::message::Proposal;
 use crate::samples::LAPSE_AFTER;
 use crate::{NodeId, Snapshot, Time};
 
@@ -33,7 +34,9 @@ pub(crate) struct Wave {
     /// When the first entry of this round arrived, and the first cut.
     pub first_entry_at: Option<Time>,
     pub cut_at: Option<Time>,
-    /// That entry's owner, and whether another has signed too.
+    /// The owners whose entries of this round that cut has.
+    in_cut: Members,
+    /// The first entry's owner, and whether another has signed too.
     first_owner: Option<NodeId>,
     is_crowded: bool,
     /// When that cut said that the next wave should start.
@@ -156,9 +159,20 @@ impl Wave {
         self.cut_at.is_some() || !base.cx.grid.is_flat() && self.first_entry_at.is_some_and(is_late)
     }
 
-    pub fn note_cut(&mut self, now: Time, wave_in: Duration) {
-        self.cut_at.get_or_insert(now);
-        self.next_at.get_or_insert(now + wave_in);
+    /// A cut of this round has arrived `at`. Only the first counts.
+    pub fn note_cut(&mut self, base: &Base, at: Time, proposal: &Proposal) {
+        if self.cut_at.is_none() {
+            let places = proposal.places.list(base.cx.roster.slots()).into_iter().flatten();
+            let new = places.filter(|(_, seq)| *seq == seq_of(base.round()));
+            self.in_cut = new.map(|(slot, _)| slot).collect();
+            self.cut_at = Some(at);
+            self.next_at = Some(at + Duration::from_micros(proposal.wave_in_micros.into()));
+        }
+    }
+
+    /// Whether the round's cut has `owner`'s entry, so that voters are waiting for it.
+    pub(super) fn is_in_cut(&self, owner: NodeId) -> bool {
+        self.cut_at.is_some() && self.in_cut.contains(owner)
     }
 
     /// What a cutter of such a batch tells the owners.

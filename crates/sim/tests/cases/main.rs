@@ -13,6 +13,7 @@ mod script;
 mod sources;
 mod starts;
 mod starved;
+mod stragglers;
 
 use std::ops::Range;
 use std::time::Duration;
