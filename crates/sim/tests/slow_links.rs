@@ -259,3 +259,18 @@ fn after_a_blackout_every_member_of_a_bare_quorum_with_slow_links_soon_scans_in_
     }
     assert!(late.is_empty(), "{late:#?}");
 }
+
+/// The mixed fleet in small: eight blocks, ticks of 12 ms, and waves 150 ms apart.
+fn small_fleet(flags: &str) -> String {
+    let shape = "-n 120 --poll-block 15 --poll-gap 60ms --value-bytes 200 --wave-budget 220000";
+    let line = format!("measure {shape} --cellular 20% --settle 3s --warm-up 3s --span 2s {flags}");
+    measure::run(&Arguments::parse_from(line.split_whitespace()).options, None).unwrap()
+}
+
+/// The way to a cellular voter and back takes 100 ms, and a poll also waits for its hubs' turns.
+#[test]
+fn a_quorum_that_needs_slow_voters_costs_what_their_links_cost() {
+    let report = small_fleet("--kill-at 0s --kill-region 3 --hang");
+    let [_, median] = medians(&report, "scan")[..] else { panic!("{report}") };
+    assert!(median < 125.0, "{report}");
+}

@@ -40,6 +40,8 @@ pub(crate) struct Notices {
     pub is_fleet_starting: bool,
     /// From the node, until the read path takes it: those that should not be hubs.
     pub excused: Option<Members>,
+    /// From the node: those of them that are present, but on slow links.
+    pub slow: Members,
     /// From the node, until the read path takes it: [`Context::away`].
     pub away: Option<Members>,
     /// From the node: how far apart to leave polls, so that rounds get the processor.

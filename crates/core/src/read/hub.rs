@@ -56,6 +56,8 @@ struct Question {
     report_at: Time,
     /// The earliest time for the first such report, until most of the block have answered.
     soonest: Option<Time>,
+    /// The block's slow members, until most of them have answered, and how long the rest of those then get.
+    slow: Option<(Awaited, Duration)>,
     /// Second answers may come until then.
     follow_ups_until: Time,
     is_crowded: bool,
@@ -130,7 +132,9 @@ impl Hub {
             > (usual * 0.9).max(16.0);
         let (number, scanners) =
             (cx.rng.next_u64(), polls.iter().map(|(id, it)| (it.guest.unwrap_or(*id), it.nonce)));
-        let (voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
+        let (mut voters, beat) = (cx.grid.block_members(self.block).to_vec(), rota.beat(cx));
+        // Sending to a whole block takes milliseconds, and the first report does not wait for the slow.
+        voters.sort_by_key(|id| rota.slow.contains(*id));
         cx.send_all(voters, Read::Question { number, beat, scanners: scanners.collect() });
         if self.open.len() >= places(cx) {
             // The older ones have had the most time, if the voters are only slow.
@@ -154,6 +158,7 @@ impl Hub {
             reported: (0, 0),
             report_at: cx.now + wait + (wait * 3).min(SLOW_BY * 2),
             soonest: Some(cx.now + wait).filter(|_| rota.spare(cx) != Some(0)),
+            slow: Some((rota.slow_places(cx, self.block), wait / 2)),
             follow_ups_until: cx.now + wait + follow_up_for(cx, trips),
             is_crowded,
             held: None,
@@ -175,6 +180,10 @@ impl Question {
         // The rest get as long again as most took, so a block that is busy throughout has no more reports.
         if let Some(at) = self.soonest.take_if(|_| self.awaited.is_most(&self.answered)) {
             self.report_at = at.max(cx.now + cx.now.saturating_sub(self.asked_at));
+        }
+        // Slow members answer together, and a quorum that needs them must not wait for the next round of reports.
+        if let Some((_, rest)) = self.slow.take_if(|(slow, _)| slow.is_most(&self.answered)) {
+            self.report_at = self.report_at.min(cx.now + rest);
         }
         let is_late = cx.now >= self.report_at;
         if is_late {

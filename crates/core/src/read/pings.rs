@@ -43,6 +43,8 @@ pub(super) struct Pings {
     missed: u32,
     /// Pongs come although pings are late, so they have queued and are not merely lost.
     pub are_queued: bool,
+    /// Whether this node's link is slower than those of the members that take turns as hubs.
+    is_slow: bool,
     pinged_at: Time,
     ping_at: Time,
 }
@@ -54,7 +56,8 @@ impl Pings {
         // A few slow row mates must not make this node wait as if it were slow itself.
         let near = if near > far * 2 { self.near.least().min(far) } else { near };
         let least = self.last.iter().map(|(trip, _)| *trip).min().unwrap_or_default();
-        RoundTrips { far, near, least: if self.far.is_full() { least } else { Duration::ZERO } }
+        let least = if self.far.is_full() { least } else { Duration::ZERO };
+        RoundTrips { far, near, least, own: least * u32::from(self.is_slow) }
     }
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota) {
@@ -67,6 +70,7 @@ impl Pings {
             return;
         }
         self.pinged_at = cx.now;
+        self.is_slow = rota.slow.contains(cx.me);
         board.notices().are_pings_late = self.are_late();
         self.missed = if cx.is_away() { 0 } else { self.missed + u32::from(self.far.is_full()) };
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;

@@ -100,12 +100,26 @@ impl Poll {
     /// How long it would be late after on idle machines.
     pub fn late(&self, cx: &Context, trips: RoundTrips) -> Duration {
         let gap = gap(cx, trips, self.request.idle);
-        (trips.far + trips.near * 2 + gap) * 5 / 4 + SLACK
+        (trips.far + trips.among_others() * 2 + gap) * 5 / 4 + SLACK
     }
 
     /// When it will have been judged, if it has not been yet.
     pub fn judged_by(&self) -> Option<Time> {
         self.judge_at
+    }
+
+    /// Whether the fit voters' answers so far are too few for a quorum.
+    pub fn lacks_fit_voters(&self, cx: &Context, rota: &Rota) -> bool {
+        let fit = |(at, block): (usize, &Block)| {
+            let members = cx.grid.block_members(at);
+            block.right.iter().filter(|place| rota.is_fit(members[usize::from(*place)])).count()
+        };
+        self.blocks.iter().enumerate().map(fit).sum::<usize>() < cx.roster.quorum()
+    }
+
+    /// Whether so many blocks are silent that their members are more likely gone than let down by their hubs.
+    pub fn has_lost_blocks(&self, cx: &Context) -> bool {
+        self.blocks.iter().filter(|it| it.right.is_empty()).count() > self.spare_blocks(cx) + 1
     }
 
     /// How many blocks a quorum can do without.
@@ -129,7 +143,7 @@ impl Poll {
     ) {
         let (asks, Turn { hub, tick, .. }) = (&mut self.blocks[block].asks, turn);
         if asks.iter().all(|ask| ask.turn.hub != hub) && cx.now == self.sent_at {
-            let takes = trips.to(cx, hub) + trips.near * 2 + gathering;
+            let takes = trips.to(cx, hub) + trips.among_others() * 2 + gathering;
             asks.push(Ask { turn, brought: 0, due_at: cx.now + takes, late_by: None });
             // A hub or a voter that is only slow has been heard by then.
             self.judge_at = self.judge_at.max(Some(cx.now + (takes + SLACK) * 2));
