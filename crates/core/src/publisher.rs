@@ -176,11 +176,12 @@ impl Publisher {
         // A slow member is late for every wave.
         let has_missed = has_missed && !base.peers.slow.contains(base.cx.me);
         // A cut for slow voters takes the entries of the round before, so this one is for the next cut.
-        let has_missed = has_missed && !base.needs_slow();
+        let has_missed = has_missed && !wave.is_cut_a_round_late(base);
         let latest = ready_at + base.pace.patience();
-        base.cx.is_due(
-            if has_missed && ready_in == round { latest } else { wave.starts_at }.max(spaced_at),
-        )
+        let starts_at =
+            wave.starts_at.saturating_sub(wave.head_start(base, base.cx.me).unwrap_or_default());
+        base.cx
+            .is_due(if has_missed && ready_in == round { latest } else { starts_at }.max(spaced_at))
     }
 
     /// Says whether the slot is overdue.

@@ -274,3 +274,18 @@ fn a_quorum_that_needs_slow_voters_costs_what_their_links_cost() {
     let [_, median] = medians(&report, "scan")[..] else { panic!("{report}") };
     assert!(median < 125.0, "{report}");
 }
+
+#[test]
+fn quick_owners_make_their_round_in_a_quorum_that_needs_slow_voters() {
+    let report = small_fleet("--slow-uplinks --kill-at 0s --kill-region 3 --hang --span 6s");
+    assert!(medians(&report, "update")[1] < 320.0, "{report}");
+}
+
+#[test]
+fn slow_owners_make_their_round_and_their_scans_cost_only_their_links_delay() {
+    let report = small_fleet("--slow-uplinks");
+    for (operation, delay) in [("scan", 75.0), ("update", 100.0)] {
+        let [slow, rest] = medians(&report, operation)[..] else { panic!("{report}") };
+        assert!(slow < rest + delay, "{report}");
+    }
+}

@@ -142,6 +142,6 @@ impl Slowness {
             if laggards * 2 < base.cx.roster.voters().len() { spare.max(laggards) } else { spare };
         let usual = trips.into_iter().nth_back(spare).unwrap_or_default();
         let slow = self.said.iter().filter(|(_, (trip, _))| is_slower(*trip, usual));
-        base.peers.set_said_slow(slow.map(|(id, _)| *id).collect());
+        base.peers.set_said_slow(slow.map(|(id, (trip, _))| (*id, *trip)).collect());
     }
 }

@@ -57,7 +57,8 @@ impl Pings {
         let near = if near > far * 2 { self.near.least().min(far) } else { near };
         let least = self.last.iter().map(|(trip, _)| *trip).min().unwrap_or_default();
         let least = if self.far.is_full() { least } else { Duration::ZERO };
-        RoundTrips { far, near, least, own: least * u32::from(self.is_slow) }
+        let own = least * u32::from(self.is_slow);
+        RoundTrips { far, near, least, far_least: self.far.least(), own }
     }
 
     pub fn advance(&mut self, cx: &mut Context, board: &Board, rota: &Rota) {

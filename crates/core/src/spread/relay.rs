@@ -244,7 +244,8 @@ impl Relay {
         let linger = linger - lead * u32::from(is_cutters);
         let is_in = |id: &NodeId| {
             !wave.expects(*id)
-                || base.peers.is_passed_over(*id, base.cx.now)
+                || (base.peers.is_passed_over(*id, base.cx.now)
+                    && wave.head_start(base, *id).is_none())
                 || ready.contains(*id)
                 || self.relayed.get(id).is_some_and(|(seq, ..)| *seq >= seq_of(round))
         };

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
 use crate::message::Proposal;
-use crate::samples::LAPSE_AFTER;
+use crate::samples::{LAPSE_AFTER, is_slower};
 use crate::{NodeId, Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
@@ -126,6 +126,23 @@ impl Wave {
     /// That of the fullest recent wave.
     pub fn period(&self) -> Duration {
         self.periods.into_iter().max().unwrap_or_default()
+    }
+
+    /// Whether a quorum needs voters so slow that a wave must be given a whole round to reach them.
+    pub fn is_cut_a_round_late(&self, base: &Base) -> bool {
+        let trip = base.pace.needed_trip;
+        let is_too_long = is_slower(trip, base.pace.trips.far_least) && !self.has_room_for(trip);
+        base.needs_slow() && (trip.is_zero() || is_too_long)
+    }
+
+    /// How much earlier than the rest a slow `owner` signs, if that can bring its entry in with theirs.
+    pub fn head_start(&self, base: &Base, owner: NodeId) -> Option<Duration> {
+        base.peers.said_trip(owner).filter(|trip| self.has_room_for(*trip))
+    }
+
+    /// Whether such a round trip is small beside a wave. In a large fleet, a cellular link's is.
+    fn has_room_for(&self, trip: Duration) -> bool {
+        trip * 3 / 2 <= self.period()
     }
 
     pub fn round_time(&self) -> Duration {
