@@ -289,3 +289,16 @@ fn slow_owners_make_their_round_and_their_scans_cost_only_their_links_delay() {
         assert!(slow < rest + delay, "{report}");
     }
 }
+
+#[test]
+fn telemetry_travels_as_edits_from_wire_version_9_on() {
+    let [old, new] = [8, 9].map(|version| {
+        let line =
+            format!("measure -n 16 --telemetry --wave-budget 80000 --wire-version {version}");
+        let arguments = Arguments::parse_from(line.split_whitespace());
+        let report = measure::run(&arguments.options, None).unwrap();
+        let row = report.lines().find(|line| line.starts_with(" Bundle ")).unwrap();
+        row.split_whitespace().nth(10).unwrap().parse::<f64>().unwrap()
+    });
+    assert!(new < old * 0.8, "a node takes in {new} KB of bundles a second, and took {old}");
+}

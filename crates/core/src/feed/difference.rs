@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::fields;
 use super::tray::Offer;
 use crate::crypto::Digest;
 use crate::lattice::{Version, View};
 use crate::message::feed::{Cell, CellBody};
 use crate::spread::{Packer, decompress};
-use crate::{NodeId, Snapshot};
+use crate::{NodeId, Snapshot, fields};
 
 /// A feeder packs a whole view for each subscriber that skips, so this is far below an owner's effort.
 const ZSTD_LEVEL: i32 = 3;

@@ -8,7 +8,6 @@
 //! |---|---|
 //! | `tray` | what the node or the follower leaves for its feeder, and takes from it |
 //! | `difference`, `stream` | a view as changed cells, and those cells as views again |
-//! | `fields` | a text as the fields that have changed in it |
 //! | `subscription`, `window` | which view a subscriber gets next, and when its link has room |
 //! | `referrals` | which subscribers are asked to move below others |
 //! | `gateway` | the polls, entries and news of the roster, for which a follower needs a voter |
@@ -16,7 +15,6 @@
 
 mod difference;
 mod feeder;
-mod fields;
 mod gateway;
 mod referrals;
 mod stream;

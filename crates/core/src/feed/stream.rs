@@ -6,12 +6,11 @@ use std::sync::Arc;
 use stillframe_kernel::{Contents, Filled, Held};
 
 use super::difference::Difference;
-use super::fields;
-use crate::Roster;
 use crate::guest::can_hold;
 use crate::lattice::{Ballot, Published, View, is_annex};
 use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
 use crate::spread::decompress;
+use crate::{Roster, fields};
 
 /// A view that has come whole.
 pub(crate) struct Received {

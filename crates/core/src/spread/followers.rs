@@ -61,7 +61,7 @@ impl Followers {
         for (slot, held) in due {
             let (packer, last_seq) = self.packers.entry(slot).or_default();
             let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
-            let pushed = packer.pack(&held, base.kernel.snapshot(), is_again);
+            let pushed = packer.pack(base, &held, is_again);
             relay.add(base, pool, held, pushed);
         }
     }

@@ -116,7 +116,7 @@ impl Relay {
 
     /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
     pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
-        let pushed = pool.packer.pack(&held, base.kernel.snapshot(), again);
+        let pushed = pool.packer.pack(base, &held, again);
         if pushed.seq == seq_of(base.round()) {
             base.stopwatch.end(Stage::Sign, base.cx.now);
         }
