@@ -302,3 +302,24 @@ fn telemetry_travels_as_edits_from_wire_version_9_on() {
     });
     assert!(new < old * 0.8, "a node takes in {new} KB of bundles a second, and took {old}");
 }
+
+/// Each has a quick round trip to the other, which once passed for a quick link.
+#[test]
+fn two_members_behind_one_slow_link_both_say_that_they_are_slow() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut world = World::new(Setup { seed, ..Setup::new(25) });
+        world.network.members_an_uplink = 2;
+        world.network.uplink[..2].fill((ms(60), 0.0));
+        world.clients.loads[9].updates_per_second = 5.0;
+        let said = Rc::new(RefCell::new(Members::default()));
+        let seen = said.clone();
+        world.filter(move |parcel, _| {
+            let is_slow = matches!(parcel.message, Message::Slow { millis: 50.. });
+            seen.borrow_mut().extend(is_slow.then_some(parcel.from));
+            Verdict::Pass
+        });
+        world.start_all();
+        let both = Members::from_iter([0, 1]);
+        assert!(world.run_until(ms(60_000), |_| *said.borrow() == both).unwrap(), "seed {seed}");
+    });
+}

@@ -19,6 +19,8 @@ const OPEN_MAX: usize = 32;
 const LAST_MAX: usize = 8;
 const MISSED_MAX: u32 = 3;
 const CHECK_AFTER: usize = 3;
+/// After so many slow pongs on end, the last quick peer is more likely behind the same slow link.
+const CHECK_UNTIL: usize = 12;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -34,6 +36,8 @@ pub(super) struct Pings {
     near: Samples<7>,
     /// Of either kind. They are few, so that a link which turns slow soon shows it.
     last: VecDeque<(Duration, NodeId)>,
+    /// How many pongs on end, other than those of checks, were slower than the quickest of those.
+    slow_run: usize,
     /// Each peer's last, since some are always further off than most.
     by_peer: BTreeMap<NodeId, Duration>,
     /// Each ping's number, peer and time.
@@ -115,7 +119,7 @@ impl Pings {
     fn peer_to_check(&self) -> Option<NodeId> {
         let least = self.trips().least;
         let at = self.last.iter().position(|(trip, _)| !is_slower(*trip, least))?;
-        (at >= CHECK_AFTER).then_some(self.last[at].1)
+        (at >= CHECK_AFTER && self.slow_run < CHECK_UNTIL).then_some(self.last[at].1)
     }
 
     pub fn handle_pong(&mut self, cx: &mut Context, from: NodeId, number: u64) {
@@ -135,6 +139,8 @@ impl Pings {
         if kind == Kind::Check {
             return;
         }
+        let is_slow = is_slower(sample, self.trips().least) && self.far.is_full();
+        self.slow_run = if is_slow { self.slow_run + 1 } else { 0 };
         if let Some(peer) = self.peer_to_check().filter(|id| cx.roster.voters().contains(*id)) {
             self.ping(cx, peer, Kind::Check);
         }
