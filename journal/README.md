@@ -42,7 +42,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [late-members](late-members.md) | Polls find late members, and ask as many hubs as failures call for | Partly replaced by [lateness](lateness.md) |
 | [lateness](lateness.md) | Lateness is judged against peers, and makes no work. What each lie costs | Stands, but [scans-that-wait-for-views](scans-that-wait-for-views.md) replaced its rule for second ballots |
 | [scans-that-wait-for-views](scans-that-wait-for-views.md) | A second vote waits for a collector's word, and repairs ask the signers | Stands |
-| [slow-voters-in-a-quorum](slow-voters-in-a-quorum.md) | Slow owners sign early, and a quorum that needs slow voters costs what their links cost | Taken out, until its failures are traced |
+| [slow-voters-in-a-quorum](slow-voters-in-a-quorum.md) | Slow owners sign early, and a quorum that needs slow voters costs what their links cost | Stands |
 | [aggregators](aggregators.md) | A tree for cuts, shares and sums lost at 600 voters, and was taken out | Lost |
 | [blackouts](blackouts.md) | What kept a fleet of 600 from coming back | Stands |
 | [onset-of-a-load](onset-of-a-load.md) | A large fleet whose processors are full polls less often, and its waits allow for a new load | Stands |

@@ -1,6 +1,6 @@
 # Slow voters in a large fleet
 
-**These rules are not in the product.** "Kept" below means the commit 9cfde059, which [was taken out again](#why-it-was-taken-out).
+The first draft, 9cfde059, [was taken out](#why-it-was-taken-out), and its rules came back once [its failures were traced](#the-failures-traced). "Kept" below means that draft.
 
 **The problem.** In the mixed fleet, 452 of 600 voters are on fibre, and a quorum is 400. Yet slow voters took the fibre sites' mean poll from 48 ms to 74. With a region hung, the median poll took 210 ms where the links need 100,
 and 88% of the quick owners missed their round. Three in four cellular owners missed theirs at any time.
@@ -145,4 +145,28 @@ With these rules on in small fleets, two tests failed, and we traced neither to 
 
 We first limited the rules to fleets of over 100. That hid both failures and cured neither, and random seeds have too few members to try the rules then. The real fleet also failed more calls with them, for a cause that is not known.
 
-They should return for every size, together with the end of the polls' spacing, which brings most of the calm gain. First trace those two tests and the failures in the warm-up.
+## The failures, traced
+
+**Seed 521393.** We had blamed a node with an old disk, and misread the report: the late call was at a healthy voter of a bare quorum, where every member cuts at once. It lost two rounds.
+
+| Cause | Fix | That seed's longest wait |
+|---|---|---|
+| | | 7.2 s |
+| Each voter times a jam by its own steps, and the empty cut waited 1.4 s for the voter whose steps were longest | More than f empty cuts show that a correct member has found the jam, so the rest follow at once | 5.7 s |
+| One voter's neighbours were dead, so its quickest round trip was the usual one between regions. It counted as slow, and every wave was cut a round late | That rule needs a link much slower than the trips between regions | 3.2 s |
+
+**The member 300 ms away.** Rounds take 75 ms there, so each entry that it must fetch puts it four rounds behind. The draft's cutter took slow owners' entries sooner, and more had to be fetched.
+
+| Cause | Fix | It left the rounds after |
+|---|---|---|
+| | | 5.8 s |
+| Peers kept four batches, and its request came five rounds late. It then fetched whole views, each in ten rounds | Up to 16 are kept, within 2 MiB | 3.8 s, with no request in vain |
+| A relay that waited for one mate held another's entry back, and dropped it when the round ended. All its subscribers had to fetch that | An entry that has been cut is passed on at once | It stays |
+
+It still stalls for up to 0.9 s when a lossy owner's entry is missing. For its first seconds, a link that has become long passes for a full one.
+
+**The failures in the warm-up.** We split the recordings by machine. In the two runs with most, they were at three or four machines that lost 30 to 59% of their time, and 863 of the 871 at fibre sites were at one.
+That machine also had 0.4.1's worst calls. We saw no sign of the rules in them, but polls that are not spaced do make a starved machine's updates slower in the simulator.
+
+**Cellular voters that never said so.** The same split showed that the draft's 15 to 21% of cellular misses were mostly at an eighth of those voters, which missed nearly every round and never signed early.
+After three slow pongs a node checks its last quick peer. If that was a neighbour behind the same link, the check passed for ever. The simulator had put the slow link between neighbours too. Checks now stop after twelve slow pongs.
