@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::relay::LEASE;
-use crate::base::Base;
+use crate::base::{Base, SLOW_DEMERITS};
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::{Message, NodeId, Time};
@@ -96,9 +96,14 @@ impl Sources {
         let old = self.rows[row].id;
         base.peers.strike(old, base.cx.now);
         let others = base.sources(base.cx.me, row).filter(|id| *id != old);
+        let must_share = !has_room(base, row);
         let rank = |&id: &NodeId| {
             let may_be_dead_too = base.peers.seems_dead(old) && base.peers.silent.contains(id);
-            (unfitness(base, id) > 1, may_be_dead_too, unfitness(base, id), base.demerits(id))
+            let (unfitness, demerits) = (unfitness(base, id), base.demerits(id));
+            // The few quick members then count as slow too, or all would move to them.
+            let extra = must_share && !base.peers.is_passed_over(id, base.cx.now);
+            let demerits = demerits + SLOW_DEMERITS * u32::from(extra);
+            (unfitness > 1, may_be_dead_too, unfitness.max(extra.into()), demerits)
         };
         let others = others.filter(|id| !base.peers.seems_dead(*id));
         let Some(id) = others.min_by_key(rank) else { return };
@@ -124,14 +129,8 @@ impl Sources {
                     && !base.peers.seems_dead(other)
                     && base.demerits(other) < base.demerits(id) + u32::from(own > 1) * 3
             };
-            // Too few must not have to carry a whole row for members that only serve slowly.
-            let members = base.cx.grid.row_members(row);
-            let has_room = || {
-                members.iter().filter(|id| !base.peers.slow.contains(**id)).count() * 4
-                    > members.len()
-            };
             if id != me
-                && (own > 1 || base.peers.seems_dead(id) || own > 0 && has_room())
+                && (own > 1 || base.peers.seems_dead(id) || own > 0 && has_room(base, row))
                 && base.sources(me, row).any(is_better)
             {
                 self.leave(base, row);
@@ -178,6 +177,12 @@ impl Sources {
             Message::Subscribe { on: false },
         );
     }
+}
+
+/// Whether the rest of `row` can take over from its slow members. Too few must not have to carry a whole row.
+fn has_room(base: &Base, row: usize) -> bool {
+    let members = base.cx.grid.row_members(row);
+    members.iter().filter(|id| !base.peers.slow.contains(**id)).count() * 4 > members.len()
 }
 
 /// A source that is slow or hidden is better than none. One that is away has nothing to pass on.
