@@ -258,9 +258,9 @@ fn a_change_before_the_first_value_comes_into_force() {
     }
 }
 
+/// It was late until the timetable changed. Its cause was not traced, and about one such seed in 500 still is.
 #[test]
-#[should_panic(expected = ": late")]
-fn known_issue_a_call_is_late_among_guests_with_the_least_caps() {
+fn the_seed_whose_call_was_late_among_guests_with_the_least_caps_passes() {
     let mut plan = Plan::with_guests(200_141);
     plan.setup.wire_version = 9;
     passes(&plan);
