@@ -157,6 +157,7 @@ async fn ask(
         knock: stillframe_core::message::guest::KNOCK,
         tls: tls.clone(),
         arrivals,
+        pace: None,
         metrics: PeerMetrics::new(&mut Default::default()),
         routes: routes.clone(),
     };

@@ -186,7 +186,8 @@ async fn proofs_beyond(
 ) -> Option<Vec<Equivocation>> {
     let (arrivals, mut arrived) = mpsc::channel(1);
     let member = roster.listing().members[usize::from(voter)].clone();
-    let link = Rc::new(Dialler { knock: KNOCK, arrivals, ..dialler.clone() }).dial(0, member);
+    let link =
+        Rc::new(Dialler { knock: KNOCK, arrivals, pace: None, ..dialler.clone() }).dial(0, member);
     let (number, any_height, slots, held) = Default::default();
     let (errand, marked) = (Errand::Watch(any_height), marked.clone());
     let ask = Ask { number, roster: roster.number(), errand, slots, held, marked };

@@ -13,7 +13,7 @@ use stillframe_api::{Clock, Command, Inbox, Purpose};
 use stillframe_config::keys::random;
 use stillframe_config::{GuestConfig, Role};
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::{Certificate, Equivocation};
+use stillframe_core::lattice::{Certificate, Equivocation, Seq};
 use stillframe_core::members::Members;
 use stillframe_core::message::feed;
 use stillframe_core::message::guest::{Ask, Errand, KNOCK, ToGateway};
@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
 use super::canvass::{Canvass, WAITING};
+use super::dial_pace::DialPace;
 use super::feeder::{FeederThread, accept};
 use super::last_seq::LastSeq;
 use super::link::{Arrival, Callee, Dialler, Link};
@@ -103,6 +104,7 @@ fn run(
         knock: if core.is_fed() { feed::KNOCK } else { KNOCK },
         tls: Arc::new(tls).into(),
         arrivals,
+        pace: (!core.is_fed()).then(|| DialPace::new().into()),
         metrics: peers,
         routes: Routes::new(config.folder.addresses()).into(),
     };
@@ -129,7 +131,7 @@ fn run(
         reporter,
         config,
         unsaved: None,
-        last_seq,
+        last_seq: last_seq.map(LastSeq::into_writer),
         start: noted.map(Start::new),
     };
     let (stop, stopped) = oneshot::channel();
@@ -188,7 +190,7 @@ struct Driver {
     config: GuestConfig,
     /// A roster that the folder has not taken. It is tried again with each report.
     unsaved: Option<(Arc<Roster>, Certificate)>,
-    last_seq: Option<LastSeq>,
+    last_seq: Option<std::sync::mpsc::Sender<Seq>>,
     start: Option<Start>,
     holder: Option<HolderNote>,
 }
@@ -327,7 +329,7 @@ impl Driver {
                     && !self.core.roster().has_takes()
                     && let Errand::Publish(padded) = &ask.errand
                 {
-                    note.set(padded.entry.seq);
+                    note.send(padded.entry.seq).ok();
                     self.start.iter_mut().for_each(|it| it.note_signed(padded.entry.seq));
                 }
                 if self.make_mischief(&message)
@@ -403,10 +405,9 @@ impl Driver {
         for (voter, ask) in asks {
             let (id, member) =
                 (LinkId::MAX - LinkId::from(voter), &roster.listing().members[usize::from(voter)]);
-            let link = self
-                .links
-                .entry(id)
-                .or_insert_with(|| self.dialler.clone().dial(id, member.clone()));
+            let link = self.links.entry(id).or_insert_with(|| {
+                Rc::new(Dialler { pace: None, ..(*self.dialler).clone() }).dial(id, member.clone())
+            });
             if !link.send(ToGateway::Ask(ask.into())) {
                 self.links.remove(&id);
             }

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::mpsc;
 
 use stillframe_config::Folder;
 use stillframe_core::crypto::{Digest, encode, hash_of};
@@ -39,7 +40,14 @@ impl LastSeq {
         (Self(opened), Noted { seq, is_from_here })
     }
 
-    pub fn set(&self, seq: Seq) {
+    /// Writes on a thread of its own, so that no scan waits for a disk that hangs.
+    pub fn into_writer(self) -> mpsc::Sender<Seq> {
+        let (writer, seqs) = mpsc::channel();
+        std::thread::spawn(move || seqs.into_iter().for_each(|seq| self.set(seq)));
+        writer
+    }
+
+    fn set(&self, seq: Seq) {
         if let Some((file, name)) = &self.0 {
             file.write_all_at(&encode(&(seq, name)), 0).ok();
         }

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::dial_pace::DialPace;
 use super::frames::{self, PATIENCE, PIECE_BYTES};
 use super::routes::Routes;
 use crate::metrics::PeerMetrics;
@@ -29,7 +30,7 @@ pub enum Arrival {
     Opened,
     /// So many more bytes of a change have come.
     PartOfChange(usize),
-    /// More of another long message has.
+    /// More of another long message has, or a handshake has begun.
     Part,
     Message(ToGuest),
     Closed,
@@ -67,6 +68,8 @@ pub struct Dialler {
     pub arrivals: mpsc::Sender<(LinkId, Arrival)>,
     pub metrics: PeerMetrics,
     pub routes: Rc<Routes>,
+    /// Only the dials of a search need one.
+    pub pace: Option<Rc<DialPace>>,
 }
 
 /// The connection closes when this is dropped.
@@ -101,8 +104,25 @@ impl Dialler {
         Link { outbox, task: task.abort_handle() }
     }
 
-    async fn greet(&self, address: SocketAddr, voter: &Callee) -> Result<TlsStream<TcpStream>> {
-        let mut socket = self.routes.connect(address).await?;
+    async fn greet(
+        &self,
+        id: LinkId,
+        address: SocketAddr,
+        voter: &Callee,
+    ) -> Result<TlsStream<TcpStream>> {
+        let connect = self.routes.connect(address);
+        let Some(pace) = &self.pace else { return self.shake_hands(connect.await?, voter).await };
+        let socket = pace.connect(connect).await?;
+        // The dial may be old by now, but its handshake needs all its time.
+        self.arrivals.try_send((id, Arrival::Part)).ok();
+        pace.shake_hands(self.shake_hands(socket, voter)).await
+    }
+
+    async fn shake_hands(
+        &self,
+        mut socket: TcpStream,
+        voter: &Callee,
+    ) -> Result<TlsStream<TcpStream>> {
         frames::prepare(&socket)?;
         socket.write_all(&self.knock).await?;
         // Keys identify voters, not names.
@@ -119,7 +139,7 @@ impl Dialler {
         voter: &Callee,
         unsent: &mut mpsc::Receiver<ToGateway>,
     ) -> Result<()> {
-        let greet = async |address| self.greet(address, voter).await;
+        let greet = async |address| self.greet(id, address, voter).await;
         let race = self.routes.race(&voter.address, lookup_host(&voter.address), greet);
         let stream = timeout(PATIENCE, race).await??;
         let segment_bytes = SockRef::from(stream.get_ref().0).tcp_mss()?;

@@ -93,6 +93,7 @@ pub fn intrude(config: &GuestConfig, mut intruder: impl Intruder) -> Result<()> 
         knock: KNOCK,
         tls: Tls::new(&config.roster, &config.keys)?.client.into(),
         arrivals,
+        pace: None,
         metrics: PeerMetrics::new(&mut Default::default()),
         routes: Routes::new(config.folder.addresses()).into(),
     });

@@ -6,6 +6,7 @@
 
 mod admission;
 mod canvass;
+mod dial_pace;
 mod doors;
 mod feeder;
 mod frames;
