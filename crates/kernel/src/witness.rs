@@ -93,6 +93,10 @@ impl Witness {
         let _old = std::mem::replace(&mut *self.state(), state);
     }
 
+    pub fn id(&self) -> NodeId {
+        self.me
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }

@@ -107,6 +107,9 @@ struct Overrides {
     /// Add followers too, some of which lie to those that they feed
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests", "mutants", "mixed"])]
     followers: bool,
+    /// With --followers: every lie of the feed, hostile followers and blackouts, with more changes of the roster
+    #[arg(long, requires = "followers")]
+    feed_lies: bool,
     /// Mix thin and far links, long outages, hidden voters and guests, mostly in an old fleet
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests"])]
     mixed: bool,
@@ -121,6 +124,7 @@ impl Overrides {
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             Self { mutants: true, .. } => Plan::with_mutants(seed),
             Self { guests: true, .. } => Plan::with_guests(seed),
+            Self { feed_lies: true, .. } => Plan::with_lying_feeds(seed),
             Self { followers: true, .. } => Plan::with_followers(seed),
             Self { mixed: true, .. } => Plan::mixed(seed),
             _ => Plan::new(seed, self.n),

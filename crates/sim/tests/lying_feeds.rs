@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use stillframe_core::members::Members;
 use stillframe_core::{NodeId, Time};
 use stillframe_liars::guests::{FeedCast, FeedChoice, FeedLie, GatewayLie};
+use stillframe_sim::chaos::Plan;
 use stillframe_sim::guests::{Crowd, Guests, Visitor, Wish};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
@@ -18,6 +19,14 @@ const LOAD: Load = Load {
     values: ValueKind::Random(100),
     impatience: 0.0,
 };
+
+#[test]
+fn the_seeds_pass_with_lying_feeds() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let ending = Plan::with_lying_feeds(seed).run(None);
+        ending.map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
 
 /// Voters and followers under load in two regions 20 ms apart, three seconds after their start.
 fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
@@ -154,4 +163,22 @@ fn followers_behind_nat_are_soon_offered_to_no_one() {
     assert!(feeders.iter().all(|id| !hidden.contains(*id)));
     // Each voter keeps two, and more only if none of its followers can be dialled.
     assert!(above.iter().filter(|id| **id < 4).count() <= 12, "{above:?}");
+}
+
+#[test]
+fn hostile_followers_cost_a_voter_a_bounded_share_and_correct_ones_no_call() {
+    ["flood", "gorge", "squat", "equivocate", "overstep"].into_par_iter().for_each(|lie| {
+        let mut world = fleet(20, crowd(40), 100_000);
+        let sent = |world: &World| (0..20).map(|pid| guests(world).sent_by(pid).1).sum::<usize>();
+        let began = sent(&world);
+        let calm = run(&mut world, ms(2000)).map(|it| p99(&it));
+        let (calm_bytes, began) = (sent(&world) - began, sent(&world));
+        world.turn_feed_liars(&cast(&world, lie, &[], 30));
+        let waits = run(&mut world, ms(2000)).map(|it| p99(&it));
+        assert!(waits[0] < calm[0] * 3 && waits[1] < calm[1] * 3, "{lie}: {waits:?} for {calm:?}");
+        // Each subscribes at all 20 voters, which would take 15 times the bytes. The other lies write larger values.
+        let bytes = sent(&world) - began;
+        let is_bounded = !["gorge", "squat"].contains(&lie) || bytes < calm_bytes * 10;
+        assert!(is_bounded, "{lie} drew {bytes} bytes, for {calm_bytes}");
+    });
 }

@@ -10,6 +10,7 @@ use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use super::difference::Differences;
 use super::gateway::{Client, Gateway};
+use super::rations::{Rank, Rations, Work};
 use super::referrals::{Referrals, Share, Subscriber};
 use super::subscription::Subscription;
 use super::tray::{Offer, SharedTray};
@@ -57,6 +58,10 @@ struct Seat {
     window: Window,
     share: Share,
     client: Client,
+    /// Every guest has one, and is rationed by it.
+    rank: Option<Rank>,
+    /// Its newest poll and its newest entry, until their rations allow them.
+    waiting: [Option<Up>; 2],
 }
 
 impl Seat {
@@ -83,6 +88,7 @@ pub struct Feeder {
     seats_max: usize,
     differences: Differences,
     referrals: Referrals,
+    rations: Rations,
     rng: ChaCha20Rng,
     outputs: VecDeque<GatewayOutput>,
     deadline: Time,
@@ -116,6 +122,7 @@ impl Feeder {
             seats_max: usize::MAX,
             differences: Differences::default(),
             referrals: Referrals::default(),
+            rations: Rations::default(),
             rng: ChaCha20Rng::from_seed(entropy),
             outputs: VecDeque::new(),
             deadline: Time::MAX,
@@ -151,7 +158,8 @@ impl Feeder {
         }
     }
 
-    /// The holder of `key` has connected. A full feeder closes the newest seat that is no follower's, or else this one.
+    /// The holder of `key` has connected. A full feeder closes an observer's seat, or else a follower's second, or else
+    /// that of the follower that ranks it lowest.
     pub fn handle_seat(&mut self, id: SeatId, key: SigningKey) {
         self.look();
         let roster = &self.offer.roster;
@@ -163,11 +171,17 @@ impl Feeder {
         if roster.is_light(guest) && !roster.is_follower(guest) {
             return self.outputs.push_back(GatewayOutput::Close(id));
         }
-        self.seats.insert(id, Seat { key, guest, ..Seat::default() });
+        let rank = Some(Rank::of(roster, guest, self.gateway.as_ref().map(Gateway::id)));
+        self.seats.insert(id, Seat { key, guest, rank, ..Seat::default() });
         let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
         let is_followers = |it: &Seat| roster.is_follower(it.guest) && it.is_listed_in(roster);
-        let least_needed = || self.seats.iter().max_by_key(|(_, it)| !is_followers(it));
-        let surplus = own.or_else(|| least_needed().filter(|_| self.seats.len() > self.seats_max));
+        let least_needed = || {
+            let newest = BTreeMap::from_iter(self.seats.iter().map(|(id, it)| (it.guest, id)));
+            self.seats.iter().max_by_key(|(id, it)| {
+                (!is_followers(it), newest[&it.guest] != *id, it.rank.map(Rank::place))
+            })
+        };
+        let surplus = own.or_else(|| (self.seats.len() > self.seats_max).then(least_needed)?);
         if let Some((&surplus, _)) = surplus {
             self.close(surplus);
         }
@@ -195,7 +209,8 @@ impl Feeder {
         match message {
             Up::Ping { roster } => {
                 if seat.roster < Some(roster) {
-                    (seat.roster, (seat.feed, seat.client)) = (Some(roster), Default::default());
+                    seat.roster = Some(roster);
+                    (seat.feed, seat.client, seat.waiting) = Default::default();
                 }
                 let height = self.offer.recent.front().map(|it| it.height());
                 self.send(id, Down::Pong(height.unwrap_or_default()));
@@ -203,14 +218,47 @@ impl Feeder {
             Up::Subscribe { number, base } => seat.feed = Feed::Asked { number, base },
             Up::Unsubscribe => seat.feed = Feed::None,
             Up::Received(receipt) => seat.window.note_received(now, receipt),
-            Up::Poll { .. } | Up::Publish(_) | Up::CallRound => {
-                let gateway = self.gateway.as_ref().filter(|_| seat.is_served_under(&self.offer));
-                match gateway.map(|it| it.handle(now, (seat.guest, &mut seat.client), message)) {
-                    Some(Ok(wake)) => self.outputs.extend(wake),
-                    Some(Err(())) => self.close(id),
-                    None => {}
-                }
+            Up::Poll { .. } | Up::Publish(_) => {
+                let at = usize::from(matches!(message, Up::Publish(_)));
+                let has_waited = seat.waiting[0].is_some();
+                seat.waiting[at] = Some(message);
+                self.serve_waiting(now, id, has_waited);
             }
+            Up::CallRound => self.pass_to_gateway(now, id, message),
+        }
+    }
+
+    fn is_allowed(&mut self, now: Time, rank: Option<Rank>, work: Work) -> bool {
+        let ready_at = rank.map(|rank| self.rations.ready_at(now, rank, work));
+        self.is_due(now, ready_at.unwrap_or_default())
+    }
+
+    fn serve_waiting(&mut self, now: Time, id: SeatId, has_waited: bool) {
+        let poll = if has_waited { Work::LatePoll } else { Work::Poll };
+        for (at, work) in [poll, Work::Entry].into_iter().enumerate() {
+            let Some(seat) = self.seats.get(&id).filter(|it| it.waiting[at].is_some()) else {
+                continue;
+            };
+            let rank = seat.rank;
+            let is_allowed = self.is_allowed(now, rank, work);
+            let seat = self.seats.get_mut(&id).filter(|_| is_allowed);
+            let Some(mut message) = seat.and_then(|it| it.waiting[at].take()) else { continue };
+            // The further hubs that a late poll may have are kept for those that do not flood.
+            if let (Up::Poll { effort, .. }, true) = (&mut message, has_waited) {
+                *effort = 0;
+            }
+            rank.inspect(|rank| self.rations.spend(now, *rank, work, Duration::ZERO));
+            self.pass_to_gateway(now, id, message);
+        }
+    }
+
+    fn pass_to_gateway(&mut self, now: Time, id: SeatId, message: Up) {
+        let Some(seat) = self.seats.get_mut(&id) else { return };
+        let gateway = self.gateway.as_ref().filter(|_| seat.is_served_under(&self.offer));
+        match gateway.map(|it| it.handle(now, (seat.guest, &mut seat.client), message)) {
+            Some(Ok(wake)) => self.outputs.extend(wake),
+            Some(Err(())) => self.close(id),
+            None => {}
         }
     }
 
@@ -218,6 +266,12 @@ impl Feeder {
     pub fn advance(&mut self, now: Time) {
         self.look();
         self.deadline = Time::MAX;
+        let voter = || self.gateway.as_ref().map(|it| (it.id(), it.board.desk().hidden_voters));
+        self.rations.review(now, &self.offer.roster, voter);
+        let waiting = self.seats.iter().filter(|(_, it)| it.waiting != [None, None]);
+        Vec::from_iter(waiting.map(|it| *it.0))
+            .into_iter()
+            .for_each(|id| self.serve_waiting(now, id, true));
         let mut seats = std::mem::take(&mut self.seats);
         // Scans wait for these, and no view must be packed first.
         self.answer(&mut seats);
@@ -285,9 +339,16 @@ impl Feeder {
             let Some(view) = view.filter(|_| self.is_due(now, seat.window.opens_at())) else {
                 return;
             };
+            let work = if subscription.last().is_some() { Work::View } else { Work::WholeView };
+            if !self.is_allowed(now, seat.rank, work) {
+                return;
+            }
             let difference = self.differences.between(&self.offer, subscription.last(), &view);
             let (receipt, bytes) = self.send_cells(id, &difference.cells);
             seat.window.note_sent(now, receipt, bytes);
+            let sending =
+                Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);
+            seat.rank.inspect(|rank| self.rations.spend(now, *rank, work, sending));
             seat.share.has_skipped |= subscription.is_behind(&self.offer);
             seat.share.bytes += bytes * usize::from(difference.from.is_some());
             subscription.note_sent(&self.offer, view);
@@ -356,7 +417,7 @@ mod tests {
         for (seat, id) in (0..).zip([LIGHT, FIRST_OBSERVER, 4, 4, 4, 5, 5]) {
             feeder.handle_seat(seat, keys(id).signing);
         }
-        assert_eq!(closed(&mut feeder), [0, 2, 1, 6]);
+        assert_eq!(closed(&mut feeder), [0, 2, 1, 5]);
     }
 
     #[test]

@@ -83,6 +83,10 @@ impl Gateway {
         Self { grid: Grid::new(board.witness.roster(), &tuning), board, tuning }
     }
 
+    pub fn id(&self) -> NodeId {
+        self.board.witness.id()
+    }
+
     fn roster(&self) -> &Roster {
         self.board.witness.roster()
     }

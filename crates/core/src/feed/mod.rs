@@ -10,12 +10,14 @@
 //! | `difference`, `stream` | a view as changed cells, and those cells as views again |
 //! | `subscription`, `window` | which view a subscriber gets next, and when its link has room |
 //! | `referrals` | which subscribers are asked to move below others |
+//! | `rations` | what all guests together can cost a feeder |
 //! | `gateway` | the polls, entries and news of the roster, for which a follower needs a voter |
-//! | `feeder` | the wiring, and the budgets |
+//! | `feeder` | the wiring, and each connection's limits |
 
 mod difference;
 mod feeder;
 mod gateway;
+mod rations;
 mod referrals;
 mod stream;
 mod subscription;

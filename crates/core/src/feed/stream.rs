@@ -100,3 +100,14 @@ impl Stream {
         self.views.iter().find(|it| it.is_view_of(ballot)).cloned()
     }
 }
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn views_that_outgrow_their_room_are_refused_however_many_they_take() {
+    let (roster, mut stream) = (Roster::stand_in(4, 1).0, Stream::default());
+    let mut add = |cell| {
+        let cell = Cell { cell, seq: 4, body: CellBody::Whole(vec![1; 1000].into()) };
+        stream.add(&roster, vec![cell], 2500).and_then(|()| stream.end_view(&roster)).is_some()
+    };
+    assert_eq!([0, 1, 0, 2].map(&mut add), [true, true, true, false]);
+}

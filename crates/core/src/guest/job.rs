@@ -324,7 +324,7 @@ impl Job {
         let Some((link, attempt)) = winner.and_then(|it| self.attempts.get_key_value(&it)) else {
             return;
         };
-        links.unlisted_in = None;
+        links.note_listed();
         if self.hedges > 0 {
             links.prefer(*link);
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::GuestOutput;
 use crate::context::{Budget, doubled};
 use crate::crypto::{Digest, hash_of};
+use crate::members::Members;
 use crate::message::guest::ToGateway;
 use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
@@ -27,6 +28,8 @@ const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
 /// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
 /// this many have given way to others, one more does only after [`HANDSHAKE_MAX`].
 const SWAPS_SAVED: u32 = 4;
+/// A site that is not listed yet may wait for weeks on a metered link. Each refusal adds [`DIAL_EVERY`] to its pause, up to this.
+const UNLISTED_PAUSE_MAX: Duration = Duration::from_secs(20);
 
 /// Numbers a guest's connections. None is used twice.
 pub type LinkId = u64;
@@ -86,6 +89,9 @@ pub(crate) struct Links {
     last_number: u32,
     /// The roster of the last gateway that did not know the guest, until one has served it.
     pub unlisted_in: Option<u32>,
+    /// The voters that have said so since then, and when it may next dial if they are too many to be liars.
+    disowned_by: Members,
+    pause: (Time, Duration),
     pub outputs: VecDeque<GuestOutput>,
 }
 
@@ -143,7 +149,23 @@ impl Links {
     }
 
     pub fn may_dial_at(&self) -> Time {
-        self.dials.ready_at(DIAL_EVERY * DIALS_SAVED.max(self.order.len().min(DIALLED_MAX) as u32))
+        let saved = DIAL_EVERY * DIALS_SAVED.max(self.order.len().min(DIALLED_MAX) as u32);
+        self.dials.ready_at(saved).max(self.pause.0)
+    }
+
+    /// The voter at that link, which is under the roster with that `number`, does not know the guest.
+    pub fn note_unlisted(&mut self, now: Time, id: LinkId, number: u32, roster: &Roster) {
+        self.unlisted_in = Some(number);
+        self.disowned_by.extend(self.voter(id));
+        if self.disowned_by.len() > roster.faults() {
+            let pause = UNLISTED_PAUSE_MAX.min(self.pause.1 + DIAL_EVERY);
+            self.pause = (now + pause, pause);
+        }
+    }
+
+    /// A voter has served the guest.
+    pub fn note_listed(&mut self) {
+        (self.unlisted_in, self.disowned_by, self.pause) = Default::default();
     }
 
     pub fn is_answered(&self, id: LinkId) -> bool {
@@ -313,4 +335,24 @@ impl Links {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
         link.ahead.take().filter(|ahead| ahead.number() > own.number())
     }
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn a_guest_dials_ever_more_rarely_once_more_than_f_voters_have_disowned_it() {
+    let roster = Roster::stand_in(7, 1).0;
+    let pause_after = |voters: NodeId| {
+        let mut links = Links::new(&roster, 7);
+        for voter in (0..voters).cycle().take(100) {
+            let now = Time::from_secs(1000);
+            links.open.clear();
+            links.open_link(Time::ZERO, voter);
+            links.note_unlisted(now, links.last_id, 0, &roster);
+        }
+        let pause = links.may_dial_at().saturating_sub(Time::from_secs(1000));
+        links.note_listed();
+        assert!(links.may_dial_at() < Time::from_secs(1000));
+        pause
+    };
+    assert_eq!([2, 3].map(pause_after), [Duration::ZERO, UNLISTED_PAUSE_MAX]);
 }

@@ -23,8 +23,8 @@ pub(crate) use self::coming::{add_shown, can_hold};
 use self::follower::Follower;
 use self::job::Job;
 use self::links::Links;
-pub(crate) use self::links::distance;
 pub use self::links::{DIALLED_MAX, LinkId};
+pub(crate) use self::links::{distance, order_of};
 pub(crate) use self::pace::poll_gathering;
 use self::pace::{Pace, WAIT_MAX};
 use crate::context::Budget;
@@ -245,7 +245,7 @@ impl Guest {
             }
             ToGuest::InForce(certificate) => return self.enter(link, certificate),
             ToGuest::Unlisted(number) => {
-                self.links.unlisted_in = Some(*number);
+                self.links.note_unlisted(now, link, *number, self.kernel.roster());
                 return None;
             }
             ToGuest::Feed(_) => return None,

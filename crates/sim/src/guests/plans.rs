@@ -7,13 +7,14 @@ use stillframe_core::roster::{
     FIRST_OBSERVER, FOLLOWERS_FROM_VERSION, Follower, GuestEdit, GuestKeys, Limits, Location,
 };
 use stillframe_core::{NodeId, Time};
-use stillframe_liars::guests::{GatewayLie, GuestLie};
+use stillframe_liars::Kind;
+use stillframe_liars::guests::{FeedCast, FeedChoice, FollowerLie, GatewayLie, GuestLie};
 
 use super::{Guests, Line, Visitor};
 use crate::changes::Step;
 use crate::chaos::Plan;
 use crate::load::{Load, ValueKind, Values};
-use crate::{World, any_magnitude};
+use crate::{Fault, World, any_magnitude};
 
 /// The guests of a run, and what they do.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +27,8 @@ pub struct Crowd {
     pub followers_load: Load,
     /// The first of them tell one of these each to those that they feed.
     pub feed_lies: Vec<GatewayLie>,
+    /// The last of them are hostile, each in one of these ways.
+    pub hostile: Vec<FollowerLie>,
     pub are_observers_fed: bool,
     /// What each voter has for sending to guests.
     pub voters_line: Line,
@@ -101,6 +104,42 @@ impl Plan {
         });
         plan
     }
+
+    /// The same with f liars among the voters, every lie of the feed, hostile followers, some behind NAT, and
+    /// blackouts. In every second run the roster changes too.
+    pub fn with_lying_feeds(seed: u64) -> Self {
+        let (rng, mut plan) = (&mut Rng::with_seed(seed ^ 0x6665_6564), Self::with_followers(seed));
+        let members = plan.setup.members.clamp(4, 14);
+        let (guests, feed_bytes_per_second) =
+            (plan.guests, plan.setup.tuning.feed_bytes_per_second);
+        let steps = [Step::Move(0), Step::Rekey(1), Step::Retire(members as NodeId)];
+        let steps = steps[..rng.usize(1..=3)].iter().map(|step| vec![*step]).collect();
+        plan = match rng.bool() {
+            true => Self::with_steps(seed, members + 1, steps, rng),
+            false => Self::new(seed, Some(members)),
+        };
+        plan.setup.tuning.feed_bytes_per_second = feed_bytes_per_second;
+        plan.faults.push(Fault::Blackout);
+        plan.lies = plan.lies.or_else(|| rng.choice(Kind::ALL).map(|kind| (*kind).into()));
+        let FeedChoice { by_feeders, by_followers } = FeedChoice::mixed();
+        plan.guests = guests.map(|crowd| {
+            let first = plan.setup.members as NodeId + crowd.light;
+            let hostile = 0..rng.u16(..=crowd.followers.min(6) / 2);
+            Crowd {
+                hostile: hostile.flat_map(|_| rng.choice(&by_followers)).copied().collect(),
+                feed_lies: crowd
+                    .feed_lies
+                    .iter()
+                    .flat_map(|_| rng.choice(&by_feeders))
+                    .copied()
+                    .collect(),
+                hidden: (first..first + crowd.followers).filter(|_| rng.u8(..4) == 0).collect(),
+                gateway_lies: by_feeders,
+                ..crowd
+            }
+        });
+        plan
+    }
 }
 
 impl World {
@@ -148,6 +187,7 @@ impl World {
         let visitors = ids.enumerate().map(visitor).collect();
         let (lies_told, confirmed, servers, uplinks, wires, last_seat) = Default::default();
         let (tick_at, values) = (Time::ZERO, Values::new(Rng::with_seed(self.setup.seed)));
+        let hostile = followers.clone().rev().zip(crowd.hostile.clone()).collect();
         let mut guests = Guests {
             crowd,
             visitors,
@@ -163,6 +203,7 @@ impl World {
         };
         (0..guests.visitors.len()).for_each(|at| guests.open_feeder(at, &self.setup.tuning));
         self.guests = Some(guests);
+        self.turn_feed_liars(&FeedCast { hostile, ..FeedCast::default() });
         self.visit(self.now);
     }
 }

@@ -118,8 +118,12 @@ pub(super) fn report(guests: &Guests, span: Range<Time>, [before, after]: [Sent;
     let slowest = slowest.map(|(_, id, at, wish)| {
         format!("the slowest on fibre: {wish:?} at {id}, from {at:.3?}\n")
     });
+    let dials = guests.visitors.iter().map(|it| it.dials).sum::<usize>() as f64
+        / guests.visitors.len() as f64;
     let (slowest, depths) = (slowest.unwrap_or_default(), depths(guests));
-    format!("{waits}\n{slowest}\n{costs}\nfollowers by hops from a voter: {depths:?}\n\n")
+    format!(
+        "{waits}\n{slowest}\n{costs}\nfollowers by hops from a voter: {depths:?}, after {dials:.1} dials each\n\n"
+    )
 }
 
 fn depths(guests: &Guests) -> BTreeMap<usize, usize> {

@@ -28,6 +28,8 @@ const SLACK: Duration = Duration::from_millis(150);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
 /// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
 const PASSED_OVER_AFTER: u32 = 4;
+/// Further off, views take a while to come as well, so one more is allowed.
+const NEAR_TRIP_MAX: Duration = Duration::from_millis(30);
 
 /// A wait for the slot to rise, or else for the round to end.
 #[derive(Clone, Copy)]
@@ -103,6 +105,7 @@ impl Entries {
             |it: &mut Wait| seq > it.seq || self.uncovered.is_none() && round > it.round;
         if let Some(wait) = self.wait.take_if(has_ended) {
             had_entry.then(|| self.to_end.add(cx.now - wait.began_at));
+            (had_entry && wait.repeats == 0).then(|| gateways.note_entry(wait.link, true));
             self.ended += 1;
         }
         let rounds = round.saturating_sub(std::mem::replace(&mut self.round, round));
@@ -149,14 +152,16 @@ impl Entries {
         let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
         let Some(wait) = &mut self.wait else { return false };
         let is_lost = !cx.links.is_open(wait.link);
-        let is_passed_over = wait.views >= PASSED_OVER_AFTER;
+        let is_passed_over =
+            wait.views >= PASSED_OVER_AFTER + 2 * u32::from(gateways.trip() > NEAR_TRIP_MAX);
         // Only a large value may have to wait for its turn. For others, no gateway can teach a longer wait.
         let is_small =
             self.uncovered.as_ref().is_some_and(|it| it.value().len() <= LARGE_BYTES_MIN);
         if !(is_lost || is_passed_over && is_small || cx.is_due(late_at(wait))) {
             return false;
         }
-        if is_passed_over || wait.repeats >= STRIKES_MAX {
+        is_passed_over.then(|| gateways.note_entry(wait.link, false));
+        if wait.repeats >= STRIKES_MAX {
             gateways.strike(wait.link, STRIKES_MAX);
         }
         let (views, repeats) =

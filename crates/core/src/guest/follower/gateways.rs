@@ -23,6 +23,7 @@ const DIAL_AFTER: Duration = Duration::from_millis(150);
 const HANDSHAKE_TRIPS: u32 = 4;
 /// A gateway is replaced once it has failed this many times more than it has served.
 pub(super) const STRIKES_MAX: u32 = 3;
+const PASSED_OVER_MAX: u32 = 2;
 /// When the whole fleet is slow, handshakes must not slow it further.
 const REPLACEMENT_COSTS: Duration = Duration::from_secs(1);
 const REPLACEMENTS_SAVED: u32 = 6;
@@ -37,6 +38,8 @@ const HOMING_GAP_MAX: Duration = Duration::from_secs(16);
 /// It dials no near voter by choice for this long after leaving it, or after a dial that went unanswered.
 const LEFT_FOR: Duration = Duration::from_secs(30);
 const UNANSWERED_FOR: Duration = Duration::from_secs(2);
+/// More than this many are unlikely.
+const LIARS_IN_A_ROW: u32 = 5;
 
 #[derive(Default)]
 struct Gateway {
@@ -49,6 +52,8 @@ struct Gateway {
     has_answered: bool,
     was_ready: bool,
     strikes: u32,
+    /// How many more of its entries were passed over than taken. Answers to polls do not make up for those.
+    passed_over: u32,
     polls: Samples<5>,
 }
 
@@ -68,6 +73,8 @@ pub(super) struct Gateways {
     /// About the longest that a poll has taken of late, and whether both voters have left one unanswered for longer.
     longest: Duration,
     are_mute: bool,
+    /// How many it has left for that since the last answer, if it has had one.
+    left_mute: Option<u32>,
     /// Answers may then wait behind views.
     is_link_full: bool,
     shunned_until: BTreeMap<NodeId, Time>,
@@ -109,7 +116,9 @@ impl Gateways {
     }
 
     fn has_failed(&self, link: LinkId) -> bool {
-        self.all.iter().any(|it| it.link == link && it.strikes >= STRIKES_MAX)
+        self.all.iter().any(|it| {
+            it.link == link && (it.strikes >= STRIKES_MAX || it.passed_over >= PASSED_OVER_MAX)
+        })
     }
 
     pub fn handle_pong(&mut self, now: Time, link: LinkId) {
@@ -126,14 +135,29 @@ impl Gateways {
             .for_each(|it| it.strikes = (it.strikes + strikes).min(STRIKES_MAX));
     }
 
+    /// An entry that went to `link` has been taken in time, or else passed over.
+    pub fn note_entry(&mut self, link: LinkId, is_taken: bool) {
+        let Some(Gateway { passed_over, .. }) = self.find(link) else { return };
+        *passed_over = passed_over.saturating_add_signed(if is_taken { -1 } else { 1 });
+    }
+
     /// Neither voter has answered a poll that is this old.
     pub fn note_unanswered(&mut self, age: Duration) {
         self.are_mute |= age > self.longest * 3 / 2;
     }
 
+    /// A poll has its answer. If none came for long, the fleet was down, and those that were left are not to blame.
+    pub fn note_answered(&mut self) {
+        if self.left_mute.is_none_or(|count| count >= LIARS_IN_A_ROW) {
+            self.shunned_until.clear();
+        }
+        (self.are_mute, self.left_mute) = (false, Some(0));
+    }
+
     /// `link` was the first to answer a poll, and `took` so long. That counts against it if others have done much better.
     pub fn note_served(&mut self, now: Time, link: LinkId, took: Duration) {
-        (self.longest, self.are_mute) = (took.max(self.longest * 15 / 16), false);
+        self.longest = took.max(self.longest * 15 / 16);
+        self.note_answered();
         let expected = self.standard.expected(now, POLL_GUESS + self.trip() * 2);
         let is_link_full = self.is_link_full;
         let Some(Gateway { strikes, polls, .. }) = self.find(link) else { return };
@@ -198,6 +222,7 @@ impl Gateways {
         let surplus =
             self.failed(upstreams).or([first, second].into_iter().find(is_further)).unwrap_or(new);
         if std::mem::take(&mut self.are_mute) {
+            self.left_mute = self.left_mute.map(|count| count + 1);
             [first, second].into_iter().for_each(|link| self.strike(link, STRIKES_MAX));
         }
         self.ready.retain(|link| *link != surplus);

@@ -198,6 +198,7 @@ impl Follower {
             _ if !cx.links.is_open(link) => {}
             Down::Pong(height) => {
                 self.gateways.handle_pong(cx.now, link);
+                cx.links.note_listed();
                 self.upstreams.note_height(cx, link, height, None);
             }
             Down::Tags { nonce, parts, height } => {
@@ -247,6 +248,9 @@ impl Follower {
         upstreams.advance(cx, gateways, std::mem::take(closed));
         if let Some(gateway) = gateways.choose(cx, upstreams) {
             self.wants_poll |= may_write && entries.advance(cx, gateways, gateway);
+            // Only a poll shows whether the upstream withholds the view that has its entry.
+            self.wants_poll |=
+                entries.work().0 && !upstreams.is_skipping() && upstreams.take_overdue(cx);
             polls.advance(cx, gateways, gateway, std::mem::take(&mut self.wants_poll));
         }
     }

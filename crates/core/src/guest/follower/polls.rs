@@ -106,17 +106,23 @@ impl Polls {
         }
         if !poll.is_answered && cx.kernel.fresh_from(nonce).is_some() {
             // A rival's win times only the rival, or a gateway could teach the follower to wait.
-            let took = cx.now - if link == poll.link { poll.asked_at } else { poll.since };
+            let asked_at = match link == poll.link {
+                true => poll.asked_at,
+                false if poll.is_doubled => poll.began_at,
+                false => poll.since,
+            };
+            let took = cx.now - asked_at;
+            let was_late = cx.now > poll.asked_at + self.to_answer.usual();
             self.to_answer.add(took);
-            let was_late = !poll.is_doubled || poll.since > poll.asked_at;
             (poll.is_answered, poll.answered_at, poll.since, poll.repeats) =
                 (true, cx.now, cx.now, 0);
-            if link == poll.link || !was_late {
+            if link == poll.link || poll.is_doubled {
                 gateways.note_served(cx.now, link, took);
             } else {
                 // The fleet is not slow, so hedges need no sparing.
                 self.hedges = Budget::default();
-                gateways.strike(poll.link, STRIKES_MAX - 1);
+                gateways.note_answered();
+                gateways.strike(poll.link, (STRIKES_MAX - 1) * u32::from(was_late));
             }
         }
     }

@@ -103,6 +103,7 @@ pub(super) struct Upstreams {
     round: (Round, Time),
     periods: Samples<5>,
     is_skipping: bool,
+    overdue_after: Round,
     bad_followers: Budget,
 }
 
@@ -136,6 +137,13 @@ impl Upstreams {
     /// Whether its last view has skipped a round, as on a link that is full.
     pub fn is_skipping(&self) -> bool {
         self.is_skipping
+    }
+
+    /// Says once that the next round's view is overdue.
+    pub fn take_overdue(&mut self, cx: &mut Context) -> bool {
+        let (round, ended_at) = self.round;
+        cx.is_due(ended_at + self.periods.usual() * 3 / 2 + LAG_SLACK)
+            && std::mem::replace(&mut self.overdue_after, round) < round
     }
 
     pub fn stream(&mut self, link: LinkId) -> Option<&mut Stream> {
