@@ -41,16 +41,21 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> ExitCode {
-    let _log = logging::start(&args.log);
+    let log = logging::start(&args.log);
     let (start_again, asked) = mpsc::channel();
     // A program takes the priority of the thread that begins it, and this one's will have been lowered.
     let successor = std::thread::spawn(move || asked.recv().map_or(Ok(()), |()| replace_program()));
-    let outcome = serve(args).or_else(|error| {
-        let news = error.downcast::<NewRole>()?;
+    let outcome = serve(args);
+    if let Some(news) = outcome.as_ref().err().filter(|it| it.is::<NewRole>()) {
         tracing::info!("{news}");
-        start_again.send(())?;
-        successor.join().expect("a panic ends the process")
-    });
+        // This writes the lines that wait, which the next program would lose.
+        drop(log);
+        start_again.send(()).ok();
+        if let Ok(Err(error)) = successor.join() {
+            stillframe_cli::note!("{error:#}");
+        }
+        return ExitCode::FAILURE;
+    }
     let outcome = outcome.inspect_err(|error| tracing::error!("{error:#}"));
     let code: u8 = match outcome {
         Ok(()) => 0,
