@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use stillframe_core::lattice::{Body, Version};
+use stillframe_core::lattice::{Body, View, is_annex};
 use stillframe_core::{Snapshot, Time};
 
 use crate::clock::since_boot;
@@ -59,14 +59,26 @@ fn has_only_claimed(last: &Snapshot, next: &Snapshot, (slot, seq): (u16, u64)) -
 #[derive(Default)]
 pub(crate) struct Ages {
     changes: Vec<Change>,
+    /// The last view that was noted, if that had every slot. `changes` then has its seqs.
+    noted: Option<View>,
 }
 
 impl Ages {
     pub fn note_newest(&mut self, last: &Snapshot, snapshot: &Snapshot, fresh: &Fresh) {
         let (fresh, seen_at) = (fresh.0.load_full(), since_boot());
         self.changes.resize(snapshot.view.slots(), Change::default());
-        for ((slot, Version { seq, .. }), change) in snapshot.view.cells().zip(&mut self.changes) {
-            if seq != change.seq && has(snapshot, slot) {
+        let (view, noted) = (&snapshot.view, self.noted.take());
+        let slots: Vec<_> = match (&snapshot.part, &noted) {
+            (Some(part), _) => part.slots.iter().collect(),
+            (None, Some(noted)) => {
+                view.changes_from(noted).map(|it| it.0).take_while(|it| !is_annex(*it)).collect()
+            }
+            (None, None) => (0..).take(view.slots()).collect(),
+        };
+        self.noted = snapshot.part.is_none().then(|| view.clone());
+        for slot in slots {
+            let (seq, change) = (view.version(slot).seq, self.changes.get_mut(usize::from(slot)));
+            if let Some(change) = change.filter(|it| it.seq != seq) {
                 if change.seq > 0 && has_only_claimed(last, snapshot, (slot, change.seq)) {
                     change.seq = seq;
                     // A round that it has not seen may have had another value.
@@ -104,6 +116,8 @@ impl Ages {
 #[cfg(test)]
 mod tests {
     use stillframe_core::Roster;
+
+    use stillframe_core::lattice::Version;
 
     use super::*;
 

@@ -216,7 +216,9 @@ impl Wave {
     /// The snapshot has risen from `old`, by a certificate that came at `certified_at`.
     pub fn note_snapshot(&mut self, base: &Base, old: &Snapshot, certified_at: Time) {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
-        let changed = || new.slots().filter(|(slot, seq, _)| *seq > old.view.seq(*slot));
+        let mut risen = new.slots_changed_from(&old.view);
+        risen.retain(|(slot, seq, _)| *seq > old.view.seq(*slot));
+        let changed = || risen.iter().copied();
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
         // If most were late, it was the cut that was. Light sites keep no beat, so they say nothing of that.
         let on_beat = || changed().filter(|(slot, ..)| base.cx.roster.voters().contains(*slot));
@@ -241,12 +243,8 @@ impl Wave {
             true => is_in_time(seq) || was_cut_late,
             false => self.awaited.contains(slot) && !is_silent(slot),
         };
-        self.awaited = new
-            .slots()
-            .filter(is_awaited)
-            .map(|(slot, ..)| slot)
-            .filter(|id| base.cx.roster.voters().contains(*id))
-            .collect();
+        let voters = base.cx.roster.voters().iter().map(|id| new.slot(id));
+        self.awaited = voters.filter(is_awaited).map(|(slot, ..)| slot).collect();
         self.was_cut_late = was_cut_late;
         if new.round() == old.round() {
             return;
