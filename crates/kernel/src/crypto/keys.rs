@@ -98,6 +98,12 @@ impl SecretKeys {
         Self { stand_in: Some(id), ..Self::from_seed(&super::hash_of("seed", &(id, number)).0) }
     }
 
+    /// Signs as slot `id` does under a stand-in roster. It is far cheaper to make than that slot's keys.
+    #[cfg(feature = "stand-in")]
+    pub fn signing_for(&self, id: NodeId) -> Self {
+        Self { stand_in: Some(id), ..self.clone() }
+    }
+
     pub fn public(&self) -> PublicKeys {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {

@@ -5,8 +5,10 @@
 
 mod format2;
 mod header;
+mod inventory;
 mod reader;
 mod record;
+mod settled;
 mod writer;
 
 pub(crate) use header::Header;

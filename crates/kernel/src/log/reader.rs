@@ -72,6 +72,7 @@ fn state_in(record: &[u8]) -> Option<Box<State>> {
     Header::take_from(&mut records);
     match borsh::from_slice(records.first()?).ok()? {
         Record::State(state)
+        | Record::StateAndSettled(state, _)
         | Record::Checkpoint(state, _)
         | Record::CheckpointAndKept(state, ..) => Some(state),
         _ => None,
@@ -96,6 +97,13 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
                 (states, shards, kept) = (vec![*state], held, more);
             }
             (1.., Record::State(state)) => states.push(*state),
+            (1.., Record::StateAndSettled(mut state, settled)) => {
+                for (entry, value) in settled.unpack()? {
+                    state.entries.push(entry);
+                    values.push(value);
+                }
+                states.push(*state);
+            }
             (1.., Record::Shard(coding, shard) | Record::Format2Shard(coding, _, shard)) => {
                 shards.push((coding, shard));
             }

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::format2;
+use super::settled::Settled;
 use crate::crypto::{Digest, Signature, encode};
 use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Places, Seal, SignedEntry};
 use crate::salvage::Packed;
@@ -32,6 +33,8 @@ pub(super) enum Record {
     Copied,
     /// The operator has said that the member may vote from the records before this one.
     Trusted,
+    /// From wire version 9 on: a state, and more of its entries with their values.
+    StateAndSettled(Box<State>, Settled),
 }
 
 /// What a member may do on the strength of its store (R12). The order is part of the disk format.

@@ -1,21 +1,19 @@
 //! Writes records, and holds each share back until the records that it rests on are synced (R8).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::inventory::{Due, Inventory, SETTLE_AFTER_ROUNDS};
 use super::record::{CodedBatch, Record, State, StoredSeal, Trust};
+use super::settled::Settled;
 use crate::acceptor::Acceptor;
 use crate::crypto::{Digest, encode};
-use crate::lattice::{CELLS_A_SLOT, Coding, Entry, Height, Round, Seq, slot_of};
-use crate::roster::SLOTS_MAX;
+use crate::lattice::{Coding, Entry, Height};
 use crate::{Effect, Kernel, NodeId, Sealed, Shard, Share, Snapshot, Standing, Subject};
 
 /// With this many writes unsynced, the member signs nothing new until the disk catches up.
 const UNSYNCED_MAX: usize = 4;
-/// A value that has rested on shards for this many rounds is written whole. That bounds the
-/// batches that a restarted member must decode.
-const SETTLE_AFTER_ROUNDS: Round = 16;
 /// A store may give each record blocks of its own, so small ones fill it sooner than their bytes say.
 const BLOCK_BYTES: usize = 4096;
 
@@ -29,12 +27,12 @@ pub struct Write {
     pub record: Vec<u8>,
 }
 
-/// How the store has one cell of the snapshot.
-#[derive(Clone, Copy, Debug, Default)]
-struct Kept {
-    seq: Seq,
-    /// The round of the coded batch that it rests on, if its value is not in the store.
-    coded_in: Option<Round>,
+/// What a state adds to the snapshot of the last.
+struct Changes {
+    entries: Vec<Entry>,
+    values: Vec<Bytes>,
+    coded: Vec<CodedBatch>,
+    settled: Option<Settled>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -54,9 +52,7 @@ pub(crate) struct Log {
     /// Shares that wait for the write with this number.
     held: VecDeque<(u64, Share)>,
     // Since the last checkpoint:
-    /// Each slot's cells.
-    kept: Vec<[Kept; CELLS_A_SLOT]>,
-    values: BTreeSet<Digest>,
+    inventory: Inventory,
     appended_bytes: u64,
     checkpoint_bytes: u64,
     /// Coded batches that the snapshot has taken in since the last state was written.
@@ -98,42 +94,29 @@ impl Log {
         let pending = |write: u64| self.written - write;
         let unsynced = Vec::from_iter(self.unsynced.iter().map(|(_, voted)| voted));
         let held = Vec::from_iter(self.held.iter().map(|(write, share)| (pending(*write), share)));
-        let stored = (self.written == 0, &self.kept, &self.values, &self.certified);
+        let stored = (self.written == 0, &self.inventory, &self.certified);
         [format!("{unsynced:?} {held:?}"), format!("{stored:?}")]
     }
 
     fn unwritten<'a>(&mut self, values: impl Iterator<Item = (Digest, &'a Bytes)>) -> Vec<Bytes> {
-        values.filter(|(digest, _)| self.values.insert(*digest)).map(|(_, v)| v.clone()).collect()
+        values.filter(|it| self.inventory.add_value(it.0)).map(|(_, value)| value.clone()).collect()
     }
 
-    fn kept_in(&mut self, cell: NodeId) -> &mut Kept {
-        &mut self.kept[usize::from(slot_of(cell))][usize::from(cell) / SLOTS_MAX]
-    }
-
-    /// What the store lacks of `snapshot`: entries to write whole, and batches to name.
-    fn take_changes(&mut self, snapshot: &Snapshot) -> (Vec<Entry>, Vec<CodedBatch>) {
-        let slots = snapshot.view.slots();
-        self.kept.resize(slots, Default::default());
+    /// What the store lacks of `snapshot`. Only if it `may_pack` are any entries [`Settled`].
+    fn take_changes(&mut self, snapshot: &Snapshot, may_pack: bool) -> Changes {
         let coded = std::mem::take(&mut self.certified);
-        for batch in &coded {
-            for (cell, seq) in batch.places.list_cells(slots).unwrap_or_default() {
-                let kept = self.kept_in(cell);
-                if seq > kept.seq {
-                    *kept = Kept { seq, coded_in: Some(batch.coding.round) };
-                }
-            }
+        let Due { new: mut entries, settled } = self.inventory.advance(snapshot, &coded);
+        let value = |entry: &Entry| (entry.digest, snapshot.body(entry.slot));
+        let mut values = self.unwritten(entries.iter().map(value));
+        let (unwritten, known): (Vec<_>, Vec<_>) =
+            settled.into_iter().partition(|entry| self.inventory.add_value(entry.digest));
+        let settled = may_pack.then(|| Settled::pack(snapshot, &unwritten)).flatten();
+        if settled.is_none() {
+            values.extend(unwritten.iter().map(|entry| value(entry).1.clone()));
+            entries.extend(unwritten);
         }
-        let mut is_due = |entry: &Entry| {
-            let kept = self.kept_in(entry.slot);
-            let is_old =
-                kept.coded_in.is_some_and(|it| it + SETTLE_AFTER_ROUNDS <= snapshot.round());
-            let is_due = entry.seq > kept.seq || is_old;
-            if is_due {
-                *kept = Kept { seq: entry.seq, coded_in: None };
-            }
-            is_due
-        };
-        (snapshot.view.entries().filter(|entry| is_due(entry)).collect(), coded)
+        entries.extend(known);
+        Changes { entries, values, coded, settled }
     }
 
     /// R15: the shards of a live cut last until some member has a snapshot above this vote.
@@ -232,38 +215,39 @@ impl Kernel {
         let (log, Acceptor { snapshot, voted, lock, closed_for, .. }) =
             (&mut self.log, &self.acceptor);
         if is_checkpoint {
-            (log.kept, log.values, log.certified) = Default::default();
+            (log.inventory, log.certified) = Default::default();
         }
-        let (entries, coded) = log.take_changes(snapshot);
-        let value = |entry: &Entry| (entry.digest, snapshot.body(entry.slot));
-        let mut values = log.unwritten(entries.iter().map(value));
+        // H13: a release of version 8 must be able to read what is written under that version.
+        let Changes { entries, mut values, coded, settled } =
+            log.take_changes(snapshot, self.roster.has_takes());
         let lock = lock.iter().map(|sealed| log.store_seal(sealed, &mut values)).collect();
         let kept = is_checkpoint.then(|| self.kept.beyond(snapshot)).filter(|it| !it.is_empty());
         let kept = kept.map(|kept| {
-            let (packed, more) = kept.pack(|digest| log.values.insert(digest));
+            let (packed, more) = kept.pack(|digest| log.inventory.add_value(digest));
             values.extend(more);
             packed
         });
         let (voted, snapshot, closed_for) = (*voted, snapshot.certificate.clone(), *closed_for);
         let state =
             Box::new(State { values, trust, voted, snapshot, entries, coded, lock, closed_for });
-        let record = match kept {
-            Some(kept) => Record::CheckpointAndKept(state, self.shards.all(), kept),
-            None if is_checkpoint => Record::Checkpoint(state, self.shards.all()),
-            None => Record::State(state),
+        let record = match (kept, settled) {
+            (Some(kept), _) => Record::CheckpointAndKept(state, self.shards.all(), kept),
+            _ if is_checkpoint => Record::Checkpoint(state, self.shards.all()),
+            (_, Some(settled)) => Record::StateAndSettled(state, settled),
+            (_, None) => Record::State(state),
         };
         self.write(is_checkpoint, &record)
     }
 
     fn write(&mut self, checkpoint: bool, record: &Record) -> u64 {
         let (log, mut record) = (&mut self.log, encode(record));
+        if std::mem::take(&mut log.is_header_new) || checkpoint {
+            self.header.put_before(&mut record);
+        }
         if checkpoint {
             (log.appended_bytes, log.checkpoint_bytes) = (0, record.len() as u64);
         } else {
             log.appended_bytes += record.len().next_multiple_of(BLOCK_BYTES) as u64;
-        }
-        if std::mem::take(&mut log.is_header_new) || checkpoint {
-            self.header.put_before(&mut record);
         }
         log.written += 1;
         log.unsynced.push_back((log.written, self.acceptor.voted));
