@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use stillframe_config::keys::{create_public, random};
 use stillframe_config::read_roster;
 use stillframe_core::Roster;
-use stillframe_core::crypto::SecretKeys;
+use stillframe_core::crypto::{SecretKeys, encode};
 
 use crate::common::Cluster;
 use crate::rosters::assert_says;
@@ -143,4 +143,38 @@ fn no_slip_in_a_list_admits_or_labels_the_wrong_site() {
     let roster = cluster.signed_roster();
     let labels = |slot| ["name", "feeder", "kind"].map(|it| roster.label(slot, it).unwrap_or("-"));
     assert_eq!([labels(4), labels(5)], [["Weir", "-", "home"], ["Quay", "9", "shop"]]);
+}
+
+#[tokio::test]
+async fn one_change_brings_thousands_of_rated_homes_to_voters_a_guest_and_one_that_was_off() {
+    const HOMES: usize = 7000;
+    let mut cluster = Cluster::init(4);
+    cluster.start_all().await;
+    let guest = cluster.new_site().0;
+    cluster.operate("roster pool line --limit=1000 --rating=0").unwrap();
+    cluster.operate(&format!("roster admit --light node-{guest}/public.key")).unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.start_with_roster(guest).await;
+    cluster.update(guest, r#"{"kw": 12}"#).await;
+
+    let before = cluster.signed_roster().number();
+    cluster.make_keys((0..HOMES).map(|it| format!("home-{it}")));
+    let row = |home| format!("home-{home},feeder-{},{}\n", home % 10, 5 + home % 7);
+    let list = format!("name,feeder,rating\n{}", String::from_iter((0..HOMES).map(row)));
+    assert_says(cluster.with_homes(&list, ADMIT).unwrap(), "cannot go back to wire version 8");
+    cluster.operate("roster pool line --limit=900").unwrap();
+    let roster = cluster.signed_roster();
+    let [admission, cut] = &roster.changes()[before as usize..] else { panic!("two changes") };
+    assert!(encode(admission).len() > 600_000 && encode(cut).len() < 200);
+    assert_eq!(roster.pools().all()[0].terms.rating_of(HOMES as u16 + 4), 5 + 6999 % 7);
+
+    cluster.kill(3);
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.start(3);
+    cluster.ready(3).await;
+    cluster.update(3, r#"{"kw": 1}"#).await;
+    for node in [3, guest] {
+        let totals = cluster.total(node, "--by=feeder");
+        assert_eq!(totals["groups"].as_object().unwrap().len(), 10);
+    }
 }

@@ -105,7 +105,7 @@ pub(crate) async fn fleet(
             slot,
             address: member.address.clone(),
             region: member.region.clone(),
-            labels: roster.labels(slot).clone(),
+            labels: roster.labels(slot),
             state,
             cause: usual.cause(state, word),
             answer_ms: word.map(|word| millis(word.trip)),

@@ -138,10 +138,10 @@ pub(crate) async fn overview(
     let shown =
         whole.map_or_else(|| newest.shown(), |it| Shown::new(it, &newest.evidence, &roster));
     let rows = (0..shown.snapshot.view.slots() as u16).map(|slot| shown.slot(slot));
-    let members = rows.zip(&roster.listing().members);
+    let members = rows.zip(roster.listing().members.iter());
     let outlines = members.map(|(Row { slot, seq, value, void, lost, .. }, member)| {
         let [least, most] = newest.ages.bounds(slot, seq);
-        let mut labels = roster.labels(slot).clone();
+        let mut labels = roster.labels(slot);
         labels.remove(REGION);
         Outline {
             seq: (newest.is_known() && chosen::has(&shown.chosen, slot)).then_some(seq),

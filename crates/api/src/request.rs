@@ -94,6 +94,8 @@ pub(crate) struct Upload {
     pub account: Account,
     turn: Turn,
     held: Held,
+    /// What it is called, and the most that it may take.
+    limit: (&'static str, usize),
 }
 
 impl<S: Sync> FromRequest<S> for Upload {
@@ -106,11 +108,22 @@ impl<S: Sync> FromRequest<S> for Upload {
             .zip(extensions.remove())
             .zip(extensions.remove())
             .expect("the server adds them to every request that can write");
-        Ok(Self { body: request.into_body(), account, turn, held })
+        Ok(Self {
+            body: request.into_body(),
+            account,
+            turn,
+            held,
+            limit: ("value", VALUE_BYTES_MAX),
+        })
     }
 }
 
 impl Upload {
+    /// For a body that is a change of the roster, of up to so many bytes.
+    pub fn of_change(self, bytes_max: usize) -> Self {
+        Self { limit: ("change", bytes_max), ..self }
+    }
+
     /// The value, once the connection's earlier updates have gone.
     pub async fn receive(self) -> Result<Bytes, Failure> {
         let (value, turn, _charge) = self.read().await?;
@@ -120,13 +133,13 @@ impl Upload {
 
     /// The value, as soon as it has arrived. The connection's later updates wait for the turn.
     pub async fn read(self) -> Result<(Bytes, Turn, Option<Charge>), Failure> {
-        let Self { mut body, account, turn, held } = self;
+        let Self { mut body, account, turn, held, limit } = self;
         let mut value = Vec::new();
         let mut charge = None;
         loop {
             let length = body.size_hint().lower().saturating_add(value.len() as u64);
-            if length > VALUE_BYTES_MAX as u64 {
-                return Err(too_large(body, held));
+            if length > limit.1 as u64 {
+                return Err(too_large(body, held, limit));
             }
             let Some(frame) = body.frame().await else { break };
             let frame = frame.map_err(|error| {
@@ -149,12 +162,12 @@ impl Upload {
     }
 }
 
-fn too_large(mut body: Body, held: Held) -> Failure {
+fn too_large(mut body: Body, held: Held, (name, bytes_max): (&str, usize)) -> Failure {
     // Many clients read no answer until they have sent everything.
     tokio::spawn(timeout(LINGER, async move {
         let _held = held;
         while let Some(Ok(_)) = body.frame().await {}
     }));
-    let message = format!("a value holds at most {VALUE_BYTES_MAX} bytes, and this one is larger");
+    let message = format!("a {name} holds at most {bytes_max} bytes, and this one is larger");
     Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message)
 }

@@ -61,6 +61,7 @@ pub(crate) async fn submit(
 ) -> Result<Json<Status>, Failure> {
     app.handle.check_votes()?;
     let deadline = Instant::now() + query.timeout_ms.0;
+    let upload = upload.of_change(app.handle.roster().change_bytes_max());
     let body = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")
     })??;

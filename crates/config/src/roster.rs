@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::{Digest, Signature, encode};
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
-use stillframe_core::roster::labels::Labels;
+use stillframe_core::roster::labels::{LabelTable, Labels};
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{
     Change, Edit, Founding, Listing, Member, OperatorKey, RosterError, SignedChange,
@@ -118,6 +118,13 @@ enum EditTable {
         slot: NodeId,
         labels: Labels,
     },
+    Labels {
+        first_slot: NodeId,
+        headings: Vec<String>,
+        /// One for each slot, with tabs between its labels.
+        rows: Vec<String>,
+    },
+    Amend(TermsTable),
     Version {
         wire: u16,
     },
@@ -202,7 +209,7 @@ fn parse(file: File) -> Result<(Roster, Fate)> {
     ensure!(number as usize == count, "it is roster number {number}, but has {count} changes");
     let changes = change.into_iter().map(parse_change).collect::<Result<Vec<_>>>()?;
     let guests = guests.into_iter().map(Into::into).collect();
-    let first = Listing { cluster, number: 0, faults, members, guests };
+    let first = Listing { cluster, number: 0, faults, members: members.into(), guests };
     let founding = founding.map(|FoundingTable { signature, edit }| {
         parse_edits(edit).map(|edits| Founding { edits, signature })
     });
@@ -245,7 +252,7 @@ pub fn parse_certificate(text: &str) -> Option<Certificate> {
 fn parse_change(table: ChangeTable) -> Result<SignedChange> {
     let ChangeTable { number, previous, faults, signature, edit } = table;
     let edits = parse_edits(edit).with_context(|| format!("change {number}"))?;
-    let change = Change { number, previous: Digest(previous), faults, edits };
+    let change = Change { number, previous: Digest(previous), faults, edits: edits.into() };
     Ok(SignedChange { change, signature })
 }
 
@@ -261,6 +268,11 @@ fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
         }
         EditTable::Operator { key: Operator(key) } => Ok(Edit::Operator(key)),
         EditTable::Label { slot, labels } => Ok(Edit::Label(slot, labels)),
+        EditTable::Labels { first_slot: first, headings, rows } => {
+            let rows = rows.iter().flat_map(|row| [row, "\n"]).collect();
+            Ok(Edit::Labels(LabelTable { first, headings, rows }.into()))
+        }
+        EditTable::Amend(terms) => Ok(Edit::Amend(terms.into())),
         EditTable::Version { wire } => Ok(Edit::Version(wire)),
         EditTable::Set { name, value } => Ok(Edit::Setting(name, value)),
         EditTable::Limit { pool, from, until, limit } => {
@@ -298,7 +310,7 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
             signature,
             edit: format_edits(edits),
         }),
-        member: members.into_iter().enumerate().map(row).collect(),
+        member: members.iter().cloned().enumerate().map(row).collect(),
         guests: guests.into_iter().map(Into::into).collect(),
         change: roster.changes().iter().cloned().map(format_change).collect(),
     };
@@ -307,7 +319,7 @@ fn format(roster: &Roster, fate: &Fate) -> Result<String> {
 
 fn format_change(SignedChange { change, signature }: SignedChange) -> ChangeTable {
     let Change { number, previous: Digest(previous), faults, edits } = change;
-    ChangeTable { number, previous, faults, signature, edit: format_edits(edits) }
+    ChangeTable { number, previous, faults, signature, edit: format_edits(edits.to_vec()) }
 }
 
 fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
@@ -324,6 +336,12 @@ fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
         }
         Edit::Operator(key) => EditTable::Operator { key: Operator(key) },
         Edit::Label(slot, labels) => EditTable::Label { slot, labels },
+        Edit::Labels(table) => EditTable::Labels {
+            first_slot: table.first,
+            headings: table.headings.clone(),
+            rows: table.rows.split_terminator('\n').map(Into::into).collect(),
+        },
+        Edit::Amend(terms) => EditTable::Amend(terms.into()),
         Edit::Version(wire) => EditTable::Version { wire },
         Edit::Setting(name, value) => EditTable::Set { name, value },
         Edit::Pool(PoolEdit::Limit { pool, from, until, limit }) => {

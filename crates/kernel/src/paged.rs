@@ -61,6 +61,15 @@ impl<T: Clone + Default> Paged<T> {
         self.len
     }
 
+    pub fn lengthen_to(&mut self, len: usize) {
+        self.len = self.len.max(len);
+    }
+
+    /// In order, the items of the pages that have been written.
+    pub fn written(&self) -> impl Iterator<Item = (usize, &T)> {
+        self.beside(None).filter_map(|(at, [item, _])| Some((at, item?)))
+    }
+
     /// `None` stands for the default.
     pub fn get(&self, at: usize) -> Option<&T> {
         let book = item(self.books.as_ref(), at / BOOK)?;

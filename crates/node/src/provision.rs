@@ -206,8 +206,13 @@ fn assemble_as(
     guests: Vec<GuestEdit>,
     operator: &SecretKeys,
 ) -> Result<Roster> {
-    let listing =
-        Listing { cluster, number: 0, faults: most_faults(members.len()), members, guests };
+    let listing = Listing {
+        cluster,
+        number: 0,
+        faults: most_faults(members.len()),
+        members: members.into(),
+        guests,
+    };
     Ok(Roster::new(listing, Some(operator.public().signing))?)
 }
 

@@ -17,7 +17,7 @@ pub(crate) fn with_real_keys(stand_in: &Roster) -> (Roster, Vec<SecretKeys>) {
     let mut listing = stand_in.listing().clone();
     let seeds = (0..listing.members.len() as u64).map(|id| hash_of("seed", &id));
     let keys = Vec::from_iter(seeds.map(|seed| SecretKeys::from_seed(&seed.0)));
-    listing.members.iter_mut().zip(&keys).for_each(|(member, keys)| member.keys = keys.public());
+    (0..).zip(&keys).for_each(|(slot, keys)| listing.members[slot].keys = keys.public());
     (Roster::new(listing, None).expect("its keys are sound"), keys)
 }
 

@@ -7,7 +7,7 @@ use stillframe_kernel::lattice::{
     slot_of,
 };
 use stillframe_kernel::members::Members;
-use stillframe_kernel::roster::{FIRST_WIRE_VERSION, SLOTS_MAX, SignedChange};
+use stillframe_kernel::roster::{CHANGE_BYTES_MAX, FIRST_WIRE_VERSION, SLOTS_MAX, SignedChange};
 use stillframe_kernel::{NodeId, Nonce, Roster, Snapshot};
 
 use crate::{Tags, feed};
@@ -18,7 +18,8 @@ pub const KNOCK: [u8; 2] = [b'G', 1];
 
 /// The longest messages that a correct guest and a correct gateway send. Both grow with the slots.
 pub const TO_GATEWAY_BYTES_MAX: usize = 8192 + 36 * SLOTS_MAX;
-pub const TO_GUEST_BYTES_MAX: usize = (256 << 10) + 40 * SLOTS_MAX;
+pub const TO_GUEST_BYTES_MAX: usize = (384 << 10) + 40 * SLOTS_MAX;
+const _: () = assert!(TO_GUEST_BYTES_MAX > CHANGE_BYTES_MAX);
 
 /// The most proofs that come with one view.
 pub const MARKS_MAX: usize = 256;
@@ -225,7 +226,7 @@ mod tests {
     fn an_entry_is_padded_only_while_a_gateway_of_the_last_release_may_run() {
         let keys = SecretKeys::from_seed(&[0; 32]);
         let member = Member { keys: keys.public(), address: String::new(), region: String::new() };
-        let members = vec![member];
+        let members = vec![member].into();
         let listing = Listing { cluster: [0; 16], number: 0, faults: 0, members, guests: vec![] };
         let old = Roster::new(listing, Some(keys.public().signing)).unwrap();
         let new = old.follow(&[old.propose(vec![Edit::Version(9)]).sign(&keys)]).unwrap();

@@ -8,10 +8,10 @@ use stillframe_config::hosts::particulars::Particulars;
 use stillframe_config::hosts::plain_region;
 use stillframe_config::keys;
 use stillframe_core::crypto::encode;
-use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits};
+use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, SITES_PER_EDIT};
 use stillframe_core::{NodeId, Roster};
 
-use super::guests::{KEYS_PER_CHANGE, Limiting, key_files, outline_key};
+use super::guests::{Limiting, key_files, outline_key};
 use super::labels;
 
 /// What an admission takes besides its keys, at most.
@@ -100,7 +100,7 @@ fn admissions(mut sites: &[(GuestKeys, Vec<Edit>)], limits: Option<Limits>) -> V
     let mut edits = Vec::new();
     while !sites.is_empty() {
         let mut bytes = ADMISSION_HEAD_BYTES;
-        let fitting = sites.iter().take(KEYS_PER_CHANGE).take_while(|site| {
+        let fitting = sites.iter().take(SITES_PER_EDIT).take_while(|site| {
             bytes += encode(site).len();
             bytes <= labels::EDIT_BYTES_MAX
         });

@@ -10,9 +10,9 @@ use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
 use stillframe_core::roster::pools::Cause;
 use stillframe_core::roster::{
-    Edit, FIRST_WIRE_VERSION, GuestEdit, Location, Member, OperatorKey, RosterError,
+    Edit, FIRST_WIRE_VERSION, GuestEdit, Location, Member, OperatorKey, RosterError, SMALL_CHANGE_BYTES_MAX,
 };
-use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
+use stillframe_core::{NodeId, Roster};
 
 use super::Operator;
 use super::admit::Admit;
@@ -345,15 +345,27 @@ fn sign(command: &Command) -> Result<()> {
         Command::Admit { .. } | Command::Label { .. } => labels::in_changes(edits),
         _ => guests::in_changes(edits),
     };
+    let steps = match command {
+        Command::Apply { .. } => steps,
+        _ => super::bulk::merged(&roster, steps, &mut remarks),
+    };
     // A member's file may end at any step, and must not lead the key to sign a rival of the next.
     let mut step_notes = Vec::new();
     for edits in steps {
         step_notes
             .extend((next.number() > roster.number()).then(|| Signed::after(&next, &key_path)));
-        let (count, signed) = (edits.len(), next.propose(edits).sign(&operator));
+        let added = edits.iter().filter(|it| matches!(it, Edit::Add(_))).count();
+        let signed = next.propose(edits).sign(&operator);
+        let (bytes, most) = (encode(&signed).len(), next.change_bytes_max());
         ensure!(
-            encode(&signed).len() <= VALUE_BYTES_MAX,
-            "{count} sites are too many for one change: add about 200 at a time"
+            added == 0 || bytes <= SMALL_CHANGE_BYTES_MAX,
+            "{added} sites are too many for one change: add about 200 at a time"
+        );
+        ensure!(
+            bytes <= most,
+            "nothing was changed: this takes {bytes} bytes, and a change under wire version {} holds \
+             {most}. List fewer sites or ratings at a time",
+            next.wire_version()
         );
         next = next.follow(&[signed]).context("nothing was changed")?;
     }

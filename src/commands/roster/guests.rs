@@ -8,12 +8,9 @@ use anyhow::{Context, Result, ensure};
 use stillframe_config::keys;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::{
-    Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, Location, RosterError,
+    Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, Location, RosterError, SITES_PER_EDIT,
 };
 use stillframe_core::{NodeId, Roster};
-
-/// This many guests' keys fit in one change.
-pub const KEYS_PER_CHANGE: usize = 900;
 
 #[derive(clap::Args)]
 pub struct Limiting {
@@ -120,7 +117,7 @@ pub fn rekeyings(folder: &Path) -> Result<Vec<Edit>> {
 pub fn in_changes(edits: Vec<Edit>) -> Vec<Vec<Edit>> {
     match edits.first() {
         Some(Edit::Guests(GuestEdit::Rekey(..))) => {
-            edits.chunks(KEYS_PER_CHANGE).map(<[_]>::to_vec).collect()
+            edits.chunks(SITES_PER_EDIT).map(<[_]>::to_vec).collect()
         }
         _ => vec![edits],
     }

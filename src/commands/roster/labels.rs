@@ -9,15 +9,16 @@ use stillframe_cli::note;
 use stillframe_config::hosts::particulars::{self, Listed, Particulars};
 use stillframe_config::hosts::plain_region;
 use stillframe_core::crypto::encode;
+use stillframe_core::roster::SMALL_CHANGE_BYTES_MAX;
 use stillframe_core::roster::labels::{NAME, REGION};
 use stillframe_core::roster::{Edit, GuestEdit, Location, Member, RosterError};
-use stillframe_core::{NodeId, Roster, VALUE_BYTES_MAX};
+use stillframe_core::{NodeId, Roster};
 
 use super::names;
 use super::plan::{CHANGE_HEAD_BYTES, spelling_of};
 
 /// What the edits of one change may take.
-pub const EDIT_BYTES_MAX: usize = VALUE_BYTES_MAX - CHANGE_HEAD_BYTES;
+pub const EDIT_BYTES_MAX: usize = SMALL_CHANGE_BYTES_MAX - CHANGE_HEAD_BYTES;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -131,7 +132,7 @@ pub fn check_names(roster: &Roster, sites: &[(NodeId, Particulars)]) -> Result<(
 
 /// The edits that give the slot those labels. It may be one that is about to be admitted.
 pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Edit> {
-    let mut labels = roster.labels(slot).clone();
+    let mut labels = roster.labels(slot);
     labels.extend(given.labels.clone());
     labels.retain(|_, label| !label.is_empty());
     if let Some(region) = labels.get_mut(REGION) {
@@ -152,7 +153,7 @@ pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Ed
     {
         edits.push(Edit::Guests(GuestEdit::Locate(slot, Location { region, ..old.clone() })));
     }
-    edits.extend((labels != *roster.labels(slot)).then_some(Edit::Label(slot, labels)));
+    edits.extend((labels != roster.labels(slot)).then_some(Edit::Label(slot, labels)));
     edits
 }
 
@@ -168,9 +169,9 @@ pub fn ratings(roster: &Roster, sites: &[(NodeId, Particulars)]) -> Result<Vec<E
         edits.extend((terms != pool.terms).then(|| Edit::from(terms)));
     }
     ensure!(
-        encode(&edits).len() <= EDIT_BYTES_MAX,
-        "nothing was changed: one change holds about 6,500 ratings, and repeats all those of each pool \
-         that it alters. Make the commonest a pool's own, with `stillframe roster pool --rating`, or \
+        roster.has_takes() || encode(&edits).len() <= EDIT_BYTES_MAX,
+        "nothing was changed: under wire version 8, one change holds about 6,500 ratings, and repeats \
+         all those of each pool that it alters. Put version 9 in force, make the commonest a pool's own, with `stillframe roster pool --rating`, or \
          use smaller pools"
     );
     Ok(edits)

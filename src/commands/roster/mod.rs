@@ -2,6 +2,7 @@
 
 mod admit;
 mod apply;
+mod bulk;
 mod change;
 mod first;
 mod guests;

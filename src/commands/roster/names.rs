@@ -38,13 +38,14 @@ pub fn slot(roster: &Roster, text: &str) -> Result<NodeId> {
 
 /// Such as ", feeder 7", or nothing.
 pub fn outline_labels(roster: &Roster, slot: NodeId) -> String {
-    let labels = roster.labels(slot).iter().filter(|(key, _)| *key != NAME);
+    let labels = roster.each_label(slot).filter(|(key, _)| *key != NAME);
     labels.map(|(key, label)| format!(", {key} {label:?}")).collect()
 }
 
 /// A line for each site of `old` whose name or labels are others in `new`.
 pub fn differences(old: &Roster, new: &Roster) -> String {
-    let changed = old.owners().iter().filter(|slot| old.labels(*slot) != new.labels(*slot));
+    let changed =
+        old.owners().iter().filter(|slot| old.each_label(*slot).ne(new.each_label(*slot)));
     let line = |slot| {
         format!(
             "  slot {} is labelled {}{}\n",

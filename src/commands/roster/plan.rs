@@ -96,7 +96,7 @@ pub fn edits(
         }
         let mut labels = place.labels.clone();
         labels.extend(roster.name(slot).filter(|_| !has_names).map(|it| (NAME.into(), it.into())));
-        if labels != *roster.labels(slot) {
+        if labels != roster.labels(slot) {
             edits.push(Edit::Label(slot, labels));
         }
     }

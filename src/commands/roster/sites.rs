@@ -128,7 +128,7 @@ pub fn read(
 ) -> Result<List> {
     let files = folder.map(files_by_name).transpose()?.unwrap_or_default();
     let is_known = |host: &str| {
-        let mut members = known.iter().flat_map(|it| &it.listing().members);
+        let mut members = known.iter().flat_map(|it| it.listing().members.iter());
         let mut followers =
             known.iter().flat_map(|it| it.guests().flat_map(|(id, _)| it.address(id)));
         members.any(|it| it.address.starts_with(&format!("{host}:")))

@@ -205,7 +205,7 @@ pub(super) async fn check_moves(
     deadline: Instant,
 ) -> Result<(), Failure> {
     let current = app.handle.roster();
-    let pairs = (0..).zip(current.listing().members.iter().zip(&next.listing().members));
+    let pairs = (0..).zip(current.listing().members.iter().zip(next.listing().members.iter()));
     let moving = pairs.filter(|(_, (old, new))| old.address != new.address).map(|it| it.0);
     let mut moving = Members::from_iter(moving.filter(|slot| next.voters().contains(*slot)));
     if moving.is_empty() {
@@ -276,7 +276,7 @@ mod tests {
             let address = format!("quay:{}", number % 2);
             let site = Member { address, ..first.listing().members[1].clone() };
             let change =
-                Change { number, previous, faults: 1, edits: vec![Edit::Replace(1, site)] };
+                Change { number, previous, faults: 1, edits: vec![Edit::Replace(1, site)].into() };
             previous = change.digest();
             change.sign(&operator)
         }));

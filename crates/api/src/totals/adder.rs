@@ -123,7 +123,7 @@ fn check_label(roster: &Roster, heading: &str) -> Result<(), Failure> {
     if heading == REGION || slots().any(|slot| roster.label(slot, heading).is_some()) {
         return Ok(());
     }
-    let known = slots().flat_map(|slot| roster.labels(slot).keys().map(String::as_str));
+    let known = slots().flat_map(|slot| roster.each_label(slot).map(|(heading, _)| heading));
     let known = BTreeSet::from_iter(known.chain([REGION]));
     let message = format!(
         "no site has the label {heading:?}: the roster has {known:?}, and `stillframe roster label` \

@@ -91,8 +91,8 @@ impl Site {
         match self.node.base.kernel.close_on_decision(next.clone(), decision.clone()) {
             Ok(()) => {
                 let to = self.audience(from);
+                self.news.gossip_at = self.node.base.cx.now + self.gossip_gap(&next);
                 self.send(to, Note::Chosen(next, decision));
-                self.news.gossip_at = self.node.base.cx.now + self.node.base.pace.step();
             }
             Err(NotTaken::Invalid) => self.node.base.ban(from),
             Err(NotTaken::Needless) => {}

@@ -9,7 +9,7 @@ use super::{Bid, Note, Site};
 use crate::crypto::{Digest, Signature};
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
-use crate::roster::{SignedChange, number_at};
+use crate::roster::{SMALL_CHANGE_BYTES_MAX, SignedChange, number_at};
 use crate::{Message, NodeId, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
@@ -292,6 +292,13 @@ impl Site {
         }
     }
 
+    /// The time between two reminders that `next` has been chosen. Each carries the whole change.
+    pub(super) fn gossip_gap(&self, next: &SignedChange) -> Duration {
+        let beyond_small = bytes_of(next).saturating_sub(SMALL_CHANGE_BYTES_MAX);
+        self.node.base.pace.step()
+            + self.node.base.cx.time_for(beyond_small * self.roster().voters().len())
+    }
+
     pub(super) fn advance_news(&mut self) {
         let Some(next) = self.kernel().closing_change().cloned() else {
             return self.node.hand_over = None;
@@ -308,7 +315,7 @@ impl Site {
             && let Some(chosen) = self.chosen()
         {
             // A roster that only some have closed has no quorum of either kind.
-            self.news.gossip_at = self.node.base.cx.after(self.node.base.pace.step());
+            self.news.gossip_at = self.node.base.cx.after(self.gossip_gap(&next));
             let others = Vec::from_iter(self.node.base.cx.others());
             let peers = [(); 2].map(|()| self.node.base.cx.pick(&others));
             self.send(peers.into_iter().flatten().collect(), chosen);

@@ -92,7 +92,7 @@ impl Router {
     pub fn set_roster(&mut self, roster: Arc<Roster>) {
         let cx = &mut self.cx;
         let (old, new) = (&cx.roster.listing().members, &roster.listing().members);
-        for (id, (old, new)) in (0..).zip(old.iter().zip(new)) {
+        for (id, (old, new)) in (0..).zip(old.iter().zip(new.iter())) {
             let is_replaced = old.keys != new.keys || !roster.peers().contains(id);
             if is_replaced || old.address != new.address {
                 self.knocks.forget(id);

@@ -88,7 +88,8 @@ fn roster_of(voter: &SecretKeys, mut keys: Vec<Point>) -> Roster {
     let guests = keys.into_iter().map(|signing| GuestKeys { signing, exchange: signing });
     let member = Member { keys: voter.public(), address: String::new(), region: String::new() };
     let guests = vec![GuestEdit::Admit(guests.collect(), Some(Limits::default()))];
-    let listing = Listing { cluster: [0; 16], number: 0, faults: 0, members: vec![member], guests };
+    let listing =
+        Listing { cluster: [0; 16], number: 0, faults: 0, members: vec![member].into(), guests };
     Roster::new(listing, None).unwrap()
 }
 

@@ -1,16 +1,19 @@
 //! How one roster follows from the last: by a change that the operator has signed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::guests::{GuestEdit, Guests};
-use super::labels::Labels;
+use super::labels::{LabelTable, Labels, Row};
 use super::past::Tenures;
-use super::pools::{Cause, PoolEdit, Pools};
+use super::pools::{Cause, PoolEdit, Pools, Terms};
 use super::{Founding, Listing, Member, NodeId, RosterError, most_faults, quorum_of};
 use crate::crypto::{Digest, SecretKeys, Signature, hash_of};
 use crate::members::Members;
+use crate::paged::Paged;
 
 /// The Ed25519 key that signs changes. No site holds its secret.
 pub type OperatorKey = [u8; 32];
@@ -45,6 +48,38 @@ pub enum Edit {
     Setting(String, String),
     /// The slot's guest becomes a voter. It keeps its signing and exchange keys, and adds a voting key.
     Promote(NodeId, Member),
+    /// As one [`Edit::Label`] for each of its rows.
+    Labels(Arc<LabelTable>),
+    /// Replaces a pool's terms, but every site keeps the rating of its own unless these give it another.
+    Amend(Terms),
+}
+
+/// A change's edits, which all its copies share.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Edits(Arc<Vec<Edit>>);
+
+impl From<Vec<Edit>> for Edits {
+    fn from(mut edits: Vec<Edit>) -> Self {
+        edits.shrink_to_fit();
+        Self(edits.into())
+    }
+}
+
+impl Deref for Edits {
+    type Target = [Edit];
+
+    fn deref(&self) -> &[Edit] {
+        &self.0
+    }
+}
+
+impl<'a> IntoIterator for &'a Edits {
+    type Item = &'a Edit;
+    type IntoIter = std::slice::Iter<'a, Edit>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,7 +89,7 @@ pub struct Change {
     /// The digest of the roster that it applies to.
     pub previous: Digest,
     pub faults: u16,
-    pub edits: Vec<Edit>,
+    pub edits: Edits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,16 +127,19 @@ pub(super) fn is_signed(operator: OperatorKey, topic: Digest, signature: Signatu
         .is_ok()
 }
 
-/// A roster's plain data and its whole past, with no key parsed.
+/// A roster's plain data and its whole past, with no key parsed. A copy shares all that grows with the guests.
 #[derive(Clone)]
 pub(super) struct Edition {
     pub listing: Listing,
     pub voters: Members,
-    /// The voters and the light sites.
+    /// The voters and the light sites. These three are stale until [`Edition::count_owners`].
     pub owners: Members,
+    /// The sites that are in a pool, or have been.
+    pub sellers: Members,
+    pub peer_slots: usize,
     pub guests: Guests,
     pub digest: Digest,
-    pub first: Listing,
+    pub first: Arc<Listing>,
     pub first_operator: Option<OperatorKey>,
     pub operator: Option<OperatorKey>,
     pub changes: Vec<SignedChange>,
@@ -110,21 +148,29 @@ pub(super) struct Edition {
     pub former_addresses: BTreeSet<(NodeId, String)>,
     pub tenures: Tenures,
     pub pools: Pools,
-    pub labels: BTreeMap<NodeId, Labels>,
+    pub labels: Paged<Option<Row>>,
+    /// Every key that a voter had up to the last change.
+    pub spent: Arc<BTreeSet<[u8; 32]>>,
+    /// Whether any change so far is one that wire version 8 cannot have.
+    pub has_bulk: bool,
     pub wire_version: u16,
     pub settings: BTreeMap<String, String>,
-    pub founding: Option<Founding>,
+    pub founding: Option<Arc<Founding>>,
 }
 
 impl Edition {
     pub fn new(first: Listing, operator: Option<OperatorKey>) -> Result<Self, RosterError> {
         let mut edition = Self {
             owners: Members::default(),
+            sellers: Members::default(),
+            peer_slots: 0,
             guests: Guests::default(),
-            voters: (0..).zip(&first.members).map(|(id, _)| id).collect(),
+            voters: (0..).zip(first.members.iter()).map(|(id, _)| id).collect(),
             digest: hash_of("roster", &(&first, operator)),
-            listing: first.clone(),
-            first,
+            listing: Listing { members: first.members.clone(), guests: Vec::new(), ..first },
+            spent: Arc::new(first.members.iter().map(|it| it.keys.signing).collect()),
+            has_bulk: false,
+            first: first.into(),
             first_operator: operator,
             operator,
             changes: Vec::new(),
@@ -132,20 +178,19 @@ impl Edition {
             former_addresses: BTreeSet::new(),
             tenures: Tenures::default(),
             pools: Pools::default(),
-            labels: BTreeMap::new(),
+            labels: Paged::default(),
             wire_version: super::FIRST_WIRE_VERSION,
             settings: BTreeMap::new(),
             founding: None,
         };
-        let (edits, spent) = (std::mem::take(&mut edition.listing.guests), edition.spent_keys());
-        for edit in &edits {
+        let (first, spent) = (edition.first.clone(), edition.spent.clone());
+        for edit in &first.guests {
             if let GuestEdit::Demote(slot, _) | GuestEdit::Locate(slot, _) = edit {
                 return Err(RosterError::NoLightSite(*slot));
             }
             edition.edit_guests(edit, 0, |key| spent.contains(key))?;
             edition.digest = hash_of("first guests", &(edition.digest, edit));
         }
-        edition.count_owners();
         edition.note_tenures();
         Ok(edition)
     }
@@ -165,18 +210,27 @@ impl Edition {
             | Edit::Label(..)
             | Edit::Version(_)
             | Edit::Setting(..)
+            | Edit::Labels(_)
+            | Edit::Amend(_)
             | Edit::Guests(_) => voters,
         });
         let (old, most) = (self.listing.faults, most_faults(voters));
         let faults = if old == most_faults(self.voters.len()) { most } else { old.min(most) };
-        Change { number: self.listing.number + 1, previous: self.digest, faults, edits }
+        Change {
+            number: self.listing.number + 1,
+            previous: self.digest,
+            faults,
+            edits: edits.into(),
+        }
     }
 
     /// After an error the edition is of no more use.
     pub fn apply(&mut self, signed: &SignedChange) -> Result<(), RosterError> {
         let (change, current) = (&signed.change, self.listing.number);
         let operator = self.operator.ok_or(RosterError::NoOperator)?;
-        if !signed.is_signed_by(operator) && !self.may_be_of_another_roster(signed) {
+        let digest = change.digest();
+        if !is_signed(operator, digest, signed.signature) && !self.may_be_of_another_roster(signed)
+        {
             return Err(RosterError::NotSigned(change.number));
         }
         if change.number != current + 1 || change.previous != self.digest {
@@ -186,17 +240,21 @@ impl Edition {
             return Err(RosterError::TooManyChanges);
         }
         self.staying = self.voters.clone();
-        let spent = self.spent_keys();
+        let spent = self.spent.clone();
         change.edits.iter().try_for_each(|edit| self.edit(edit, &spent))?;
+        drop(spent);
         (self.listing.number, self.listing.faults) = (change.number, change.faults);
-        self.count_owners();
+        self.check_bulk(&change.edits, borsh::object_length(signed).unwrap_or(usize::MAX))?;
+        for member in change.edits.iter().filter_map(Edit::arrival) {
+            Arc::make_mut(&mut self.spent).insert(member.keys.signing);
+        }
         self.note_tenures();
         // A release of an earlier version cannot read a history that has ever had one.
         if !self.guests.locations.is_empty() && self.wire_version < super::FOLLOWERS_FROM_VERSION {
             return Err(RosterError::TooOldForFollowers);
         }
         self.pools.check_version(self.wire_version)?;
-        self.digest = change.digest();
+        self.digest = digest;
         self.changes.push(signed.clone());
         let (staying, needed) = (self.staying.len(), self.staying_needed());
         let has_promotion = change.edits.iter().any(|it| matches!(it, Edit::Promote(..)));
@@ -226,7 +284,7 @@ impl Edition {
     }
 
     fn edit(&mut self, edit: &Edit, spent: &BTreeSet<[u8; 32]>) -> Result<(), RosterError> {
-        let is_spent = |key| spent.contains(key) || self.guests.ids.contains_key(key);
+        let is_spent = |key| spent.contains(key) || self.guests.ids.get(key).is_some();
         let (number, members) = (self.listing.number + 1, &mut self.listing.members);
         match edit {
             Edit::Retire(slot) | Edit::Replace(slot, _) if !self.voters.contains(*slot) => {
@@ -267,6 +325,8 @@ impl Edition {
             Edit::Restart { .. } => self.pools.doubt(number, &Cause::Disaster),
             Edit::Guests(edit) => self.edit_guests(edit, number, |key| spent.contains(key))?,
             Edit::Label(slot, labels) => self.label(*slot, labels)?,
+            Edit::Labels(table) => self.label_all(table)?,
+            Edit::Amend(terms) => self.amend(number, terms)?,
             Edit::Pool(edit) => self.pools.edit(number, edit)?,
             Edit::Version(version) => self.wire_version = *version,
             Edit::Setting(name, value) => self.set(name, value)?,
@@ -277,24 +337,27 @@ impl Edition {
     /// Every voter that has been listed, with the number of the roster that brought it.
     pub fn arrivals(&self) -> impl Iterator<Item = (u32, &Member)> {
         let later = self.changes.iter().flat_map(|SignedChange { change, .. }| {
-            change.edits.iter().filter_map(|edit| match edit {
-                Edit::Add(member) | Edit::Replace(_, member) | Edit::Promote(_, member) => {
-                    Some((change.number, member))
-                }
-                Edit::Retire(_)
-                | Edit::Operator(_)
-                | Edit::Restart { .. }
-                | Edit::Pool(_)
-                | Edit::Label(..)
-                | Edit::Version(_)
-                | Edit::Setting(..)
-                | Edit::Guests(_) => None,
-            })
+            change.edits.iter().filter_map(Edit::arrival).map(|member| (change.number, member))
         });
         self.first.members.iter().map(|member| (self.first.number, member)).chain(later)
     }
+}
 
-    fn spent_keys(&self) -> BTreeSet<[u8; 32]> {
-        self.arrivals().map(|(_, member)| member.keys.signing).collect()
+impl Edit {
+    /// The voter that it lists.
+    fn arrival(&self) -> Option<&Member> {
+        match self {
+            Self::Add(member) | Self::Replace(_, member) | Self::Promote(_, member) => Some(member),
+            Self::Retire(_)
+            | Self::Operator(_)
+            | Self::Restart { .. }
+            | Self::Pool(_)
+            | Self::Amend(_)
+            | Self::Label(..)
+            | Self::Labels(_)
+            | Self::Version(_)
+            | Self::Setting(..)
+            | Self::Guests(_) => None,
+        }
     }
 }

@@ -13,7 +13,7 @@ pub struct Founding {
 
 impl Roster {
     pub fn founding(&self) -> Option<&Founding> {
-        self.edition.founding.as_ref()
+        self.edition.founding.as_deref()
     }
 
     /// This first roster, which has no pools or labels, with those that `edits` give it.
@@ -42,7 +42,7 @@ impl Edition {
                 _ => return Err(RosterError::NotSigned(0)),
             }
         }
-        self.count_owners();
+        let founding = founding.map(std::sync::Arc::new);
         Ok(Self { digest: hash_of("founded roster", &(self.digest, topic)), founding, ..self })
     }
 }

@@ -9,11 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::change::Edition;
 use super::followers::{FOLLOWER_LIMITS, Follower, Location};
+use super::key_index::KeyIndex;
 use super::pools::Cause;
 use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
 use crate::crypto::PublicKeys;
 use crate::lattice::{Body, CLAIMS_BYTES_MAX, Seq};
 use crate::members::Members;
+use crate::paged::Paged;
 
 /// The first observer's id. A light site's id is its slot, and every slot lies below this.
 pub const FIRST_OBSERVER: NodeId = SLOTS_MAX as NodeId;
@@ -88,15 +90,15 @@ pub enum GuestEdit {
 /// One roster's guests.
 #[derive(Clone)]
 pub(super) struct Guests {
-    listed: BTreeMap<NodeId, Guest>,
+    /// By id.
+    listed: Paged<Option<Guest>>,
+    observers: usize,
     /// Every key that a guest has ever had.
-    pub ids: BTreeMap<SigningKey, NodeId>,
+    pub ids: KeyIndex,
     next_observer: NodeId,
     bytes_per_second: u32,
     /// The bytes of one largest entry from every light site.
     wave_bytes: u64,
-    /// The light sites' limits again, by slot, since a voter looks them up for every entry.
-    limits: Vec<Option<Limits>>,
     /// The last place of every site that has been a follower, and the slots of those that still are.
     pub locations: BTreeMap<NodeId, Location>,
     pub followers: Members,
@@ -105,29 +107,31 @@ pub(super) struct Guests {
 impl Default for Guests {
     fn default() -> Self {
         Self {
-            listed: BTreeMap::new(),
-            ids: BTreeMap::new(),
+            listed: Paged::default(),
+            observers: 0,
+            ids: KeyIndex::default(),
             next_observer: FIRST_OBSERVER,
             bytes_per_second: LIGHT_BYTES_PER_SECOND,
             wave_bytes: 0,
-            limits: Vec::new(),
             locations: BTreeMap::new(),
             followers: Members::default(),
         }
     }
 }
 
-impl Member {
-    /// What a listing has in a slot that was given to a light site.
-    fn vacant() -> Self {
-        let keys =
-            PublicKeys { signing: [0; 32], voting: [0; 96], proof: [0; 48], exchange: [0; 32] };
-        Self { keys, address: String::new(), region: String::new() }
+impl Guests {
+    fn get(&self, id: NodeId) -> Option<&Guest> {
+        self.listed.get(id.into())?.as_ref()
     }
 
-    /// Whether the slot has never had a voter. [`Roster::guest`] has a light site's keys.
-    pub fn is_vacant(&self) -> bool {
-        *self == Self::vacant()
+    fn iter(&self) -> impl Iterator<Item = (NodeId, &Guest)> {
+        self.listed.written().filter_map(|(id, guest)| Some((id as NodeId, guest.as_ref()?)))
+    }
+
+    /// Returns the guest that had the id.
+    fn replace(&mut self, id: NodeId, guest: Option<Guest>) -> Option<Guest> {
+        self.listed.lengthen_to(usize::from(id) + 1);
+        std::mem::replace(self.listed.get_mut(id.into()), guest)
     }
 }
 
@@ -145,7 +149,7 @@ impl Edition {
         was_voters: impl Fn(&SigningKey) -> bool,
     ) -> Result<(), RosterError> {
         let list_new = |edition: &mut Self, id, keys: GuestKeys, limits| {
-            if was_voters(&keys.signing) || edition.guests.ids.contains_key(&keys.signing) {
+            if was_voters(&keys.signing) || edition.guests.ids.get(&keys.signing).is_some() {
                 return Err(RosterError::SpentKey(id));
             }
             edition.list_guest(id, Some(Guest { keys, limits, since }));
@@ -222,7 +226,7 @@ impl Edition {
         if self.guest(slot)?.keys != (&member.keys).into() {
             return Err(RosterError::OtherKey(slot));
         }
-        self.guests.listed.remove(&slot);
+        self.guests.replace(slot, None);
         self.guests.followers.remove(slot);
         self.voters.insert(slot);
         self.listing.members[usize::from(slot)] = member.clone();
@@ -235,12 +239,12 @@ impl Edition {
     }
 
     fn guest(&self, id: NodeId) -> Result<Guest, RosterError> {
-        self.guests.listed.get(&id).copied().ok_or(RosterError::NoGuest(id))
+        self.guests.get(id).copied().ok_or(RosterError::NoGuest(id))
     }
 
     fn new_slot(&mut self) -> Result<NodeId, RosterError> {
         let members = &mut self.listing.members;
-        members.push(Member::vacant());
+        members.push_vacant();
         let slot = (members.len() <= SLOTS_MAX).then(|| members.len() as NodeId - 1);
         slot.ok_or(RosterError::Size(members.len()))
     }
@@ -252,35 +256,32 @@ impl Edition {
     }
 
     fn list_guest(&mut self, id: NodeId, guest: Option<Guest>) {
-        let old = self.guests.listed.remove(&id).map(|it| it.keys);
+        let old = self.guests.replace(id, guest).map(|it| it.keys);
         if id < FIRST_OBSERVER && old.is_some() && old != guest.map(|it| it.keys) {
             self.pools.doubt(self.listing.number + 1, &Cause::Key(id));
         }
-        self.guests.listed.extend(guest.map(|it| (id, it)));
-        self.guests.ids.extend(guest.map(|it| (it.keys.signing, id)));
+        guest.into_iter().for_each(|it| self.guests.ids.insert(it.keys.signing, id));
     }
 
-    /// Works out what follows from the lists, once they have been edited.
+    /// Works out what follows from the lists, once they have been edited. It passes over all guests, so a replay
+    /// leaves it to the end.
     pub(super) fn count_owners(&mut self) {
-        let light = || self.guests.listed.iter().flat_map(|(id, it)| Some((*id, it.limits?)));
+        self.sellers = self.pools.sellers(self.listing.members.len());
+        self.peer_slots = self.listing.seated().last().map_or(0, |(slot, _)| usize::from(slot) + 1);
+        self.guests.observers = self.guests.iter().filter(|(_, it)| it.limits.is_none()).count();
+        let light = || self.guests.iter().flat_map(|(id, it)| Some((id, it.limits?)));
         self.owners = self.voters.iter().chain(light().map(|(slot, _)| slot)).collect();
         let largest = |(slot, it): (NodeId, Limits)| {
             usize::from(it.value_bytes) + self.claims_bytes(slot) + LIGHT_ENTRY_BYTES
         };
         let counted = light().filter(|(slot, _)| !self.guests.followers.contains(*slot));
         self.guests.wave_bytes = counted.map(largest).sum::<usize>() as u64;
-        let mut limits = Vec::new();
-        for (slot, its) in light() {
-            limits.resize(slot.into(), None);
-            limits.push(Some(its));
-        }
-        self.guests.limits = limits;
     }
 
     /// It never falls, since a site carries its claims on: one that has voted keeps a voter's.
     fn claims_bytes(&self, slot: NodeId) -> usize {
         match self.listing.members.get(usize::from(slot)) {
-            _ if self.pools.of(slot).next().is_none() => 0,
+            _ if !self.sellers.contains(slot) => 0,
             Some(member) if !member.is_vacant() => CLAIMS_BYTES_MAX,
             _ if self.guests.locations.contains_key(&slot) => CLAIMS_BYTES_MAX,
             _ => LIGHT_CLAIMS_BYTES_MAX,
@@ -290,22 +291,22 @@ impl Edition {
 
 impl Roster {
     pub fn guest(&self, id: NodeId) -> Option<&Guest> {
-        self.edition.guests.listed.get(&id)
+        self.edition.guests.get(id)
     }
 
     /// The light sites by slot, and then the observers.
     pub fn guests(&self) -> impl Iterator<Item = (NodeId, &Guest)> {
-        self.edition.guests.listed.iter().map(|(id, guest)| (*id, guest))
+        self.edition.guests.iter()
     }
 
     /// The guest that has this key, or had it under an earlier roster.
     pub fn guest_id(&self, key: &SigningKey) -> Option<NodeId> {
-        self.edition.guests.ids.get(key).copied()
+        self.edition.guests.ids.get(key)
     }
 
     /// Those of the slot's owner, if that is a light site.
     pub fn limits(&self, slot: NodeId) -> Option<Limits> {
-        *self.edition.guests.limits.get(usize::from(slot))?
+        self.guest(slot)?.limits
     }
 
     /// Whether the slot's owner is a guest: a light site, or a follower.
@@ -336,7 +337,7 @@ impl Roster {
     }
 
     pub fn observers(&self) -> usize {
-        self.edition.guests.listed.len() - self.light_sites() - self.followers()
+        self.edition.guests.observers
     }
 
     /// The id that the next observer to be admitted gets.

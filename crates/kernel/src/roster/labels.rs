@@ -1,6 +1,9 @@
 //! Sites' names and other labels. They are for people, and no rule reads them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Edition, NodeId, Roster, RosterError};
 
@@ -18,25 +21,95 @@ pub fn is_label(text: &str) -> bool {
     (1..=LABEL_CHARACTERS_MAX).contains(&text.chars().count()) && !text.contains(char::is_control)
 }
 
+/// The labels of neighbouring slots. A map for each site would take twenty times the memory.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LabelTable {
+    /// The slot of the first row.
+    pub first: NodeId,
+    /// In rising order.
+    pub headings: Vec<String>,
+    /// Each ends in a line feed, and has a label or nothing for each heading, with tabs between them.
+    pub rows: String,
+}
+
+impl LabelTable {
+    pub(super) fn of<'a>(
+        first: NodeId,
+        headings: &BTreeSet<&String>,
+        rows: impl Iterator<Item = &'a Labels>,
+    ) -> Self {
+        let row = |labels: &Labels| {
+            let cells = headings.iter().map(|it| labels.get(*it).map_or("", String::as_str));
+            Vec::from_iter(cells).join("\t") + "\n"
+        };
+        let rows = rows.map(row).collect();
+        Self { first, headings: headings.iter().map(|it| it.to_string()).collect(), rows }
+    }
+
+    /// Whether `row`, with its line feed, is well formed.
+    fn fits(&self, row: &str) -> bool {
+        row.strip_suffix('\n').is_some_and(|row| {
+            row.split('\t').count() == self.headings.len()
+                && row.split('\t').all(|cell| cell.is_empty() || is_label(cell))
+        })
+    }
+}
+
+/// One site's labels: a table, and where its row begins.
+#[derive(Clone)]
+pub(super) struct Row(Arc<LabelTable>, usize);
+
 impl Edition {
     pub(super) fn label(&mut self, slot: NodeId, labels: &Labels) -> Result<(), RosterError> {
-        if usize::from(slot) >= self.listing.members.len() {
-            return Err(RosterError::NoMember(slot));
-        }
-        if labels.len() > LABELS_MAX
-            || !labels.iter().all(|(key, it)| is_label(key) && is_label(it))
-        {
+        self.set_row(slot.into(), None)?;
+        if !labels.values().all(|it| is_label(it)) {
             return Err(RosterError::BadLabels(slot));
         }
-        self.labels.insert(slot, labels.clone());
+        let table = LabelTable::of(slot, &labels.keys().collect(), [labels].into_iter());
+        if labels.is_empty() { Ok(()) } else { self.label_all(&table.into()) }
+    }
+
+    pub(super) fn label_all(&mut self, table: &Arc<LabelTable>) -> Result<(), RosterError> {
+        let LabelTable { first, headings, rows } = &**table;
+        let are_headings = headings.len() <= LABELS_MAX
+            && headings.is_sorted_by(|a, b| a < b)
+            && headings.iter().all(|it| is_label(it));
+        let mut start = 0;
+        for (slot, row) in (usize::from(*first)..).zip(rows.split_inclusive('\n')) {
+            self.set_row(slot, Some(Row(table.clone(), start)))?;
+            (are_headings && table.fits(row))
+                .then_some(())
+                .ok_or(RosterError::BadLabels(slot as NodeId))?;
+            start += row.len();
+        }
+        Ok(())
+    }
+
+    fn set_row(&mut self, slot: usize, row: Option<Row>) -> Result<(), RosterError> {
+        let slots = self.listing.members.len();
+        (slot < slots).then_some(()).ok_or(RosterError::NoMember(slot as NodeId))?;
+        self.labels.lengthen_to(slots);
+        *self.labels.get_mut(slot) = row;
         Ok(())
     }
 }
 
 impl Roster {
-    pub fn labels(&self, slot: NodeId) -> &Labels {
-        static NONE: Labels = Labels::new();
-        self.edition.labels.get(&slot).unwrap_or(&NONE)
+    pub fn labels(&self, slot: NodeId) -> Labels {
+        self.each_label(slot).map(|(heading, label)| (heading.into(), label.into())).collect()
+    }
+
+    /// [`Roster::labels`], with no copy.
+    pub fn each_label(&self, slot: NodeId) -> impl Iterator<Item = (&str, &str)> {
+        let row = self.edition.labels.get(slot.into()).into_iter().flatten();
+        let cells = row.flat_map(|Row(table, start)| {
+            table.headings.iter().map(String::as_str).zip(table.rows[*start..].split(['\t', '\n']))
+        });
+        cells.filter(|(_, label)| !label.is_empty())
+    }
+
+    fn own_label(&self, slot: NodeId, heading: &str) -> Option<&str> {
+        self.each_label(slot).find(|it| it.0 == heading).map(|it| it.1)
     }
 
     /// One of a site's labels. Under [`REGION`], a site that has no such label has the region in which it votes or follows.
@@ -44,11 +117,11 @@ impl Roster {
         let member = self.listing().members.get(usize::from(slot)).map(|it| &it.region);
         let region = self.location(slot).map(|it| &it.region).or(member);
         let region = region.filter(|it| heading == REGION && !it.is_empty());
-        self.labels(slot).get(heading).or(region).map(String::as_str)
+        self.own_label(slot, heading).or(region.map(String::as_str))
     }
 
     pub fn name(&self, slot: NodeId) -> Option<&str> {
-        self.labels(slot).get(NAME).map(String::as_str)
+        self.own_label(slot, NAME)
     }
 
     /// Such as "3 (Quay)", or "3" for a site with no name.

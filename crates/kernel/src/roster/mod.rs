@@ -1,16 +1,19 @@
 //! Who the members are, and how many of them make a quorum.
 
+mod bulk;
 mod change;
 mod commons;
 mod followers;
 mod founding;
 mod guests;
+mod key_index;
 pub mod labels;
 mod lost;
 mod pass;
 mod past;
 pub mod pools;
 mod roles;
+mod seats;
 mod settings;
 #[cfg(all(test, feature = "stand-in"))]
 mod tests;
@@ -21,8 +24,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::bulk::{CHANGE_BYTES_MAX, SITES_PER_EDIT, SMALL_CHANGE_BYTES_MAX};
 use self::change::Edition;
-pub use self::change::{Change, Edit, NUMBER_MAX, OperatorKey, SignedChange};
+pub use self::change::{Change, Edit, Edits, NUMBER_MAX, OperatorKey, SignedChange};
 pub use self::followers::{FOLLOWERS_FROM_VERSION, Follower, Location};
 pub use self::founding::Founding;
 pub use self::guests::{FIRST_OBSERVER, Guest, GuestEdit, GuestKeys, Limits};
@@ -33,6 +37,7 @@ pub use self::past::Past;
 pub use self::past::SigningKey;
 use self::pools::PoolError;
 pub use self::roles::{Owners, Peers, Role, Voters};
+pub use self::seats::Seats;
 pub use self::versions::{Challenge, FIRST_WIRE_VERSION, Versions};
 use crate::crypto::{Digest, KeyFault, PublicKeys, Verifier};
 use crate::lattice::{CELLS_A_SLOT, ROUND_MAX, Round, View, WEIGHT_MAX, Weight};
@@ -73,7 +78,7 @@ pub struct Listing {
     pub number: u32,
     /// How many faulty members the cluster tolerates: f.
     pub faults: u16,
-    pub members: Vec<Member>,
+    pub members: Seats,
     /// Only in a first roster: the edits that give it its guests. They are hashed apart, so that the
     /// digest of a roster with none is that of the fields above.
     #[borsh(skip)]
@@ -83,7 +88,7 @@ pub struct Listing {
 impl Listing {
     /// The slots that have a voter, or once had.
     pub fn seated(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        (0..).zip(&self.members).filter(|(_, member)| !member.is_vacant())
+        self.members.taken()
     }
 }
 
@@ -126,6 +131,11 @@ pub enum RosterError {
          in force. A fleet that has had one cannot go back"
     )]
     TooOldForFollowers,
+    #[error(
+        "a change of over {SMALL_CHANGE_BYTES_MAX} bytes needs wire version 9, and a fleet that has had \
+         one cannot go back to version 8"
+    )]
+    TooOldForBulk,
     #[error("a cluster can admit only {} observers in its life", NodeId::MAX - FIRST_OBSERVER)]
     TooManyObservers,
     #[error("the key for slot {0} has been in the roster before: make a new one")]
@@ -222,7 +232,8 @@ impl Roster {
         changes: &[SignedChange],
         verifier: impl Fn(&Listing) -> Result<Verifier, RosterError>,
     ) -> Result<Self, RosterError> {
-        let parse = |edition: Edition, previous| {
+        let parse = |mut edition: Edition, previous| {
+            edition.count_owners();
             let (members, faults) = (edition.voters.len(), usize::from(edition.listing.faults));
             if members <= 3 * faults {
                 return Err(RosterError::TooManyFaults { members, faults });
@@ -280,7 +291,8 @@ impl Roster {
             guests,
         };
         let operator = SecretKeys::from_seed(&[0; 32]).public().signing;
-        let edition = Edition::new(listing, Some(operator)).expect("the guests fit");
+        let mut edition = Edition::new(listing, Some(operator)).expect("the guests fit");
+        edition.count_owners();
         (Self { edition, verifier: Verifier::StandIn, previous: None, commons: None }, keys)
     }
 
@@ -402,7 +414,7 @@ impl Roster {
 
     /// How long a table by id must be for every peer, retired ones included.
     pub fn peer_slots(&self) -> usize {
-        self.listing().members.iter().rposition(|it| !it.is_vacant()).map_or(0, |last| last + 1)
+        self.edition.peer_slots
     }
 
     /// f: how many faulty members the cluster tolerates.

@@ -46,7 +46,7 @@ impl Roster {
     }
 
     pub fn has_ever_listed(&self, key: &SigningKey) -> bool {
-        self.edition.arrivals().any(|(_, member)| member.keys.signing == *key)
+        self.edition.spent.contains(key)
     }
 
     /// The number of the roster from which the slot's voter has been one without a break.
@@ -75,6 +75,12 @@ pub(super) struct Tenures {
 impl Edition {
     pub(super) fn note_tenures(&mut self) {
         let Listing { number, faults, members, .. } = &self.listing;
+        let count = self.voters.len();
+        let last = self.tenures.counts.last().map(|(voters, _)| *voters);
+        self.tenures.counts.push((count, *faults));
+        if self.staying == self.voters && last == Some(count) {
+            return;
+        }
         let key = |slot| members[usize::from(slot)].keys.signing;
         let present = BTreeSet::from_iter(self.voters.iter().map(key));
         for (_, tenure) in self.tenures.of_keys.iter_mut().filter(|it| !present.contains(it.0)) {
@@ -86,6 +92,5 @@ impl Edition {
                 tenure.0.push(*number..u32::MAX);
             }
         }
-        self.tenures.counts.push((self.voters.len(), *faults));
     }
 }

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{NodeId, Roster, number_at};
 use crate::lattice::Seq;
+use crate::members::Members;
 
 /// A number that callers give to a span of time. No node knows which span.
 pub type Period = u64;
@@ -29,7 +30,7 @@ pub struct Terms {
     pub limit: Amount,
     /// The most that one site is, unless `ratings` has it. A site with a rating of 0 is not in the pool.
     pub rating: Amount,
-    /// Each change of a pool repeats all of these, so the rosters and doubts that keep it share them.
+    /// The rosters and doubts that have the same ones share them.
     pub ratings: Arc<BTreeMap<NodeId, Amount>>,
     /// How many periods a site lists.
     pub periods: u16,
@@ -280,6 +281,19 @@ impl Pools {
     /// The pools that the site is in, or has been.
     pub fn of(&self, slot: NodeId) -> impl Iterator<Item = &Pool> {
         self.all.iter().filter(move |pool| pool.highest_rating(slot) > 0)
+    }
+
+    /// The sites that are in any pool or have been, of a roster with that many slots.
+    pub(super) fn sellers(&self, slots: usize) -> Members {
+        let mut sellers = Members::default();
+        for pool in &self.all {
+            let rated = pool.highest.ratings.iter().filter(|(_, rating)| **rating > 0);
+            match pool.highest.rating {
+                0 => sellers.extend(rated.map(|(slot, _)| *slot)),
+                _ => sellers.extend(pool.sites(slots)),
+            }
+        }
+        sellers
     }
 
     /// Whether the slot's entry at `seq` was signed by a key that has been replaced or retired.

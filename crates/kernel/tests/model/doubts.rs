@@ -60,7 +60,7 @@ fn a_disk_musters_exactly_when_no_later_roster_can_be_in_force() {
     for mix in 0..mixes {
         let (mut kernel, mut said, mut rest) =
             (founder.kernel.fork(), [Some(words[0]); MEMBERS], mix);
-        for (word, member) in said.iter_mut().zip(&seven.listing().members).skip(1) {
+        for (word, member) in said.iter_mut().zip(seven.listing().members.iter()).skip(1) {
             (*word, rest) =
                 (words.get(rest % (words.len() + 1)).copied(), rest / (words.len() + 1));
             word.inspect(|progress| kernel.hear_progress(member.keys.signing, *progress));
@@ -147,7 +147,7 @@ fn no_mix_of_words_and_answers_ends_a_doubt_while_a_later_roster_can_be_in_force
             };
             let (mut kernel, mut said, mut bids) = (start.fork(), [None; MEMBERS], [None; MEMBERS]);
             said[0] = Some(words[0]);
-            for (word, member) in said.iter_mut().zip(&later.listing().members).skip(1) {
+            for (word, member) in said.iter_mut().zip(later.listing().members.iter()).skip(1) {
                 *word = words.get(pick(4)).copied();
                 word.inspect(|progress| kernel.hear_progress(member.keys.signing, *progress));
             }

@@ -204,8 +204,12 @@ fn a_site_starts_on_a_hand_over_or_on_the_word_of_more_than_f() {
 
     let (first, keys) = Roster::stand_in(4, 1);
     let site = Roster::stand_in(5, 1).0.listing().members[4].clone();
-    let change =
-        Change { number: 1, previous: first.digest(), faults: 1, edits: vec![Edit::Add(site)] };
+    let change = Change {
+        number: 1,
+        previous: first.digest(),
+        faults: 1,
+        edits: vec![Edit::Add(site)].into(),
+    };
     let next = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
     let genesis = Snapshot::genesis(&first).certificate;
     let ballot = Ballot { successor: Some(next.digest()), ..genesis.ballot };

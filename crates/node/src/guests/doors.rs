@@ -74,7 +74,7 @@ fn the_one_voter_that_is_neither_hidden_nor_retired_is_asked_in_every_turn() {
         let due = doors.take_turn();
         assert!(due.contains(&members[3]) && (turn == 0 || due.len() <= 3));
         for voter in due {
-            let number = members[..4].iter().position(|it| *it == voter);
+            let number = members.iter().take(4).position(|it| *it == voter);
             doors.put_back(voter, number.map(|it| it as u32));
         }
     }

@@ -26,7 +26,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(roster: &Arc<Roster>, config: &Config) -> Result<Self> {
-        let listed = (0..).zip(&roster.listing().members[..roster.peer_slots()]);
+        let listed = (0..).zip(roster.listing().members.iter().take(roster.peer_slots()));
         let addresses = listed.map(|(peer, member)| match config.routes.get(&peer) {
             Some(route) => Ok(route.clone()),
             // No link is ever made to a light site.

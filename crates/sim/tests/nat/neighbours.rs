@@ -20,7 +20,8 @@ fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
 fn hides_within(seconds: u64, network: u8, dials: impl Fn(u16, Time) -> bool) -> bool {
     let keys = |id: u8| SecretKeys::from_seed(&[id + 1; 32]);
     let mut listing = Roster::stand_in(7, 1).0.listing().clone();
-    for (id, member) in (0..).zip(&mut listing.members) {
+    for id in 0..7 {
+        let member = &mut listing.members[usize::from(id)];
         let network = if id < network { "192.168.1" } else { "192.0.2" };
         (member.keys, member.address) = (keys(id).public(), format!("{network}.{}:1", id + 1));
     }

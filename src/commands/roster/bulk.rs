@@ -1,0 +1,36 @@
+//! Makes few large changes of many small ones, under wire version 9.
+
+use stillframe_core::Roster;
+use stillframe_core::crypto::encode;
+use stillframe_core::roster::{CHANGE_BYTES_MAX, Edit};
+
+use super::labels::EDIT_BYTES_MAX;
+use super::plan::CHANGE_HEAD_BYTES;
+
+/// A large change ends the way back to version 8, which is not worth it to save so few.
+const SMALL_CHANGES_MAX: usize = 4;
+
+/// `steps` as they are, unless they are many or one is too long. Then neighbours share a change.
+pub fn merged(roster: &Roster, steps: Vec<Vec<Edit>>, remarks: &mut String) -> Vec<Vec<Edit>> {
+    let are_small = steps.len() <= SMALL_CHANGES_MAX
+        && steps.iter().all(|edits| encode(edits).len() <= EDIT_BYTES_MAX);
+    let adds_voters = steps.iter().flatten().any(|edit| matches!(edit, Edit::Add(_)));
+    if are_small || adds_voters || !roster.has_takes() {
+        return steps;
+    }
+    *remarks +=
+        "Once a change of this size is in force, the fleet cannot go back to wire version 8.\n";
+    let (mut changes, mut room) = (Vec::<Vec<Edit>>::new(), 0);
+    for edits in steps.into_iter().map(|edits| roster.condensed(edits)) {
+        let bytes = encode(&edits).len();
+        match changes.last_mut() {
+            Some(last) if bytes <= room => last.extend(edits),
+            _ => {
+                changes.push(edits);
+                room = CHANGE_BYTES_MAX - CHANGE_HEAD_BYTES;
+            }
+        }
+        room = room.saturating_sub(bytes);
+    }
+    changes
+}
