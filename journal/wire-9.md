@@ -10,10 +10,11 @@
 | Takes | None. A take is an entry with an odd seq | Views and batches may name a third cell | The take is folded into the slot's leaf, after the annex | Three seqs a slot | Built |
 | Bids | None. They are a new encoding of the bytes in the annex, which the kernel never reads. It must differ from today's in its first bytes, and not begin `ff ff` | None. Bids have receipts of their own | As before | As before | [Built](bids.md) |
 | Followers | Their entries travel in their gateway's bundles, and the feed is a guests' message | A new edit of the guests, refused under version 8 | As before | More slots | Planned |
-| Labels | None. The edits for labels and ratings serve any slot already | None | As before | As before | Nothing needed |
-| Wider ids | Each kind that names a slot gets a successor with 32-bit ids. An entry of a slot below 16,384 is signed as today, so that it has one encoding | New kinds of record, and so disk format 6 | A leaf names no id, so old proofs stay valid | 3 × slots × seq must fit 64 bits, which bounds the changes of a large roster | Planned. Cell numbers become the slot and two high bits of 32 |
+| Large changes | None | New edits for tables of labels and for amended pools, refused under version 8 | As before | As before | [Built](paged-views.md#the-roster) |
+| Packed values | None | A new kind of state, which no checkpoint has | As before | As before | [Built](paged-views.md#wear) |
+| Wider ids | An id past the old ones gets a long form | The same | A leaf names no id, so old proofs stay valid | [72 bits](weights.md) | [Planned](wide-ids.md) |
 
-Nothing that is built changes the shape of a record, so the disk format is still 5. A release of version 8 does not start under a roster of version 9.
+Nothing changes the shape of a record that is written under version 8, so the disk format is still 5. A release of version 8 does not start under a roster of version 9.
 
 **The switch** converts nothing. A site's claims are those of the newer of its slot and its annex, as before, unless that is a value which points to the annex. So a seller that is off keeps its grants. Before its first value under version 9, a seller writes its claims to the annex, and waits for a view that shows them.
 
