@@ -53,13 +53,13 @@ Only the reminders that it has been chosen are slowed. We have not measured such
 
 ## Wear
 
-A checkpoint already waited until the log had twice its size. But that size left out the roster, which at 100,000 slots is a third of it.
+A checkpoint already waited until the log had twice its size. But that size left out the roster, which at 100,000 slots should be a third of it.
 The rest is the values themselves, each written once with a digest of 32 bytes when it has rested on shards for 16 rounds.
 
 | Option | Outcome |
 |---|---|
 | **Pack those values together, without digests** | **Chosen,** under wire version 9. See the table's last columns. Over 3,000 rounds, with checkpoints, it is 84 bytes a change: 25 GB a day at 3,500 a second. That is for telemetry, and random values lose only their digests |
-| Rarer checkpoints | A start reads the whole log into memory, and at 100,000 slots that is already up to five times 37 MB |
+| Rarer checkpoints | A start reads the whole log into memory, and at 100,000 slots that is already up to five times a checkpoint of about 37 MB |
 | Leave values on shards until they are replaced | It would save most of the rest. But a blackout would have to decode hundreds of batches, and a disaster could lose a minute where it loses 16 rounds |
 
 These count records, not the blocks that the device writes for them.

@@ -10,7 +10,8 @@ use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
 use stillframe_core::roster::pools::Cause;
 use stillframe_core::roster::{
-    Edit, FIRST_WIRE_VERSION, GuestEdit, Location, Member, OperatorKey, RosterError, SMALL_CHANGE_BYTES_MAX,
+    Edit, FIRST_WIRE_VERSION, GuestEdit, Location, Member, OperatorKey, RosterError,
+    SMALL_CHANGE_BYTES_MAX,
 };
 use stillframe_core::{NodeId, Roster};
 
