@@ -372,7 +372,9 @@ pub fn replace_roster(path: &Path, roster: &Roster, fate: &Fate) -> Result<()> {
 
 /// Whether the file can be read, and has `roster` as its last or an earlier one.
 pub fn lists_roster(path: &Path, roster: &Roster) -> bool {
-    read_unproven(path).is_ok_and(|(listed, _)| listed.descends_from(roster))
+    // Votes under a new roster wait for its file, and a long history takes time to read.
+    pieces::read_number(path).is_none_or(|number| number >= roster.number())
+        && read_unproven(path).is_ok_and(|(listed, _)| listed.descends_from(roster))
 }
 
 /// The digests of the file's rosters that may be in force, from the first on. None if it cannot be read.

@@ -34,6 +34,12 @@ pub fn read(path: &Path) -> Result<File> {
     parse_each(&text).map_or_else(|| text::parse_toml(&text, path), Ok)
 }
 
+/// The number that the file gives for its last roster, from the lines before its first table.
+pub fn read_number(path: &Path) -> Option<u32> {
+    let top: toml::Table = text::read(path).ok()?.split("\n[").next()?.parse().ok()?;
+    top.get("number")?.as_integer()?.try_into().ok()
+}
+
 /// `text`, cut before each line that begins with `heading`.
 fn cut<'a>(text: &'a str, heading: &str) -> Vec<&'a str> {
     let starts =
