@@ -182,3 +182,10 @@ fn a_paged_view_hashes_and_compares_as_a_flat_one() {
         }
     }
 }
+
+/// A salvage makes its view as long as its entries need, and a damaged one may have any.
+#[test]
+fn a_number_that_is_no_cell_joins_no_view() {
+    let entry = Entry { slot: NodeId::MAX, seq: 4, digest: Digest::VOID };
+    assert!(!View::empty(1 << 16).join(&entry));
+}

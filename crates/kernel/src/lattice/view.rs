@@ -132,7 +132,7 @@ impl View {
 
     /// Whether it is one of the slots, or goes with one.
     pub fn has_cell(&self, cell: NodeId) -> bool {
-        usize::from(slot_of(cell)) < self.slots()
+        usize::from(slot_of(cell)) < self.slots().min(SLOTS_MAX)
     }
 
     /// Whether it is one of [`View::cells`].
