@@ -145,3 +145,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing connections"
           runbook: Refused connections
+
+      - alert: StillframePoolBlocked
+        expr: quantile by (pool) (0.5, stillframe_pool_blocked_periods) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Pool {{ $labels.pool }} keeps power unsold in open periods"
+          runbook: A pool is blocked or oversold
+
+      - alert: StillframePoolInDoubt
+        expr: quantile by (pool) (0.5, stillframe_pool_open_doubts) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Pool {{ $labels.pool }} has a doubt on every period"
+          runbook: A pool is blocked or oversold
+
+      - alert: StillframePoolOversold
+        expr: quantile by (pool) (0.5, stillframe_pool_oversold_periods) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Sites hold more of pool {{ $labels.pool }} than its lowered limit"
+          runbook: A pool is blocked or oversold

@@ -318,3 +318,22 @@ tests:
             exp_annotations:
               summary: Most of the nodes are down or not ready, so updates and scans fail
               runbook: No quorum
+
+  - name: a pool raises one alert if most nodes agree, and none on one node's word
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_pool_blocked_periods{instance="a",pool="line"}', values: 35x20 }
+      - { series: 'stillframe_pool_blocked_periods{instance="b",pool="line"}', values: 35x20 }
+      - { series: 'stillframe_pool_blocked_periods{instance="c",pool="line"}', values: 0x20 }
+      - { series: 'stillframe_pool_oversold_periods{instance="a",pool="line"}', values: 0x20 }
+      - { series: 'stillframe_pool_oversold_periods{instance="b",pool="line"}', values: 0x20 }
+      - { series: 'stillframe_pool_oversold_periods{instance="c",pool="line"}', values: 9x20 }
+    alert_rule_test:
+      - { eval_time: 15m, alertname: StillframePoolOversold }
+      - eval_time: 15m
+        alertname: StillframePoolBlocked
+        exp_alerts:
+          - exp_labels: { severity: warning, pool: line }
+            exp_annotations:
+              summary: Pool line keeps power unsold in open periods
+              runbook: A pool is blocked or oversold

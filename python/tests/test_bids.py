@@ -14,7 +14,7 @@ from harness import LINE_KW, PATIENCE, SITE_KW, WITH_POOL, Cluster, wait_for
 from test_oversales import NOW, Sites
 from test_reserve import run, verify
 
-from stillframe import Client, Holding, Leg, Refused, Short, Span
+from stillframe import Client, Holding, Leg, Refused, Short, Span, Usage
 
 DAY, HOME = 96, 4
 LINES = "line", "other"
@@ -218,3 +218,20 @@ def test_an_idle_site_lists_its_claims_as_version_8_does_after_the_way_back(
     assert sites[0].free("line", NOW).free == 500
     assert [sites[it].give_back_bid(name).kept for it, name in ((1, "sale"), (2, "day"))] == [0, 0]
     assert sites[0].free("line", NOW).free == 900
+
+
+def test_metrics_and_the_list_show_a_pools_use_and_trouble(market: Cluster, sites: Sites) -> None:
+    def gauges() -> list[float]:
+        with urllib.request.urlopen(f"{market.urls[1]}/metrics") as answer:
+            rows = dict(it.rsplit(" ", 1) for it in answer.read().decode().splitlines())
+        names = "sold", "peak_use_ratio", "oversold_periods", "blocked_periods", "open_doubts"
+        return [float(rows.get(f'stillframe_pool_{it}{{pool="line"}}', -1)) for it in names]
+
+    assert sites[0].bid([Leg("line", NOW, [600, 600, 100])])
+    assert sites[2].reserve("line", NOW, 1)
+    assert sites[HOME].reserve("line", 900 * NOW, 1)
+    wait_for("the grants", lambda: gauges() == [1301, 0.601, 0, 0, 0])
+    market.change(0, "pool", "line", "--limit=500")
+    market.change(0, "retire", str(HOME))
+    wait_for("the changes", lambda: gauges() == [1301, 1.202, 2, 200, 1])
+    assert sites[1].pools()[0].usage == Usage(NOW - 197, NOW + 2, 1301, 120, 200, 2)

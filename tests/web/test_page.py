@@ -652,3 +652,14 @@ def test_an_observer_that_has_lost_its_quorum_never_turns_green_again(
             }""")
             expect(page.locator("#state")).to_have_text("No quorum")
             assert "Serving" not in page.evaluate("window.shown")[1:]
+
+
+def test_the_table_of_pools_shows_their_use(cluster: Cluster, page: Page) -> None:
+    cluster.roster("pool", "feeder", "--limit=80", "--rating=50")
+    cluster.roster("submit", f"--node={cluster.url(0)}")
+    bid = [os.environ["STILLFRAME"], "bid", "feeder@300=20x2", f"--node={cluster.url(0)}"]
+    subprocess.run([*bid, "--timeout-ms=60000"], check=True)
+    page.goto(cluster.url(0))
+    page.get_by_text("Pools, over the periods").click()
+    cells = ["feeder", "80", "4", "102 to 301", "40", "25%", "0", "0", "0"]
+    expect(page.locator("#pool-rows td")).to_have_text(cells)

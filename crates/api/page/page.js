@@ -351,6 +351,24 @@ async function survey() {
 $("fleet").ontoggle = survey;
 setInterval(survey, SURVEY_MS);
 
+function poolRow({ name, limit, sites, doubts, usage }) {
+  const open = doubts.filter((doubt) => doubt.free_from === null).length;
+  const periods = usage?.from == null ? null : `${usage.from} to ${usage.until}`;
+  const texts = [name, number(limit), sites, periods, usage && number(usage.sold), usage && `${usage.peak_percent}%`, usage?.blocked, usage?.oversold, open];
+  return element("tr", { className: open || usage?.blocked || usage?.oversold ? "troubled" : "" }, ...texts.map((text) => element("td", {}, text ?? "–")));
+}
+
+/** Each look takes a scan, so there is none unless the table is open. */
+async function lookAtPools() {
+  if (!$("pools").open || document.hidden) return $("pool-rows").replaceChildren();
+  const say = (text) => [element("tr", {}, element("td", { colSpan: 9 }, text))];
+  const rows = ({ pools }) => (pools.length ? pools.map(poolRow) : say("The roster has no pool."));
+  $("pool-rows").replaceChildren(...(await ask("/v1/pools").then((response) => response.json()).then(rows).catch(() => say("The node could not read the pools."))));
+}
+
+$("pools").ontoggle = lookAtPools;
+setInterval(lookAtPools, SURVEY_MS);
+
 $("login").onsubmit = (event) => {
   event.preventDefault();
   token = $("token").value.trim();

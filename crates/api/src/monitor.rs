@@ -211,6 +211,7 @@ pub(crate) async fn readyz(State(app): State<Arc<App>>) -> Result<&'static str, 
 )]
 pub(crate) async fn metrics(State(app): State<Arc<App>>) -> impl IntoResponse {
     let totals = app.exports.text(&app).await;
-    let text = app.scrapes.share(|| format!("{totals}{}", app.handle.metrics()));
+    let pools = app.reservations.gauges.text(&app.handle).await;
+    let text = app.scrapes.share(|| format!("{totals}{pools}{}", app.handle.metrics()));
     ([(CONTENT_TYPE, PROMETHEUS_TEXT)], text.await)
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod bids;
 mod clerk;
+mod gauges;
 mod patience;
 pub(crate) mod pools;
 mod receipts;
@@ -27,6 +28,7 @@ use crate::request::{Params, Upload};
 
 #[derive(Default)]
 pub(crate) struct Reservations {
+    pub gauges: gauges::Gauges,
     clerk: OnceLock<Clerk>,
     receipts: Arc<Receipts>,
     /// One of a light site's calls looks at the rivals for all.

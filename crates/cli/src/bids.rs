@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use stillframe_client::bids::{Holding, Short};
-use stillframe_client::pools::{Doubt, Outlook, PoolTerms, Span};
+use stillframe_client::pools::{Doubt, Outlook, PoolTerms, Span, Use};
 use stillframe_client::{Client, Leg};
 
 use crate::connection::Connection;
@@ -133,10 +133,15 @@ async fn list(client: &Client, json: bool) -> Result<()> {
         return print_json(&answer);
     }
     let mut text = String::new();
-    for PoolTerms { name, limit, other_limits, rating, sites, doubts, .. } in &answer.pools {
+    for PoolTerms { name, limit, other_limits, rating, sites, doubts, usage, .. } in &answer.pools {
         text += &format!(
             "Pool {name}: limit {limit}, {sites} site(s). This site's rating is {rating}.\n"
         );
+        if let Some(Use { peak_percent, blocked, oversold, .. }) = usage {
+            text += &format!(
+                "  The fullest open period is {peak_percent}% sold. {blocked} are blocked, and {oversold} oversold\n"
+            );
+        }
         for Span { from, until, limit } in other_limits {
             text += &format!("  The limit is {limit} in periods {from} to {until}\n");
         }

@@ -241,6 +241,25 @@ pub struct PoolTerms {
     /// How many periods are open at once.
     pub periods: u16,
     pub doubts: Vec<Doubt>,
+    /// Null at a node that would have to fetch every site's claims for it, such as a light site.
+    pub usage: Option<Use>,
+}
+
+/// How a pool stands over the periods that are open.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+pub struct Use {
+    /// The first and the last of those. They are null while no site holds anything.
+    pub from: Option<u64>,
+    pub until: Option<u64>,
+    /// What sites hold, in all of them together.
+    pub sold: u64,
+    /// The highest share of a period's limit that sites hold.
+    pub peak_percent: u64,
+    /// In so many, a site counts at its full rating, or nothing is granted.
+    pub blocked: usize,
+    /// In so many, sites hold more than a lowered limit.
+    pub oversold: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

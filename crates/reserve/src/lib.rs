@@ -14,6 +14,7 @@
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
 //! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
 //! | `receipt` | What a site signs for a grant or a give-back | |
+//! | `usage`, `oversold`, `sold` | What operators are told of a pool | C5 |
 //! | `ledger` | What each site has claimed, given back and kept, over a series of views | C7 |
 //!
 //! The kernel carries claims from one entry to the next (C1), and works out the doubts (C5).
@@ -35,13 +36,14 @@ mod seen;
 mod short;
 mod sold;
 mod tally;
+mod usage;
 
 pub use bid::{Bid, Name, Stage};
 pub use call::{Action, CallId, Haste, Outcome, Refusal, Request};
 pub use claims::CLAIMS_A_PERIOD_MAX;
 pub use desk::{Desk, Edition};
 pub use legs::{BID_PERIODS_MAX, Keep, LEGS_MAX, Leg, LegError, Legs, Place};
-pub use oversold::{oversold, sales};
+pub use oversold::oversold;
 pub use queue::STALE_ROUNDS;
 pub use receipt::{Act, Deal, Flaw, Grant, NamedLeg, Receipt};
 pub use seen::Seen;
@@ -49,3 +51,4 @@ pub use short::Shortfall;
 pub use sold::{Objection, last_sold, objection};
 pub use stillframe_kernel::roster::pools::{Amount, Period};
 pub use tally::{Basis, Count, Tallies, Tally, Verdict};
+pub use usage::{PERIODS_AT_ONCE, Usage};

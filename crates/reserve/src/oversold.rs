@@ -9,7 +9,7 @@ use crate::legs::sum;
 use crate::{Amount, Bid, Period, Seen};
 
 /// What the pool's sites have sold in each period, each up to its highest rating.
-pub fn sales(seen: &Seen, pool: &Pool) -> BTreeMap<Period, Amount> {
+fn sales(seen: &Seen, pool: &Pool) -> BTreeMap<Period, Amount> {
     // A grant looks undecided until its site's next entry.
     let is_earlier = |since| number_at(since) < seen.roster.number();
     let is_sale = |bid: &&Bid| bid.stage.counts() && bid.stage.since().is_none_or(is_earlier);

@@ -87,6 +87,18 @@ impl Seen {
         self.liars.insert(slot);
     }
 
+    /// Whether every tally is the same as on `earlier`, with whose help this was made.
+    pub fn has_same_claims(&self, earlier: &Self) -> bool {
+        let traces =
+            |it: &Self| {
+                Vec::from_iter(it.slots.iter().map(|(slot, listing)| {
+                    (*slot, listing.claims.as_ref().map(std::ptr::from_ref))
+                }))
+            };
+        (self.roster.number(), &self.liars) == (earlier.roster.number(), &earlier.liars)
+            && traces(self) == traces(earlier)
+    }
+
     /// Whether it has read all of the pool's sites. Any other counts at its full rating.
     pub fn covers(&self, pool: &Pool) -> bool {
         pool.sites(self.roster.slots()).all(|slot| self.slots.contains_key(&slot))

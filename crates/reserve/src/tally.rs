@@ -164,6 +164,16 @@ impl Tally {
         if self.is_lost { 0 } else { self.limit.saturating_sub(self.taken()) }
     }
 
+    /// The worst reason for which a site counts for more than its claims.
+    pub fn worst_basis(&self) -> Basis {
+        let has =
+            |basis: &Basis| self.counts.iter().any(|it| it.basis == *basis && it.amount() > 0);
+        [Basis::Dropped, Basis::InDoubt, Basis::Lying]
+            .into_iter()
+            .find(has)
+            .unwrap_or(Basis::Listed)
+    }
+
     /// The part of what is free that the site's rating lets it claim.
     pub fn available(&self, slot: NodeId) -> Amount {
         self.free().min(self.count(slot).map_or(0, |own| own.rating.saturating_sub(own.amount())))

@@ -8,7 +8,7 @@ with stillframe.Client("http://127.0.0.1:7400") as node:
 
 from ._archive import Archive, AsyncArchive
 from ._async_client import VALUE_BYTES_MAX, AsyncClient
-from ._bids import Decision, Doubt, Holding, Leg, Outlook, Pool, Remainder, Short, Span
+from ._bids import Decision, Doubt, Holding, Leg, Outlook, Pool, Remainder, Short, Span, Usage
 from ._client import Client
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._history import (
@@ -70,6 +70,7 @@ __all__ = [
     "Sum",
     "Totals",
     "Unavailable",
+    "Usage",
     "View",
     "Watch",
 ]

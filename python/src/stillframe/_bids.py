@@ -113,6 +113,18 @@ class Doubt(msgspec.Struct, frozen=True):
     """It is on every period before this one, or on all."""
 
 
+class Usage(msgspec.Struct, frozen=True):
+    """How a pool stands over the periods that are open."""
+
+    first: int | None = msgspec.field(name="from")
+    until: int | None
+    sold: int
+    peak_percent: int
+    blocked: int
+    """In so many, a site counts at its full rating, or nothing is granted."""
+    oversold: int
+
+
 class Pool(msgspec.Struct, frozen=True):
     name: str
     limit: int
@@ -123,6 +135,8 @@ class Pool(msgspec.Struct, frozen=True):
     periods: int
     """How many are open at once."""
     doubts: tuple[Doubt, ...]
+    usage: Usage | None
+    """None at a node that holds no whole view, such as a light site."""
 
 
 class Pools(msgspec.Struct):

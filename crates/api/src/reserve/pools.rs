@@ -6,11 +6,11 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use serde::Deserialize;
-use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, Span};
+use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, Span, Use};
 use stillframe_client::wire::Problem;
+use stillframe_core::NodeId;
 use stillframe_core::roster::pools::{Cause, Pool};
-use stillframe_core::{NodeId, Roster};
-use stillframe_reserve::{BID_PERIODS_MAX, Basis, Period, Seen, Tally};
+use stillframe_reserve::{BID_PERIODS_MAX, Basis, PERIODS_AT_ONCE, Period, Seen, Tally, Usage};
 use utoipa::IntoParams;
 
 use super::visit::{CallQuery, Visit, pool_in};
@@ -20,9 +20,6 @@ use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::operations::default_timeout;
 use crate::request::{Millis, Params};
-
-/// A tally has a row for each site, so a long range is added up in parts.
-pub(super) const PERIODS_AT_ONCE: usize = 64;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -134,11 +131,12 @@ fn extend(outlook: &mut Outlook, seen: &Seen, pool: &Pool, periods: &[Period], m
     }
 }
 
-/// The worst reason for which the period counts for more than its claims.
-pub(super) fn state_of(tally: &Tally) -> &'static str {
-    let has = |basis: &Basis| tally.counts.iter().any(|it| it.basis == *basis && it.amount() > 0);
-    let worst = [Basis::Dropped, Basis::InDoubt, Basis::Lying].into_iter().find(has);
-    if tally.is_lost { "lost" } else { worst.map_or("exact", Basis::code) }
+fn state_of(tally: &Tally) -> &'static str {
+    match tally.worst_basis() {
+        _ if tally.is_lost => "lost",
+        Basis::Listed => "exact",
+        worst => worst.code(),
+    }
 }
 
 /// List the pools, with their limits and doubts
@@ -158,12 +156,21 @@ pub(crate) async fn pools(
     demand: Demand,
 ) -> Result<(Naming, Json<Pools>), Failure> {
     let mut visit = Visit::new(&app, demand, query.limit());
-    let Seen { roster, round, .. } = visit.scan(&chosen::none()).await?.seen;
-    let pools = roster.pools().all().iter().map(|pool| terms_of(&roster, pool, app.handle.slot()));
-    Ok((visit.demand.naming(round), Json(Pools { round, pools: pools.collect() })))
+    let (seen, me) = (visit.scan(&chosen::none()).await?.seen, app.handle.slot());
+    let (round, list) = (seen.round, move || {
+        seen.roster.pools().all().iter().map(|it| terms_of(&seen, it, me)).collect()
+    });
+    let pools = tokio::task::spawn_blocking(list).await.expect("no tally panics");
+    Ok((visit.demand.naming(round), Json(Pools { round, pools })))
 }
 
-fn terms_of(roster: &Roster, pool: &Pool, me: NodeId) -> PoolTerms {
+fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
+    let roster = &seen.roster;
+    let usage = seen.covers(pool).then(|| {
+        let Usage { periods, sold, peak, blocked, oversold } = Usage::of(seen, pool);
+        let (from, until) = periods.map(|it| it.into_inner()).unzip();
+        Use { from, until, sold, peak_percent: (100.0 * peak).round() as u64, blocked, oversold }
+    });
     let doubts = pool.doubts.iter().filter_map(|doubt| {
         let (cause, slot) = match doubt.cause {
             Cause::Disaster => ("restart", None),
@@ -188,5 +195,6 @@ fn terms_of(roster: &Roster, pool: &Pool, me: NodeId) -> PoolTerms {
         sites: members.count(),
         periods: pool.terms.periods,
         doubts: doubts.collect(),
+        usage,
     }
 }

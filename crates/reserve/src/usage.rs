@@ -1,0 +1,59 @@
+//! How a pool stands over the periods that are open, for metrics and the status page.
+
+use std::ops::RangeInclusive;
+
+use stillframe_kernel::roster::pools::Pool;
+
+use crate::legs::sum;
+use crate::room::is_near;
+use crate::{Amount, Basis, Period, Seen, Tally};
+
+/// A tally has a row for each site, so a long range is added up in parts.
+pub const PERIODS_AT_ONCE: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// `None` if no site holds anything, so that nothing shows which periods are open.
+    pub periods: Option<RangeInclusive<Period>>,
+    /// What sites have been granted, in all those periods together.
+    pub sold: Amount,
+    /// The highest share of a period's limit that has been granted.
+    pub peak: f64,
+    /// In so many, a site counts at its full rating, or nothing is granted.
+    pub blocked: usize,
+    /// In so many, more has been granted than a lower limit now allows.
+    pub oversold: usize,
+}
+
+impl Usage {
+    /// `seen` must cover the pool.
+    pub fn of(seen: &Seen, pool: &Pool) -> Self {
+        let ending_at =
+            |last: Period| last.saturating_sub(Period::from(pool.terms.periods) - 1)..=last;
+        let periods = front(seen, pool).map(ending_at);
+        // A doubt that has no end, or a liar, blocks any period.
+        let looked_at = Vec::from_iter(periods.clone().unwrap_or(ending_at(Period::MAX)));
+        let mut usage = Self { periods, ..Self::default() };
+        for tally in looked_at.chunks(PERIODS_AT_ONCE).flat_map(|it| Tally::over(seen, pool, it)) {
+            let exact = tally.counts.iter().filter(|it| it.basis == Basis::Listed);
+            let sold = sum(exact.map(|it| it.amount_of(|_| false)));
+            usage.sold = sum([usage.sold, sold]);
+            usage.peak = usage.peak.max(sold as f64 / tally.limit.max(1) as f64);
+            usage.blocked += usize::from(tally.is_lost || tally.worst_basis() != Basis::Listed);
+            usage.oversold += usize::from(sold > tally.limit);
+        }
+        usage
+    }
+}
+
+/// The highest period that any site holds, but for those far ahead of what a third of the sellers hold.
+fn front(seen: &Seen, pool: &Pool) -> Option<Period> {
+    let lasts = pool.sites(seen.roster.slots()).filter_map(|slot| {
+        let held = seen.claims(slot)?.bids.values().flat_map(|bid| bid.legs.places());
+        held.filter(|(place, amount)| place.0 == pool.number && *amount > 0).map(|it| it.0.1).max()
+    });
+    let mut lasts = Vec::from_iter(lasts);
+    lasts.sort_unstable();
+    let usual = *lasts.get((2 * lasts.len()).saturating_sub(1) / 3)?;
+    lasts.into_iter().rfind(|it| is_near(usual, *it))
+}
