@@ -169,3 +169,11 @@ groups:
         annotations:
           summary: "Sites hold more of pool {{ $labels.pool }} than its lowered limit"
           runbook: A pool is blocked or oversold
+
+      - alert: StillframePoolHorizonNear
+        expr: quantile by (pool) (0.5, stillframe_pool_horizon_seconds) < 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Pool {{ $labels.pool }} will refuse bids unless its --open-until is raised within a day"
+          runbook: A pool is blocked or oversold

@@ -33,6 +33,19 @@ A bid first left only whole. A home with one bid for a month then could not list
 
 **Reservations that are never given back** fill any list: a home holds about 130 with long ids. Refusing would stop a program that 0.4.1 serves for ever. So a reservation may merge those of lower periods. The amounts stay exact and the line is not blocked, but those ids are gone.
 
+## Calendars, and the end of a doubt
+
+Too early a `--free-from` oversells. To end a doubt by itself, a pool needs a bound on the periods that were granted before the change, which must hold whatever f clocks say.
+
+| Option | Result |
+|---|---|
+| Each site grants up to its own clock plus `ahead`, and the operator's clock ends the doubt | A site whose clock is fast grants past that end. A disaster or a thief then frees the period |
+| A quorum's time: voters write their clocks to their cells, and a view's time is the (f+1)th highest | Not built. Every voter would write in each period of an idle fleet, and each light site's bid would fetch all voters' cells. A disaster loses the last time together with the claims, and no roster knows when its change took force |
+| **A horizon that the operator signs** | Chosen. It is in the roster, so a receipt checks it and a restart keeps it. It costs a signed change now and then, and a forgotten one stops sales |
+
+So the two are separate flags. The calendar only refuses and drops, by each site's own clock, which cannot oversell.
+An old pool cannot get a horizon: that would be the operator's word that nothing later had been sold, which is `--free-from` again.
+
 ## The queue
 
 A plan over all periods of all undecided bids would let one liar's 16,384 periods cost every site a tally for each. A site plans only for the periods of its own bid.

@@ -116,7 +116,7 @@ pub fn create(
         &all,
         provision::Guests { followers, light, observers },
         ports.api_port,
-        pools.terms()?,
+        pools.edits()?,
     )?;
     say!("{} now holds {}.", dir.display(), describe(&roster));
     Ok(())

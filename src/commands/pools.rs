@@ -1,9 +1,16 @@
 //! Pools on the command line: those of a new cluster, changes to them, and their doubts in words.
 
-use anyhow::{Context, Result, ensure};
+mod calendar;
+
+use anyhow::{Context, Result, bail, ensure};
+use stillframe_cli::When;
+use stillframe_client::history::Time;
 use stillframe_core::roster::Edit;
-use stillframe_core::roster::pools::{Amount, Cause, Period, Pool, PoolEdit, Terms};
+use stillframe_core::roster::pools::{Amount, Cause, Period, Pool, PoolEdit, PoolError, Terms};
 use stillframe_core::{NodeId, Roster};
+
+pub use self::calendar::period_text;
+use self::calendar::{Times, seconds_of};
 
 /// The pools of a new cluster.
 #[derive(clap::Args)]
@@ -14,10 +21,25 @@ pub struct FirstPools {
     /// The most that one site gets of each pool in one period
     #[arg(long, value_name = "AMOUNT", requires = "pools")]
     rating: Option<Amount>,
+    #[command(flatten)]
+    times: Times,
 }
 
 impl FirstPools {
-    pub fn terms(&self) -> Result<Vec<Terms>> {
+    pub fn edits(&self) -> Result<Vec<PoolEdit>> {
+        ensure!(
+            !self.pools.is_empty() || !self.times.is_given(),
+            "--calendar and --open-until need a --pool"
+        );
+        let mut edits = Vec::new();
+        for terms in self.terms()? {
+            let times = self.times.edits(&terms.name, None)?;
+            edits.extend([PoolEdit::Set(terms)].into_iter().chain(times));
+        }
+        Ok(edits)
+    }
+
+    fn terms(&self) -> Result<Vec<Terms>> {
         let terms = |(name, limit): &(String, Amount)| {
             let terms = Terms::new(name, *limit, self.rating.unwrap_or_default());
             Ok(terms.check().map(|()| terms)?)
@@ -33,6 +55,15 @@ impl FirstPools {
                 held == Some((limit, rating)),
                 "this cluster has no pool {name} with that limit and rating: leave out --pool and \
                  --rating, and use `stillframe roster pool`"
+            );
+            let pool = roster.pools().named(&name);
+            let is_news = |edit: &PoolEdit| {
+                !matches!(edit, PoolEdit::Open { .. })
+                    || pool.is_none_or(|it| it.open_until.is_none())
+            };
+            ensure!(
+                !self.times.edits(&name, pool.and_then(|it| it.calendar))?.iter().any(is_news),
+                "this cluster's pool {name} has no such calendar or --open-until: use `stillframe roster pool`"
             );
         }
         Ok(())
@@ -62,19 +93,36 @@ pub struct NewTerms {
     periods: Option<u16>,
     /// The limit holds only from this period on, up to --until
     #[arg(long, value_name = "PERIOD", requires_all = ["limit", "until"])]
-    #[arg(conflicts_with_all = ["rating", "sites", "periods", "free_from"])]
-    from: Option<Period>,
-    /// The last period with that limit
+    #[arg(conflicts_with_all = ["rating", "sites", "periods", "free_from", "calendar"])]
+    from: Option<When>,
+    /// The last period with that limit, or the time at which it ends
     #[arg(long, value_name = "PERIOD", requires = "from")]
-    until: Option<Period>,
+    until: Option<When>,
+    #[command(flatten)]
+    times: Times,
 }
 
 impl NewTerms {
     /// What is not given stays as it is.
-    pub fn edit(&self, roster: &Roster, word: &FreeFrom) -> Result<Edit> {
+    pub fn edits(&self, roster: &Roster, word: &FreeFrom) -> Result<Vec<Edit>> {
+        let pool = roster.pools().named(&self.name);
+        let times = self.times.edits(&self.name, pool.and_then(|it| it.calendar))?;
+        // The terms repeat every rating, so the weekly change of a horizon leaves them out.
+        let is_news = |edit: &Edit| {
+            times.is_empty() || pool.is_none_or(|it| *edit != it.terms.clone().into())
+        };
+        let terms = Some(self.edit(roster, word)?).filter(is_news);
+        Ok(terms.into_iter().chain(times.into_iter().map(Edit::Pool)).collect())
+    }
+
+    fn edit(&self, roster: &Roster, word: &FreeFrom) -> Result<Edit> {
+        let pool = roster.pools().named(&self.name);
         if let (Some(from), Some(until), Some(limit)) = (self.from, self.until, self.limit) {
-            return Ok(Edit::Pool(PoolEdit::Limit { pool: self.name.clone(), from, until, limit }));
+            let (pool, seconds) = (self.name.clone(), pool.and_then(seconds_of));
+            let (from, until) = (from.period(&pool, seconds)?, until.last(&pool, seconds)?);
+            return Ok(Edit::Pool(PoolEdit::Limit { pool, from, until, limit }));
         }
+        let period = pool.map(|it| word.period_for(it)).transpose()?.flatten();
         let old = match roster.pools().named(&self.name) {
             Some(pool) => pool.terms.clone(),
             None => {
@@ -102,8 +150,7 @@ impl NewTerms {
         };
         let is_limit_alone =
             self.rating.is_none() && self.sites.is_empty() && self.periods.is_none();
-        if let Some((pool, period)) =
-            roster.pools().named(&self.name).zip(word.period_for(&self.name))
+        if let Some((pool, period)) = pool.zip(period)
             && is_limit_alone
             && self.limit == Some(old.limit)
             && let Some(edit) = bring_forward(pool, period)?
@@ -111,13 +158,15 @@ impl NewTerms {
             return Ok(Edit::Pool(edit));
         }
         ensure!(
-            terms.limit <= old.limit || word.period_for(&self.name).is_some(),
+            terms.limit <= old.limit
+                || period.is_some()
+                || pool.is_some_and(|it| it.open_until.is_some()),
             "a higher limit holds only from a period that you name: give --free-from"
         );
         ensure!(
             terms.limit >= old.limit
                 || terms.lowers_a_rating_of(&old)
-                || word.period_for(&self.name).is_none(),
+                || word.free_from.iter().all(|it| it.0.as_ref().is_some_and(|it| *it != self.name)),
             "a lower limit holds at once, whatever --free-from says. Leave that out, or give the \
              periods that are to have this limit with --from and --until"
         );
@@ -145,20 +194,28 @@ pub struct FreeFrom {
     /// The first period that is free of doubt, in one pool or in all: nothing may have been granted
     /// for it, or for a later one, before the change
     #[arg(long, value_name = "[POOL=]PERIOD", value_parser = pool_and_period)]
-    free_from: Vec<(Option<String>, Period)>,
+    free_from: Vec<(Option<String>, When)>,
 }
 
-fn pool_and_period(text: &str) -> Result<(Option<String>, Period), &'static str> {
+fn pool_and_period(text: &str) -> Result<(Option<String>, When), String> {
     let (pool, period) = text.split_once('=').map_or((None, text), |(pool, it)| (Some(pool), it));
-    let period = period.trim().parse().map_err(|_| "a period is a whole number below 2^64")?;
-    Ok((pool.map(|it| it.trim().into()), period))
+    Ok((pool.map(|it| it.trim().into()), period.parse()?))
 }
 
 impl FreeFrom {
-    fn period_for(&self, pool: &str) -> Option<Period> {
-        let latest =
-            |name| self.free_from.iter().filter(|it| it.0.as_deref() == name).map(|it| it.1).max();
-        latest(Some(pool)).or(latest(None))
+    /// A pool with a horizon takes none, and passes over one that is given for all pools.
+    fn period_for(&self, pool: &Pool) -> Result<Option<Period>> {
+        let name = &pool.terms.name;
+        let latest = |wanted| {
+            let given = self.free_from.iter().filter(|it| it.0.as_ref() == wanted);
+            let periods = given.map(|it| it.1.first(name, seconds_of(pool)));
+            anyhow::Ok(periods.collect::<Result<Vec<_>>>()?.into_iter().max())
+        };
+        match (latest(Some(name))?, pool.open_until) {
+            (Some(_), Some(_)) => Err(PoolError::Word(name.clone()).into()),
+            (None, None) => latest(None),
+            (own, _) => Ok(own),
+        }
     }
 
     /// The edits that end the doubts which roster number `since` and later ones have cast. They go
@@ -167,10 +224,20 @@ impl FreeFrom {
         for name in self.free_from.iter().flat_map(|(name, _)| name) {
             ensure!(roster.pools().named(name).is_some(), "there is no pool {name} to be in doubt");
         }
-        let edits = |pool: &Pool| {
-            Some(pool.settling(self.period_for(&pool.terms.name)?, since, roster.number() + 1))
-        };
-        Ok(roster.pools().all().iter().filter_map(edits).flatten().map(Edit::Pool).collect())
+        let mut edits = Vec::new();
+        for pool in roster.pools().all() {
+            let Some(period) = self.period_for(pool)? else { continue };
+            let on_sale = pool.calendar.map(|it| *it.on_sale(Time::now().0 / 1000).end());
+            if let Some(last) = on_sale.filter(|last| since > roster.number() && period <= *last) {
+                bail!(
+                    "--free-from is too early for pool {}, which has period {} on sale already",
+                    pool.terms.name,
+                    period_text(pool, last)
+                );
+            }
+            edits.extend(pool.settling(period, since, roster.number() + 1));
+        }
+        Ok(edits.into_iter().map(Edit::Pool).collect())
     }
 }
 
@@ -200,16 +267,19 @@ pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
             continue;
         }
         text += &format!("Pool {name}: limit {limit}, rating {rating}, {periods} periods listed\n");
+        text += &calendar::describe(pool);
+        let at = |period| period_text(pool, period);
         text.extend(
             ratings.iter().map(|(slot, it)| format!("  slot {slot} has a rating of {it}\n")),
         );
         for (limit, end) in pool.timetable() {
-            let when = end.map_or("in EVERY period".into(), |it| format!("before period {it}"));
+            let when =
+                end.map_or("in EVERY period".into(), |it| format!("before period {}", at(it)));
             text += &format!("  The limit is at most {limit} {when}\n");
         }
         for (periods, limit) in pool.other_limits() {
             if pool.has_own_limit(*periods.start()) || pool.has_own_limit(*periods.end()) {
-                let (from, until) = periods.into_inner();
+                let (from, until) = (at(*periods.start()), at(*periods.end()));
                 text += &format!("  The limit is {limit} in periods {from} to {until}\n");
             }
         }
@@ -232,7 +302,7 @@ pub fn describe(roster: &Roster, earlier: Option<&Roster>) -> String {
             let when = doubt.free_from.map_or(
                 "in EVERY period, until `stillframe roster settle` names the first that is free"
                     .into(),
-                |period| format!("before period {period}"),
+                |period| format!("before period {}", at(period)),
             );
             text += &format!("  Since roster {}, {what} {when}\n", doubt.roster);
         }

@@ -83,7 +83,7 @@ async fn time(site: &Client) -> Result<()> {
 
 /// Two sites at once ask for more than half of what is free.
 async fn race(sites: &[Client]) -> Result<()> {
-    let (mut won, mut waits, most) = (0, Vec::new(), 550 * sites.len() as u64);
+    let (mut won, mut waits, most) = (0, Vec::new(), 450 * sites.len() as u64);
     for number in 0..RACES {
         let (id, first) = (format!("race-{number}"), fastrand::usize(..sites.len()));
         let [one, other] = [first, (first + 1) % sites.len()].map(|at| &sites[at]);

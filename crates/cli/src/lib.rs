@@ -16,6 +16,7 @@ mod saved;
 mod total;
 mod update;
 mod verify;
+mod when;
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -27,6 +28,7 @@ use anyhow::Result;
 pub use crate::connection::{Connection, connect};
 pub use crate::saved::Saved;
 pub use crate::verify::certificate_of;
+pub use crate::when::{When, start_of};
 
 /// `println!` for a command that tells what it does. If no one listens it carries on, so that its
 /// exit status still says whether it had its effect.

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result};
 use stillframe_client::pools::{Claim, Kept};
-use stillframe_client::{Keep, Leg};
+use stillframe_client::{Client, Keep};
 
-use crate::bids::{leg, legs_text};
+use crate::bids::{TypedLeg, leg, legs_text, resolve};
 use crate::connection::Connection;
 use crate::update::Effect;
+use crate::when::{Calendars, When};
 use crate::{print, print_json};
 
 /// The node's reason. It has an exit status of its own, so that a script can tell it from a failure.
@@ -19,9 +20,17 @@ struct Place {
     /// The pool's name
     #[arg(long)]
     pool: String,
-    /// The period's number
+    /// The period's number, or a time in it
     #[arg(long)]
-    period: u64,
+    period: When,
+}
+
+impl Place {
+    async fn resolve(self, client: &Client) -> Result<(String, u64)> {
+        let calendars = Calendars::for_reading(client, [self.period].into_iter()).await?;
+        let period = calendars.period(&self.pool, self.period)?;
+        Ok((self.pool, period))
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -40,9 +49,11 @@ pub struct Reserve {
 
 impl Reserve {
     pub async fn run(self) -> Result<()> {
-        let Self { place: Place { pool, period }, amount, id, connection } = self;
+        let Self { place, amount, id, connection } = self;
+        let client = connection.client()?;
+        let (pool, period) = place.resolve(&client).await?;
         let claim = Claim { pool, period, amount, id, receipt: connection.json };
-        let answer = connection.client()?.reserve(&claim).await?;
+        let answer = client.reserve(&claim).await?;
         let (pool, id) = (&answer.pool, &answer.id);
         let printed = match (connection.json, answer.granted) {
             (true, _) => print_json(&answer),
@@ -66,13 +77,13 @@ pub struct GiveBack {
     keep: Option<u64>,
     /// The most that stays in some periods, as POOL@FROM=AMOUNTS
     #[arg(long = "leg", value_name = "LEG", value_parser = leg, conflicts_with = "pool")]
-    legs: Vec<Leg>,
+    legs: Vec<TypedLeg>,
     /// Only the reservation in this pool
     #[arg(long, requires = "period")]
     pool: Option<String>,
     /// Its period
     #[arg(long, requires = "pool")]
-    period: Option<u64>,
+    period: Option<When>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -82,20 +93,23 @@ impl GiveBack {
         let Self { id, keep, legs, pool, period, connection } = self;
         let client = connection.client()?;
         let printed = if let Some((pool, period)) = pool.zip(period) {
+            let (pool, period) = Place { pool, period }.resolve(&client).await?;
             let kept = client.give_back(&pool, period, &id, keep.unwrap_or(0)).await?;
             match connection.json {
                 true => print_json(&Kept { kept }),
                 false => print(format!("The claim {id:?} now holds {kept}.\n")),
             }
         } else {
+            let (legs, calendars) = resolve(legs, &client).await?;
             let keep = Keep { keep, legs: Some(legs).filter(|it| !it.is_empty()) };
             let rest = client.give_back_bid(&id, &keep).await?;
             match (connection.json, rest.kept) {
                 (true, _) => print_json(&rest),
                 (false, 0) => print(format!("The bid {id:?} now holds nothing.\n")),
-                (false, _) => {
-                    print(format!("The bid {id:?} now holds {}\n", legs_text(&rest.legs)))
-                }
+                (false, _) => print(format!(
+                    "The bid {id:?} now holds {}\n",
+                    legs_text(&rest.legs, &calendars)
+                )),
             }
         };
         printed.context(Effect::Unreported)
@@ -112,8 +126,10 @@ pub struct Free {
 
 impl Free {
     pub async fn run(self) -> Result<()> {
-        let Self { place: Place { pool, period }, connection } = self;
-        let room = connection.client()?.free(&pool, period).await?;
+        let Self { place, connection } = self;
+        let client = connection.client()?;
+        let (pool, period) = place.resolve(&client).await?;
+        let room = client.free(&pool, period).await?;
         if connection.json {
             return print_json(&room);
         }

@@ -215,8 +215,9 @@ pub struct Outlook {
     pub free: Vec<Option<u64>>,
     /// The most that this site could be granted.
     pub available: Vec<u64>,
-    /// `exact`, or `in_doubt` or `lying` if a site counts at its full rating for that reason. The
-    /// figures are not known if a site has `dropped` the period, or a disaster may have `lost` claims.
+    /// `exact`, `not_open`, or `in_doubt` or `lying` if a site counts at its full rating for that reason.
+    /// There are no figures if the period is `over`, a site has `dropped` it, or a disaster may have
+    /// `lost` claims.
     pub state: Vec<String>,
 }
 
@@ -238,8 +239,14 @@ pub struct PoolTerms {
     pub rating: u64,
     /// How many sites have a rating.
     pub sites: usize,
-    /// How many periods are open at once.
+    /// How many periods are open at once, if it has no calendar.
     pub periods: u16,
+    /// With a calendar: how long a period lasts. They count from 1970.
+    pub period_seconds: Option<u32>,
+    /// With a calendar: how many periods are on sale after the present one.
+    pub ahead: Option<u32>,
+    /// No later period is granted until the operator raises this.
+    pub open_until: Option<u64>,
     pub doubts: Vec<Doubt>,
     /// Null at a node that would have to fetch every site's claims for it, such as a light site.
     pub usage: Option<Use>,

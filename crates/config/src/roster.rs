@@ -11,7 +11,7 @@ use stillframe_core::crypto::{Digest, Signature, encode};
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::labels::{LabelTable, Labels};
-use stillframe_core::roster::pools::PoolEdit;
+use stillframe_core::roster::pools::{Calendar, PoolEdit};
 use stillframe_core::roster::{
     Change, Edit, Founding, Listing, Member, OperatorKey, RosterError, SignedChange,
 };
@@ -137,6 +137,15 @@ enum EditTable {
         pool: String,
         free_from: u64,
         since: u32,
+    },
+    Calendar {
+        pool: String,
+        seconds: u32,
+        ahead: u32,
+    },
+    Open {
+        pool: String,
+        until: u64,
     },
     Limit {
         pool: String,
@@ -278,6 +287,10 @@ fn parse_edits(edit: Vec<EditTable>) -> Result<Vec<Edit>> {
         EditTable::Limit { pool, from, until, limit } => {
             Ok(Edit::Pool(PoolEdit::Limit { pool, from, until, limit }))
         }
+        EditTable::Calendar { pool, seconds, ahead } => {
+            Ok(Edit::Pool(PoolEdit::Calendar { pool, calendar: Calendar { seconds, ahead } }))
+        }
+        EditTable::Open { pool, until } => Ok(Edit::Pool(PoolEdit::Open { pool, until })),
         EditTable::Pool(terms) => Ok(Edit::Pool(PoolEdit::Set(terms.into()))),
         EditTable::Settle { pool, free_from, since } => {
             Ok(Edit::Pool(PoolEdit::FreeFrom { pool, period: free_from, since }))
@@ -347,6 +360,10 @@ fn format_edits(edits: Vec<Edit>) -> Vec<EditTable> {
         Edit::Pool(PoolEdit::Limit { pool, from, until, limit }) => {
             EditTable::Limit { pool, from, until, limit }
         }
+        Edit::Pool(PoolEdit::Calendar { pool, calendar: Calendar { seconds, ahead } }) => {
+            EditTable::Calendar { pool, seconds, ahead }
+        }
+        Edit::Pool(PoolEdit::Open { pool, until }) => EditTable::Open { pool, until },
         Edit::Pool(PoolEdit::Set(terms)) => EditTable::Pool(terms.into()),
         Edit::Pool(PoolEdit::FreeFrom { pool, period, since }) => {
             EditTable::Settle { pool, free_from: period, since }

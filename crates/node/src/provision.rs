@@ -18,7 +18,7 @@ use stillframe_core::handover::{Note, RestartError, restart_record};
 use stillframe_core::lattice::Equivocation;
 use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::roster::labels::{LABELS_MAX, REGION, is_label};
-use stillframe_core::roster::pools::Terms;
+use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{
     Edit, Follower, GuestEdit, GuestKeys, Limits, Listing, Location, Member, most_faults,
 };
@@ -195,9 +195,9 @@ pub fn assemble(
 }
 
 /// The pools, the labels and the wire version of a new cluster with these sites.
-pub fn founding<'a>(sites: impl IntoIterator<Item = &'a Place>, pools: Vec<Terms>) -> Vec<Edit> {
+pub fn founding<'a>(sites: impl IntoIterator<Item = &'a Place>, pools: Vec<PoolEdit>) -> Vec<Edit> {
     let labels = (0..).zip(sites).filter_map(|(slot, site)| site.label(slot));
-    pools.into_iter().map(Edit::from).chain(labels).chain([Edit::Version(WIRE_VERSION)]).collect()
+    pools.into_iter().map(Edit::Pool).chain(labels).chain([Edit::Version(WIRE_VERSION)]).collect()
 }
 
 fn assemble_as(
@@ -232,7 +232,7 @@ pub fn create_cluster(
     places: &[Place],
     guests: Guests,
     api_port: u16,
-    pools: Vec<Terms>,
+    pools: Vec<PoolEdit>,
 ) -> Result<Roster> {
     let listening = &places[..places.len() - guests.light - guests.observers];
     let apis = places.iter().map(|place| place.api(api_port)).collect::<Result<Vec<_>>>()?;

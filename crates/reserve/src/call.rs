@@ -105,14 +105,20 @@ pub enum Refusal {
     #[error("this site no longer lists its claims on that period")]
     Dropped,
     #[error(
-        "a new key or a disaster has put the period in doubt. The operator can name the first that \
-         is free of it, with `stillframe roster settle`"
+        "a new key or a disaster has put the period in doubt. `stillframe pools` says until when, and \
+         `stillframe roster settle` ends a doubt that has no end"
     )]
     InDoubt,
     #[error("this site's key has been misused, so its claims are unknown: replace the key")]
     Lying,
     #[error("other claims had neither won nor stepped back when the time ran out")]
     Contested,
+    #[error("a period is over, by this site's clock")]
+    Over,
+    #[error(
+        "a period is not on sale yet, by the pool's --open-until, or its --ahead and this site's clock"
+    )]
+    NotOpen,
     #[error("the claim with this id has been given back")]
     GivenBack,
     #[error(
@@ -132,6 +138,8 @@ impl Refusal {
             Self::InDoubt => "in_doubt",
             Self::Lying => "lying",
             Self::Contested => "contested",
+            Self::Over => "over",
+            Self::NotOpen => "not_open",
             Self::GivenBack => "given_back",
             Self::Unsure => "unsure",
         }

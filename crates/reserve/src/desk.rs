@@ -14,7 +14,7 @@ use crate::room::{Need, Room};
 use crate::seen::Trace;
 use crate::{
     Action, Bid, CallId, Haste, Keep, Legs, Name, Outcome, Place, Refusal, Request, Seen, Stage,
-    Tallies, Verdict,
+    Tallies, Verdict, off_sale,
 };
 
 /// Numbers a desk's writes, from 1.
@@ -53,6 +53,8 @@ pub struct Desk {
     me: NodeId,
     claims: Claims,
     encoding: Encoding,
+    /// In seconds since 1970, by the site's clock. Only pools with a calendar go by it.
+    now: u64,
     /// Its slot was void or garbled, so it cannot know what it has been granted.
     is_lost: bool,
     /// Its claims cannot be made to fit their room, so it writes nothing.
@@ -143,6 +145,10 @@ impl Desk {
     /// The site must be in the request's pools, by the newest roster that the node knows.
     pub fn handle_call(&mut self, call: CallId, request: Request) {
         self.arrivals.push_back(Arrival { call, request, haste: Haste::Patient });
+    }
+
+    pub fn set_time(&mut self, now: u64) {
+        self.now = now;
     }
 
     pub fn hurry(&mut self, name: Name, haste: Haste) {
@@ -254,7 +260,7 @@ impl Desk {
         is_awaited: &'a dyn Fn(Name) -> bool,
     ) -> Room<'a> {
         let (bytes, pools) = (seen.roster.claims_bytes(self.me), seen.roster.pools());
-        Room { bytes, encoding, pools, is_awaited }
+        Room { bytes, encoding, pools, now: self.now, is_awaited }
     }
 
     /// C6: a thief may have left too much, or the site may have had more room as a voter.
@@ -363,6 +369,9 @@ impl Desk {
         let (dropped, id) = (Err(Outcome::Refused(Refusal::Dropped)), Some(id.clone()));
         match action {
             Action::Claim { .. } if let Some(held) = namesake => Err(Outcome::OtherAmount(held)),
+            Action::Claim { legs, .. } if let Some(why) = self.off_sale(seen, legs) => {
+                Err(Outcome::Refused(why))
+            }
             _ if name.place.is_none() && !seen.roster.has_takes() => {
                 Err(Outcome::NeedsNewerVersion)
             }
@@ -383,6 +392,13 @@ impl Desk {
             // It may have overtaken its bid, which must then be refused.
             Action::GiveBack(_) => Ok(Bid::new(id, Legs::default(), Stage::GivenBack)),
         }
+    }
+
+    fn off_sale(&self, seen: &Seen, legs: &Legs) -> Option<Refusal> {
+        let mut held = legs.places().filter(|(_, amount)| *amount > 0);
+        held.find_map(|((pool, period), _)| {
+            off_sale(seen.roster.pools().numbered(pool)?, period, self.now)
+        })
     }
 
     /// C6: lists the bid, if there is room or that can be made. An error has had no effect.

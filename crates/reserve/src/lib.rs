@@ -1,6 +1,6 @@
 //! Bids: a site saves a claim, and grants it only if a view that shows it has room for all.
 //!
-//! `docs/dev/spec.md` has the numbered rules and the argument. Nothing here has a clock or does
+//! `docs/dev/spec.md` has the numbered rules and the argument. Nothing here reads a clock or does
 //! I/O, and all that it needs of a node is an update and a scan.
 //!
 //! | Module | Job | Rules |
@@ -47,7 +47,7 @@ pub use oversold::oversold;
 pub use queue::STALE_ROUNDS;
 pub use receipt::{Act, Deal, Flaw, Grant, NamedLeg, Receipt};
 pub use seen::Seen;
-pub use short::Shortfall;
+pub use short::{Shortfall, off_sale};
 pub use sold::{Objection, last_sold, objection};
 pub use stillframe_kernel::roster::pools::{Amount, Period};
 pub use tally::{Basis, Count, Tallies, Tally, Verdict};

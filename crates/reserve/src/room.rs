@@ -1,12 +1,12 @@
 //! What a site gives up so that its list stays within its room (C6).
 //!
-//! No node knows what time a period stands for. But periods rise with time, and those of a new bid are
+//! Without a calendar, no node knows what time a period stands for. But periods rise with time, and those of a new bid are
 //! open. So a period is over once both the new bid and an earlier grant are as far past it as the pool
 //! has periods. One bid alone may have a slip in it. A wrong choice never oversells.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillframe_kernel::roster::pools::{Pools, Terms};
+use stillframe_kernel::roster::pools::{Calendar, Pools, Terms};
 
 use crate::bid::{Bid, Name, Stage};
 use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims, Encoding};
@@ -20,6 +20,8 @@ pub(crate) struct Room<'a> {
     pub bytes: usize,
     pub encoding: Encoding,
     pub pools: &'a Pools,
+    /// In seconds since 1970.
+    pub now: u64,
     /// Whether a call waits for the bid, which then stays on the list.
     pub is_awaited: &'a dyn Fn(Name) -> bool,
 }
@@ -64,6 +66,9 @@ impl Room<'_> {
     /// After a reservation's grant: keeps as many periods of reservations up to its own as the pool
     /// lists, and all later ones.
     pub fn tidy(&self, claims: &mut Claims, (pool, period): Place) {
+        if self.calendar(pool).is_some() {
+            return;
+        }
         let places =
             Vec::from_iter(claims.loose_places().range((pool, 0)..=(pool, period)).copied());
         let own = places.iter().rev().filter(|it| !is_of_earlier_key(claims, **it));
@@ -80,6 +85,10 @@ impl Room<'_> {
         }
     }
 
+    fn calendar(&self, pool: u16) -> Option<Calendar> {
+        self.pools.numbered(pool)?.calendar
+    }
+
     fn periods(&self, pool: u16) -> Period {
         self.pools.numbered(pool).map_or(Terms::PERIODS_MAX, |it| it.terms.periods).into()
     }
@@ -89,7 +98,14 @@ impl Room<'_> {
     fn shrink(&self, claims: &mut Claims, fronts: &Fronts, need: Need) -> bool {
         let is_for_bid = matches!(need, Need::Bid(_));
         let sold = &highest_grants(claims);
-        let is_over = |place, step| [fronts, sold].iter().all(|it| self.is_behind(it, place, step));
+        let is_over = |place: Place, step| match self.calendar(place.0) {
+            // The last period stays, in case the clock is a little fast.
+            Some(calendar) => place.1.saturating_add(1) < *calendar.on_sale(self.now).start(),
+            None => [fronts, sold].iter().all(|it| self.is_behind(it, place, step)),
+        };
+        let mut guessed = fronts.clone();
+        guessed.retain(|pool, _| self.calendar(*pool).is_none());
+        let guessed = &guessed;
         self.drop_of_earlier_key(claims, fronts)
             || self.forget_given_back(claims, self.bytes / 8)
             || self.drop_from_bids(claims, |place| is_over(place, 1))
@@ -97,11 +113,11 @@ impl Room<'_> {
             || self.hash_an_id(claims)
             || close_a_gap(claims)
             || !is_for_bid && self.merge_nameless(claims, None)
-            || !is_for_bid && self.drop_wild(claims, fronts, |now, it| it / 2 > now)
-            || !is_for_bid && self.close_lowest(claims, fronts, need)
+            || !is_for_bid && self.drop_wild(claims, guessed, |now, it| it / 2 > now)
+            || !is_for_bid && self.close_lowest(claims, guessed, need)
             || self.forget_given_back(claims, 0)
-            || self.merge_bid(claims, |place| self.is_behind(fronts, place, 1))
-            || !is_for_bid && self.drop_wild(claims, fronts, |_, _| true)
+            || self.merge_bid(claims, |place| self.is_behind(guessed, place, 1))
+            || !is_for_bid && self.drop_wild(claims, guessed, |_, _| true)
             || need == Need::List && self.drop_from_bids(claims, |_| true)
     }
 
@@ -214,7 +230,7 @@ impl Room<'_> {
         is_over: impl Fn(Place, Period) -> bool,
     ) -> bool {
         let past = self.droppable(claims).chunk_by(|a, b| a.0 == b.0).find_map(|places| {
-            let (low, last) = (places[0], fronts.get(&places[0].0)?.1);
+            let (low, last) = (places[0], fronts.get(&places[0].0).map_or(0, |it| it.1));
             let periods = claims.periods(low.0).filter(|it| *it < last).chain([last]);
             let step = periods.map(|it| it.abs_diff(low.1)).fold(0, common_divisor);
             is_over(low, step.max(1)).then_some(low)

@@ -1,10 +1,11 @@
 //! The periods in which a bid does not fit, and why.
 
 use stillframe_kernel::NodeId;
+use stillframe_kernel::roster::pools::Pool;
 
 use crate::legs::sum;
 use crate::tally::{Count, Share};
-use crate::{Amount, Basis, Legs, Name, Place, Refusal, Tallies, Tally};
+use crate::{Amount, Basis, Legs, Name, Period, Place, Refusal, Tallies, Tally};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shortfall {
@@ -13,6 +14,13 @@ pub struct Shortfall {
     /// The most that the bid could have had there.
     pub free: Amount,
     pub reason: Refusal,
+}
+
+/// Why the pool's calendar does not have the period on sale, so many seconds after 1970.
+pub fn off_sale(pool: &Pool, period: Period, now: u64) -> Option<Refusal> {
+    let on_sale = pool.calendar?.on_sale(now);
+    let why = if period < *on_sale.start() { Refusal::Over } else { Refusal::NotOpen };
+    (!on_sale.contains(&period)).then_some(why)
 }
 
 impl Tally {
@@ -27,6 +35,7 @@ impl Tally {
     /// Why the site can be granted nothing at all here.
     pub(crate) fn bar(&self, me: NodeId) -> Option<Refusal> {
         match self.count(me).map(|own| own.basis) {
+            _ if !self.is_open => Some(Refusal::NotOpen),
             _ if self.is_lost => Some(Refusal::InDoubt),
             Some(Basis::InDoubt) => Some(Refusal::InDoubt),
             Some(Basis::Lying) => Some(Refusal::Lying),

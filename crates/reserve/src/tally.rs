@@ -88,6 +88,8 @@ pub struct Tally {
     pub limit: Amount,
     /// A disaster may have lost claims on the period, so nothing is free (C5).
     pub is_lost: bool,
+    /// It is within the pool's horizon (C5).
+    pub is_open: bool,
     /// Each site that is in the pool or may have been, in order.
     pub counts: Vec<Count>,
 }
@@ -116,6 +118,7 @@ impl Tally {
                 place: (pool.number, *period),
                 limit: pool.limit_in(*period),
                 is_lost: doubts.contains(&&Cause::Disaster),
+                is_open: pool.open_until.is_none_or(|until| *period <= until),
                 counts: Vec::with_capacity(sites.len()),
             }));
         for slot in sites {
@@ -176,12 +179,18 @@ impl Tally {
 
     /// The part of what is free that the site's rating lets it claim.
     pub fn available(&self, slot: NodeId) -> Amount {
-        self.free().min(self.count(slot).map_or(0, |own| own.rating.saturating_sub(own.amount())))
+        self.free().min(
+            self.count(slot)
+                .filter(|_| self.is_open)
+                .map_or(0, |own| own.rating.saturating_sub(own.amount())),
+        )
     }
 
-    /// Whether the site counts for what it lists, and no disaster may have lost claims.
+    /// Whether the period is open, no disaster may have lost claims, and the site counts for what it lists.
     fn believes(&self, slot: NodeId) -> bool {
-        !self.is_lost && self.count(slot).is_some_and(|own| own.basis == Basis::Listed)
+        self.is_open
+            && !self.is_lost
+            && self.count(slot).is_some_and(|own| own.basis == Basis::Listed)
     }
 
     /// C2: whether every claim that counts at the site may be granted on this view.

@@ -11,9 +11,12 @@ use crate::{Amount, Basis, Period, Seen, Tally};
 /// A tally has a row for each site, so a long range is added up in parts.
 pub const PERIODS_AT_ONCE: usize = 64;
 
+/// Of a calendar that sells further ahead, only so many periods are looked at.
+const PERIODS_MAX: Period = 1024;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Usage {
-    /// `None` if no site holds anything, so that nothing shows which periods are open.
+    /// `None` if the pool has no calendar, and no site holds anything that shows which periods are open.
     pub periods: Option<RangeInclusive<Period>>,
     /// What sites have been granted, in all those periods together.
     pub sold: Amount,
@@ -26,11 +29,13 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// `seen` must cover the pool.
-    pub fn of(seen: &Seen, pool: &Pool) -> Self {
+    /// `seen` must cover the pool. `now` is in seconds since 1970.
+    pub fn of(seen: &Seen, pool: &Pool, now: u64) -> Self {
         let ending_at =
             |last: Period| last.saturating_sub(Period::from(pool.terms.periods) - 1)..=last;
-        let periods = front(seen, pool).map(ending_at);
+        let on_sale = pool.calendar.map(|it| it.on_sale(now).into_inner());
+        let on_sale = on_sale.map(|(first, last)| first..=last.min(first + PERIODS_MAX - 1));
+        let periods = on_sale.or_else(|| front(seen, pool).map(ending_at));
         // A doubt that has no end, or a liar, blocks any period.
         let looked_at = Vec::from_iter(periods.clone().unwrap_or(ending_at(Period::MAX)));
         let mut usage = Self { periods, ..Self::default() };

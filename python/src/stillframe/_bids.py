@@ -93,7 +93,7 @@ class Outlook(msgspec.Struct, frozen=True):
     available: list[int]
     """The most that this site could be granted."""
     state: list[str]
-    """It is "exact", or why not: "in_doubt", "lying", "dropped" or "lost"."""
+    """It is "exact", or why not: "not_open", "in_doubt", "lying", "over", "dropped" or "lost"."""
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -133,7 +133,11 @@ class Pool(msgspec.Struct, frozen=True):
     """This site's."""
     sites: int
     periods: int
-    """How many are open at once."""
+    """How many are open at once, if it has no calendar."""
+    period_seconds: int | None
+    """With a calendar, a time's period is its timestamp divided by this."""
+    ahead: int | None
+    open_until: int | None
     doubts: tuple[Doubt, ...]
     usage: Usage | None
     """None at a node that holds no whole view, such as a light site."""

@@ -478,19 +478,20 @@ fn edits(
             Ok(if edits.is_empty() { edits } else { [edits, words].concat() })
         }
         Command::Pool { terms, word, .. } => {
-            let edit = terms.edit(roster, word)?;
+            let edits = terms.edits(roster, word)?;
             // Any other limit may well begin at another period.
-            let is_repeat = roster.pools().all().iter().any(|it| edit == it.terms.clone().into());
+            let is_repeat =
+                roster.pools().all().iter().any(|it| edits.contains(&it.terms.clone().into()));
             pending::check_word(roster, fate, word, |cause, is_given| {
                 is_given
                     && (matches!(cause, Cause::Ratings(_))
                         || is_repeat && matches!(cause, Cause::Limit(_)))
             })?;
-            Ok(vec![edit])
+            Ok(edits)
         }
         Command::Settle { word, .. } => {
             let edits = word.edits(roster, 0)?;
-            ensure!(!edits.is_empty(), "give --free-from, for a roster that has a pool");
+            ensure!(!edits.is_empty(), "give --free-from, for a pool that has no --open-until");
             Ok(edits)
         }
         Command::Add { key: Some(key), address: Some(address), region, follower, .. } => {

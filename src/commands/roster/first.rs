@@ -32,7 +32,7 @@ pub fn run(Args { sites, out, pools }: &Args) -> Result<()> {
     let key_path = out.with_file_name(OPERATOR_KEY_FILE);
     ensure!(!out.exists(), "{} exists, and will not be overwritten", out.display());
     let load = if key_path.exists() { keys::read_secret } else { keys::create_secret };
-    let (pools, operator) = (pools.terms()?, load(&key_path)?);
+    let (pools, operator) = (pools.edits()?, load(&key_path)?);
     let roster =
         assemble(members, followers, &operator)?.founded(founding(&places, pools), &operator)?;
     write_roster(out, &roster)?;

@@ -22,7 +22,7 @@ pub fn check_word(
     concerns: impl Fn(&Cause, bool) -> bool,
 ) -> Result<()> {
     let (words, in_force) = (word.edits(roster, 0)?, roster.earlier(fate.in_force()));
-    for pool in roster.pools().all() {
+    for pool in roster.pools().all().iter().filter(|it| it.open_until.is_none()) {
         let name = &pool.terms.name;
         let given = words.iter().find_map(|edit| match edit {
             Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) if pool == name => Some(*period),

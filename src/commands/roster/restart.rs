@@ -89,12 +89,18 @@ impl Views {
         overlap::check(listed, roster, shown, &self.stopped)?;
         check_word(roster, &all, word)?;
         let edit = restart_edit(roster, &all);
+        let horizons = horizons_left_out(roster, listed);
         let has_view = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
         let rank = |it: &Saved| (has_view(it), it.snapshot.height());
         let Some((newest, path)) = saved.iter().max_by_key(|(it, _)| rank(it)) else {
             let text = "  The cluster restarts with every slot empty.\n  \
                         LOST: every update that it has ever acknowledged.\n";
-            return Ok(Choice { edits: vec![edit], remarks: text.into(), joined: None, shown });
+            return Ok(Choice {
+                edits: [vec![edit], horizons].concat(),
+                remarks: text.into(),
+                joined: None,
+                shown,
+            });
         };
         let (round, contents) = (all.safe_round(), all.contents(roster));
         let written =
@@ -126,9 +132,19 @@ impl Views {
             remarks +=
                 "  What only the other files hold is added to that one, so copy it afresh.\n";
         }
-        let edits = [vec![edit], lost_edits(&all.lost_values(listed))].concat();
+        let edits = [vec![edit], lost_edits(&all.lost_values(listed)), horizons].concat();
         Ok(Choice { edits, remarks, joined, shown })
     }
+}
+
+/// C5: a change that the restart leaves out may have opened periods after all, so its doubt covers those.
+fn horizons_left_out(roster: &Roster, listed: &Roster) -> Vec<Edit> {
+    let pools = roster.pools().all().iter().zip(listed.pools().all());
+    let raised = pools.filter(|(kept, it)| kept.open_until < it.open_until);
+    let open = raised.filter_map(|(_, it)| {
+        Some(PoolEdit::Open { pool: it.terms.name.clone(), until: it.open_until? })
+    });
+    open.map(Edit::Pool).collect()
 }
 
 /// Refuses to free a period that the salvages show on sale, since its other claims may be lost.

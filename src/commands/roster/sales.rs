@@ -8,7 +8,7 @@ use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{Objection, Seen, objection, oversold};
 
-use crate::commands::pools::is_cut;
+use crate::commands::pools::{is_cut, period_text};
 
 /// A report names no more sites or ranges of periods than this.
 const NAMED_MAX: usize = 20;
@@ -34,7 +34,7 @@ pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> R
         ),
     };
     let Some(seen) = Seen::of(current.into(), &saved.snapshot, None) else { return Ok(()) };
-    for pool in next.pools().all() {
+    for pool in next.pools().all().iter().filter(|it| it.open_until.is_none()) {
         if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
             bail!(
                 "roster {} {outcome}: --free-from {}={free} looks too early, for slot {} has \
@@ -85,11 +85,11 @@ pub async fn report_oversold(before: &Roster, roster: &Roster, client: &Client) 
         say!("Pool {name}: {} period(s) are now OVERSOLD, until sites give some back:", over.len());
         let ranges = over.chunk_by(|a, b| a.0 + 1 == b.0 && a.1 == b.1);
         for range in ranges.clone().take(NAMED_MAX) {
-            match *range {
-                [(first, excess), .., (last, _)] => {
-                    say!("  periods {first} to {last}, by {excess}")
-                }
-                _ => say!("  period {}, by {}", range[0].0, range[0].1),
+            let [first, last] =
+                [range[0], range[range.len() - 1]].map(|it| period_text(pool, it.0));
+            match range.len() {
+                1 => say!("  period {first}, by {}", range[0].1),
+                _ => say!("  periods {first} to {last}, by {}", range[0].1),
             }
         }
         if ranges.count() > NAMED_MAX {

@@ -10,10 +10,11 @@ use stillframe_client::bids::{self as wire, Decision, Holding, Holdings, Remaind
 use stillframe_client::wire::Problem;
 use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{
-    Amount, Deal, Keep, Leg, Legs, Name, NamedLeg, Outcome, Refusal, Request, Seen, Stage, Tallies,
+    Amount, Bid, Deal, Keep, Leg, Legs, Name, NamedLeg, Outcome, Refusal, Request, Seen, Shortfall,
+    Stage, Tallies, off_sale,
 };
 
-use super::visit::{CallQuery, Visit, check_id, draw_id, now_ms, pool_in};
+use super::visit::{CallQuery, Visit, check_id, draw_id, now_ms, now_seconds, pool_in};
 use crate::app::App;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
@@ -166,7 +167,12 @@ pub(crate) async fn bids(
     };
     let why = Refusal::Lying;
     let listed = seen.bids(slot).ok_or(Failure::new(StatusCode::CONFLICT, why.code(), why))?;
-    let held = listed.into_iter().filter(|(_, bid)| bid.stage.counts() && !bid.legs.is_nothing());
+    let (now, pools) = (now_seconds(), seen.roster.pools());
+    let is_over = |(pool, period)| {
+        pools.numbered(pool).is_some_and(|it| off_sale(it, period, now) == Some(Refusal::Over))
+    };
+    let holds = |bid: &Bid| bid.legs.places().any(|(place, amount)| amount > 0 && !is_over(place));
+    let held = listed.into_iter().filter(|(_, bid)| bid.stage.counts() && holds(bid));
     let bids = held.map(|(name, bid)| Holding {
         id: bid.id.as_deref().map(Into::into),
         legs: named(&seen.roster, &bid.legs).collect(),
@@ -213,8 +219,17 @@ fn deal(slot: NodeId, id: &str, is_give_back: bool, legs: &[wire::Leg], time_ms:
 }
 
 fn short(seen: &Seen, slot: NodeId, name: Name, legs: &Legs) -> Option<Vec<Short>> {
-    let shortfalls = Tallies::of(seen, legs)?.shortfalls(slot, name, legs).into_iter();
-    let short = shortfalls.map(|it| {
+    let now = now_seconds();
+    let closed = Vec::from_iter(legs.held().into_iter().filter_map(|(place, asked)| {
+        let reason = off_sale(seen.roster.pools().numbered(place.0)?, place.1, now)?;
+        Some(Shortfall { place, asked, free: 0, reason })
+    }));
+    let shortfalls = if closed.is_empty() {
+        Tallies::of(seen, legs)?.shortfalls(slot, name, legs)
+    } else {
+        closed
+    };
+    let short = shortfalls.into_iter().map(|it| {
         let pool = seen.roster.pools().numbered(it.place.0)?.terms.name.clone();
         let reason = it.reason.code().into();
         Some(Short { pool, period: it.place.1, asked: it.asked, free: it.free, reason })

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::patience::{self, Patience};
 use super::receipts::Receipts;
+use super::visit::now_seconds;
 use crate::handle::{Purpose, Stopped};
 use crate::{Handle, chosen};
 
@@ -202,6 +203,7 @@ async fn run(
         if sight.snapshot.height() == highest.height() {
             desk.handle_saved(saved);
         }
+        desk.set_time(now_seconds());
         desk.advance(&sight.seen);
         while let Some((call, outcome)) = desk.poll_answer() {
             let Some((_, name, ..)) = replies.get(&call) else { continue };

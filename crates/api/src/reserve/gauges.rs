@@ -4,15 +4,24 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use stillframe_core::roster::pools::Pool;
-use stillframe_reserve::{Seen, Usage};
+use stillframe_reserve::{Period, Seen, Usage};
 use tokio::sync::Mutex;
 
 use super::clerk::Sight;
+use super::visit::now_seconds;
 use crate::Handle;
 
-/// The last text, and the claims that it rests on. Scrapes take turns, and most find those unchanged.
+/// The last text. Scrapes take turns, and most find that nothing has changed.
 #[derive(Default)]
-pub(crate) struct Gauges(Mutex<Option<(Seen, Arc<str>)>>);
+pub(crate) struct Gauges(Mutex<Option<Made>>);
+
+#[derive(Clone)]
+struct Made {
+    text: Arc<str>,
+    seen: Seen,
+    /// The present period of each calendar.
+    present: Vec<Period>,
+}
 
 impl Gauges {
     /// Prometheus text. It is empty at a node that holds no whole view, such as a light site.
@@ -26,18 +35,21 @@ impl Gauges {
             .map(|it| it.snapshot.clone());
         let (handle, earlier) = (handle.clone(), last.clone());
         let made = tokio::task::spawn_blocking(move || {
-            let seen = Sight::of(&handle, whole?, earlier.as_ref().map(|it| &it.0))?.seen;
-            let same = earlier.filter(|it| it.0.has_same_claims(&seen));
-            same.or_else(|| Some((seen.clone(), encode(&seen).into())))
+            let seen = Sight::of(&handle, whole?, earlier.as_ref().map(|it| &it.seen))?.seen;
+            let (now, pools) = (now_seconds(), seen.roster.pools().all().iter());
+            let present =
+                Vec::from_iter(pools.filter_map(|it| Some(*it.calendar?.on_sale(now).start())));
+            let same = earlier.filter(|it| it.seen.has_same_claims(&seen) && it.present == present);
+            same.or_else(|| Some(Made { text: encode(&seen, now).into(), seen, present }))
         });
         *last = made.await.ok().flatten();
-        last.as_ref().map(|it| it.1.clone()).unwrap_or_default()
+        last.as_ref().map(|it| it.text.clone()).unwrap_or_default()
     }
 }
 
 type Gauge = (&'static str, &'static str, fn(&Pool, &Usage) -> f64);
 
-const GAUGES: [Gauge; 6] = [
+const GAUGES: [Gauge; 7] = [
     ("limit", "The pool's usual limit", |pool, _| pool.terms.limit as f64),
     ("sold", "What sites hold, in all open periods together", |_, it| it.sold as f64),
     ("peak_use_ratio", "The highest share of an open period's limit that sites hold", |_, it| {
@@ -54,11 +66,25 @@ const GAUGES: [Gauge; 6] = [
         "Doubts that are on every period until the operator settles them",
         |pool, _| pool.doubts.iter().filter(|it| it.free_from.is_none()).count() as f64,
     ),
+    (
+        "horizon_seconds",
+        "How long until the calendar reaches past the pool's --open-until",
+        |pool, it| {
+            let last = pool
+                .calendar
+                .zip(it.periods.as_ref())
+                .map(|(calendar, on_sale)| (calendar, on_sale.start() + u64::from(calendar.ahead)));
+            let left = last.zip(pool.open_until).map(|((calendar, last), until)| {
+                (until as f64 - last as f64) * f64::from(calendar.seconds)
+            });
+            left.unwrap_or(f64::NAN)
+        },
+    ),
 ];
 
-fn encode(seen: &Seen) -> String {
+fn encode(seen: &Seen, now: u64) -> String {
     let pools =
-        Vec::from_iter(seen.roster.pools().all().iter().map(|it| (it, Usage::of(seen, it))));
+        Vec::from_iter(seen.roster.pools().all().iter().map(|it| (it, Usage::of(seen, it, now))));
     let mut text = String::new();
     for (name, help, value) in GAUGES {
         let metric = format!("stillframe_pool_{name}");

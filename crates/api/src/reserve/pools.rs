@@ -10,10 +10,12 @@ use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, S
 use stillframe_client::wire::Problem;
 use stillframe_core::NodeId;
 use stillframe_core::roster::pools::{Cause, Pool};
-use stillframe_reserve::{BID_PERIODS_MAX, Basis, PERIODS_AT_ONCE, Period, Seen, Tally, Usage};
+use stillframe_reserve::{
+    BID_PERIODS_MAX, Basis, PERIODS_AT_ONCE, Period, Refusal, Seen, Tally, Usage, off_sale,
+};
 use utoipa::IntoParams;
 
-use super::visit::{CallQuery, Visit, pool_in};
+use super::visit::{CallQuery, Visit, now_seconds, pool_in};
 use crate::app::App;
 use crate::chosen;
 use crate::failure::Failure;
@@ -120,20 +122,24 @@ pub(crate) async fn pool(
 }
 
 fn extend(outlook: &mut Outlook, seen: &Seen, pool: &Pool, periods: &[Period], me: NodeId) {
+    let now = now_seconds();
     for tally in Tally::over(seen, pool, periods) {
-        let state = state_of(&tally);
-        let known = |figure| (!matches!(state, "lost" | "dropped")).then_some(figure);
+        let off_sale = off_sale(pool, tally.place.1, now);
+        let state = state_of(&tally, off_sale);
+        let known = |figure| (!matches!(state, "over" | "lost" | "dropped")).then_some(figure);
         outlook.limit.push(tally.limit);
         outlook.taken.push(known(tally.taken()));
         outlook.free.push(known(tally.free()));
-        outlook.available.push(tally.available(me));
+        outlook.available.push(if off_sale.is_some() { 0 } else { tally.available(me) });
         outlook.state.push(state.into());
     }
 }
 
-fn state_of(tally: &Tally) -> &'static str {
+fn state_of(tally: &Tally, off_sale: Option<Refusal>) -> &'static str {
     match tally.worst_basis() {
+        _ if off_sale == Some(Refusal::Over) => "over",
         _ if tally.is_lost => "lost",
+        Basis::Listed if off_sale.is_some() || !tally.is_open => "not_open",
         Basis::Listed => "exact",
         worst => worst.code(),
     }
@@ -167,7 +173,7 @@ pub(crate) async fn pools(
 fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
     let roster = &seen.roster;
     let usage = seen.covers(pool).then(|| {
-        let Usage { periods, sold, peak, blocked, oversold } = Usage::of(seen, pool);
+        let Usage { periods, sold, peak, blocked, oversold } = Usage::of(seen, pool, now_seconds());
         let (from, until) = periods.map(|it| it.into_inner()).unzip();
         Use { from, until, sold, peak_percent: (100.0 * peak).round() as u64, blocked, oversold }
     });
@@ -194,6 +200,9 @@ fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
         rating: if is_site { pool.terms.rating_of(me) } else { 0 },
         sites: members.count(),
         periods: pool.terms.periods,
+        period_seconds: pool.calendar.map(|it| it.seconds),
+        ahead: pool.calendar.map(|it| it.ahead),
+        open_until: pool.open_until,
         doubts: doubts.collect(),
         usage,
     }

@@ -249,6 +249,10 @@ pub(super) fn check_id(id: String) -> Result<String, Failure> {
     fits.then_some(id).ok_or_else(wrong)
 }
 
+pub(super) fn now_seconds() -> u64 {
+    now_ms() / 1000
+}
+
 pub(super) fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -46,7 +46,7 @@ pub(super) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
     let legs =
         Vec::from_iter(legs.iter().map(|it| Leg::new(&it.pool, it.from, it.amounts.clone())));
     let (view, mut json) = super::view_of(&receipt.certificate, &seen);
-    let (time, text) = (super::time_of(*time_ms), legs_text(&legs));
+    let (time, text) = (super::time_of(*time_ms), legs_text(&legs, &Default::default()));
     let mut words = match is_give_back {
         true if legs.is_empty() => format!("Verified: site {slot} cancelled the bid {id:?}"),
         true => format!("Verified: site {slot} gave back all of the bid {id:?} but {text}"),

@@ -13,7 +13,7 @@ use super::{NodeId, Roster, number_at};
 use crate::lattice::Seq;
 use crate::members::Members;
 
-/// A number that callers give to a span of time. No node knows which span.
+/// A number that callers give to a span of time. Only a [`Calendar`] says which span.
 pub type Period = u64;
 pub type Amount = u64;
 
@@ -74,6 +74,23 @@ impl Terms {
     }
 }
 
+/// Ties a pool's periods to each site's own clock, on which nothing that is safe rests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Calendar {
+    /// How long a period lasts. Period 0 began with 1970, in UTC.
+    pub seconds: u32,
+    /// How many periods are on sale after the present one.
+    pub ahead: u32,
+}
+
+impl Calendar {
+    /// The periods that are on sale so many seconds after 1970.
+    pub fn on_sale(self, now: u64) -> RangeInclusive<Period> {
+        let present = now / u64::from(self.seconds);
+        present..=present.saturating_add(self.ahead.into())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PoolEdit {
     /// Makes the pool of that name, or replaces its terms.
@@ -81,9 +98,28 @@ pub enum PoolEdit {
     /// The operator's word that `period` and all later ones are free of the doubts that roster
     /// number `since` and later ones have cast so far: nothing had been granted for them by then.
     /// It also brings forward the limits that those rosters raised, so sign [`Pool::settling`].
-    FreeFrom { pool: String, period: Period, since: u32 },
-    /// That limit holds from one period to another, both included. It needs wire version 9.
-    Limit { pool: String, from: Period, until: Period, limit: Amount },
+    FreeFrom {
+        pool: String,
+        period: Period,
+        since: u32,
+    },
+    /// That limit holds from one period to another, both included. This edit and those below need wire
+    /// version 9.
+    Limit {
+        pool: String,
+        from: Period,
+        until: Period,
+        limit: Amount,
+    },
+    Calendar {
+        pool: String,
+        calendar: Calendar,
+    },
+    /// C5: gives a pool that this change has made its horizon, or raises that.
+    Open {
+        pool: String,
+        until: Period,
+    },
 }
 
 impl From<Terms> for super::Edit {
@@ -111,9 +147,19 @@ pub enum PoolError {
     Twice(String),
     #[error("a range of periods cannot end before it begins")]
     Range,
+    #[error("a period lasts at least a second")]
+    Length,
+    #[error("only a new pool can be given --open-until, since an old one may have sold any period")]
+    NoHorizon,
+    #[error("the pool is open up to period {0} already, and that can only be raised")]
+    Horizon(Period),
     #[error(
-        "a limit for a range of periods needs wire version 9, and a fleet that has had one cannot go \
-         back to version 8"
+        "pool {0:?} has --open-until, so it works out its doubts' ends and takes no --free-from"
+    )]
+    Word(String),
+    #[error(
+        "a calendar, --open-until or a limit for a range of periods needs wire version 9, and a fleet \
+         that has had one cannot go back to version 8"
     )]
     TooOld,
 }
@@ -160,6 +206,11 @@ pub struct Pool {
     pub number: u16,
     pub terms: Terms,
     pub doubts: Vec<Doubt>,
+    pub calendar: Option<Calendar>,
+    /// C5: its horizon. No later period has ever been granted, or is now.
+    pub open_until: Option<Period>,
+    /// The number of the roster that made it.
+    made_by: u32,
     /// The last that has a period decides its limit.
     exceptions: Vec<Exception>,
     /// It has each site's highest rating so far, which a call looks up for every site.
@@ -175,6 +226,12 @@ impl Pool {
     /// The sites that are in the pool or have been, of a roster with that many slots.
     pub fn sites(&self, slots: usize) -> impl Iterator<Item = NodeId> {
         (0..slots as NodeId).filter(|slot| self.highest_rating(*slot) > 0)
+    }
+
+    /// C5: in a pool with a horizon, a doubt is on just the periods that are open.
+    fn doubt(&mut self, roster: u32, cause: Cause) {
+        let free_from = self.open_until.and_then(|until| until.checked_add(1));
+        self.doubts.push(Doubt { cause, roster, free_from });
     }
 
     pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
@@ -301,10 +358,12 @@ impl Pools {
         self.key_ends.get(&slot).is_some_and(|end| number_at(seq) < *end)
     }
 
-    /// H13: a release of wire version 8 cannot read a history that has a limit for a range.
+    /// H13: a release of wire version 8 cannot read a history that has the later kinds of edit.
     pub(super) fn check_version(&self, version: u16) -> Result<(), PoolError> {
-        let has_ranges = self.all.iter().any(|pool| !pool.exceptions.is_empty());
-        if has_ranges && version <= super::FIRST_WIRE_VERSION {
+        let is_new = |it: &Pool| {
+            !it.exceptions.is_empty() || it.calendar.is_some() || it.open_until.is_some()
+        };
+        if self.all.iter().any(is_new) && version <= super::FIRST_WIRE_VERSION {
             Err(PoolError::TooOld)
         } else {
             Ok(())
@@ -319,22 +378,33 @@ impl Pools {
         let concerns =
             |pool: &Pool| !matches!(cause, Cause::Key(slot) if pool.highest_rating(*slot) == 0);
         for pool in self.all.iter_mut().filter(|pool| concerns(pool)) {
-            pool.doubts.push(Doubt { cause: cause.clone(), roster, free_from: None });
+            pool.doubt(roster, cause.clone());
         }
     }
 
     pub(super) fn edit(&mut self, roster: u32, edit: &PoolEdit) -> Result<(), PoolError> {
         let (PoolEdit::Set(Terms { name, .. })
         | PoolEdit::FreeFrom { pool: name, .. }
-        | PoolEdit::Limit { pool: name, .. }) = edit;
+        | PoolEdit::Limit { pool: name, .. }
+        | PoolEdit::Calendar { pool: name, .. }
+        | PoolEdit::Open { pool: name, .. }) = edit;
         let count = self.all.len();
         match (edit, self.all.iter_mut().find(|pool| pool.terms.name == *name)) {
             (PoolEdit::Set(_), None) if count == POOLS_MAX => return Err(PoolError::TooMany),
             (PoolEdit::Set(terms), None) => {
                 terms.check()?;
                 let (terms, highest) = (terms.clone(), terms.clone());
-                let (doubts, exceptions) = Default::default();
-                self.all.push(Pool { number: count as u16, terms, doubts, exceptions, highest });
+                let (doubts, calendar, open_until, exceptions) = Default::default();
+                self.all.push(Pool {
+                    number: count as u16,
+                    terms,
+                    doubts,
+                    calendar,
+                    open_until,
+                    made_by: roster,
+                    exceptions,
+                    highest,
+                });
             }
             (PoolEdit::Set(_), Some(_)) if roster == 0 => {
                 return Err(PoolError::Twice(name.clone()));
@@ -346,7 +416,7 @@ impl Pools {
                 let is_lowered = terms.lowers_a_rating_of(&old);
                 let limit = (old.limit < terms.limit).then_some(Cause::Limit(old.limit));
                 let causes = limit.into_iter().chain(is_lowered.then_some(Cause::Ratings(old)));
-                pool.doubts.extend(causes.map(|cause| Doubt { cause, roster, free_from: None }));
+                causes.for_each(|cause| pool.doubt(roster, cause));
             }
             (_, None) => return Err(PoolError::Unknown(name.clone())),
             (&PoolEdit::Limit { from, until, limit, .. }, Some(pool)) => {
@@ -354,6 +424,26 @@ impl Pools {
                 (limit <= AMOUNT_MAX).then_some(()).ok_or(PoolError::Amount)?;
                 let usual = pool.terms.limit;
                 pool.exceptions.push(Exception { periods: from..=until, limit, usual });
+            }
+            (&PoolEdit::Calendar { calendar, .. }, Some(pool)) => {
+                pool.calendar =
+                    Some((calendar.seconds > 0).then_some(calendar).ok_or(PoolError::Length)?);
+            }
+            (&PoolEdit::Open { until, .. }, Some(pool)) => {
+                match pool.open_until.replace(until) {
+                    None if pool.made_by != roster => return Err(PoolError::NoHorizon),
+                    Some(old) if until < old => return Err(PoolError::Horizon(old)),
+                    _ => {}
+                }
+                // So a restart can allow for a horizon that it is not sure came into force.
+                let restarts = pool
+                    .doubts
+                    .iter_mut()
+                    .filter(|it| it.roster == roster && it.cause == Cause::Disaster);
+                restarts.for_each(|doubt| doubt.free_from = until.checked_add(1));
+            }
+            (PoolEdit::FreeFrom { .. }, Some(pool)) if pool.open_until.is_some() => {
+                return Err(PoolError::Word(name.clone()));
             }
             (PoolEdit::FreeFrom { period, since, .. }, Some(pool)) => {
                 for doubt in pool.doubts.iter_mut().filter(|doubt| doubt.roster >= *since) {

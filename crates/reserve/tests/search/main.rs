@@ -1,6 +1,7 @@
 //! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
 mod bids;
+mod calendars;
 mod capacity;
 mod known_issues;
 mod lists;

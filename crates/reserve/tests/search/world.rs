@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, SecretKeys};
 use stillframe_kernel::lattice::{Body, Draft, Round, Seq};
-use stillframe_kernel::roster::pools::{PoolEdit, Terms};
+use stillframe_kernel::roster::pools::{Calendar, PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, GuestEdit, Limits, Member};
 use stillframe_kernel::{NodeId, Roster};
 use stillframe_reserve::{
@@ -26,6 +26,8 @@ pub enum Change {
     /// A limit for one period.
     LimitIn(Period, Amount),
     Version(u16),
+    /// It raises the horizon.
+    Open(Period),
     /// A restart from the view of the last [`Step::Backup`], or from the empty one.
     Disaster,
     /// It only names a period, for every earlier doubt.
@@ -91,6 +93,8 @@ pub enum Step {
     Change(Change, Option<Period>),
     Backup,
     Age(Round),
+    /// The site's clock is set to so many seconds, until its process ends.
+    Clock(NodeId, u64),
 
     Sign(NodeId),
     Certify(NodeId),
@@ -143,6 +147,7 @@ impl View {
         free_from: Option<Period>,
     ) -> Result<(), String> {
         let seen = [before.seen(), self.seen()];
+        let free_from = before.roster.pools().all()[0].open_until.map(|it| it + 1).or(free_from);
         for period in (0..10).chain([Period::MAX]) {
             let [old, new] =
                 seen.each_ref().map(|it| Tally::of(it, &it.roster.pools().all()[0], period));
@@ -173,6 +178,7 @@ struct Process {
     /// It opens at the first call.
     desk: Option<Desk>,
     view: Arc<View>,
+    now: u64,
     written: Edition,
     has_unsigned: bool,
     signed: Option<(Bytes, Edition)>,
@@ -181,8 +187,8 @@ struct Process {
 
 impl Process {
     fn start(view: &Arc<View>) -> Self {
-        let (draft, desk, written, has_unsigned, signed, certified) = Default::default();
-        Self { draft, desk, view: view.clone(), written, has_unsigned, signed, certified }
+        let (draft, desk, now, written, has_unsigned, signed, certified) = Default::default();
+        Self { draft, desk, view: view.clone(), now, written, has_unsigned, signed, certified }
     }
 }
 
@@ -214,7 +220,7 @@ pub struct World {
     spoilt: Vec<Place>,
 }
 
-fn operator() -> SecretKeys {
+pub fn operator() -> SecretKeys {
     SecretKeys::from_seed(&[0; 32])
 }
 
@@ -231,7 +237,21 @@ impl World {
         Self::founded(Roster::stand_in(sites, 1).0, edits.into())
     }
 
-    /// The same with three voters, and a light site in slot 3.
+    /// One pool whose periods last a second.
+    pub fn with_calendar(terms: Terms, ahead: u32, until: Period) -> Self {
+        let (pool, calendar) = (terms.name.clone(), Calendar { seconds: 1, ahead });
+        let edits = [
+            PoolEdit::Set(terms),
+            PoolEdit::Calendar { pool: pool.clone(), calendar },
+            PoolEdit::Open { pool, until },
+        ];
+        Self::founded(
+            Roster::stand_in(3, 1).0,
+            edits.map(Edit::Pool).into_iter().chain([Edit::Version(9)]).collect(),
+        )
+    }
+
+    /// Four pools, three voters, and a light site in slot 3.
     pub fn with_a_home(terms: Terms) -> Self {
         let voters = Self::with_bids(3, terms).view.roster.clone();
         let keys = vec![(&SecretKeys::stand_in(3, 0).public()).into()];
@@ -271,9 +291,10 @@ impl World {
     pub fn allows(&self, step: &Step) -> bool {
         let site = |id: &NodeId| &self.sites[usize::from(*id)];
         match step {
-            Step::Call(Call { site: id, .. }) | Step::Telemetry(id) | Step::Crash(id) => {
-                site(id).process.is_some()
-            }
+            Step::Call(Call { site: id, .. })
+            | Step::Telemetry(id)
+            | Step::Crash(id)
+            | Step::Clock(id, _) => site(id).process.is_some(),
             Step::Look(id) | Step::Cancel(id) | Step::Hurry(id, _) => self.waiting(*id).count() > 0,
             Step::Swap(id) => self.due(*id).is_none() && self.waiting(*id).count() == 0,
             Step::Surface(id) => site(id).orphan.is_some(),
@@ -355,6 +376,7 @@ impl World {
                 self.change(change, free_from);
                 return self.view.check_change(&before, change, free_from);
             }
+            Step::Clock(id, now) => self.process(id).now = now,
             Step::Backup => self.backup = self.view.clone(),
             Step::Age(rounds) => Arc::make_mut(&mut self.view).round += rounds,
             Step::Sign(id) => {
@@ -416,6 +438,7 @@ impl World {
     fn advance(&mut self, id: NodeId) -> Result<(), String> {
         let process = self.process(id);
         let Some(desk) = &mut process.desk else { return Ok(()) };
+        desk.set_time(process.now);
         desk.advance(&process.view.seen());
         if let Some((edition, update)) = desk.poll_write() {
             let room = process.view.roster.claims_bytes(id);
@@ -481,7 +504,8 @@ impl World {
     fn change(&mut self, change: Change, free_from: Option<Period>) {
         let old = self.view.roster.pools().all()[0].terms.limit;
         if matches!(change, Change::Limit(new) if new > old) {
-            self.limits.push((old, free_from.unwrap_or(Period::MAX)));
+            let horizon = self.view.roster.pools().all()[0].open_until.map(|it| it + 1);
+            self.limits.push((old, horizon.or(free_from).unwrap_or(Period::MAX)));
         }
         let roster = follow(&self.view.roster, change, free_from);
         let slots =
@@ -527,6 +551,7 @@ fn follow(roster: &Roster, change: Change, free_from: Option<Period>) -> Arc<Ros
             Change::LimitIn(from, limit) => {
                 Some(Edit::Pool(PoolEdit::Limit { pool: terms.name, from, until: from, limit }))
             }
+            Change::Open(until) => Some(Edit::Pool(PoolEdit::Open { pool: terms.name, until })),
             Change::Version(version) => Some(Edit::Version(version)),
             Change::Disaster => Some(Edit::Restart { view: Digest::default(), weight: 0 }),
             Change::Settle => None,

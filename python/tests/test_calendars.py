@@ -1,0 +1,89 @@
+"""A pool with a calendar of hours and a horizon, at real nodes."""
+
+import time
+import urllib.request
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster, wait_for
+from test_oversales import Sites
+from test_reserve import run
+
+from stillframe import Leg
+
+# No test depends on whether this hour has ended meanwhile.
+HOUR = int(time.time()) // 3600
+LAST = HOUR + 23
+
+
+def at(hour: int) -> str:
+    return f"{datetime.fromtimestamp(hour * 3600, UTC):%Y-%m-%dT%H:%MZ}"
+
+
+@pytest.fixture
+def market(tmp_path: Path) -> Iterator[Cluster]:
+    times = "--calendar=1h", "--ahead=2days", f"--open-until={at(LAST + 1)}"
+    with Cluster(tmp_path / "cluster", 4, *WITH_POOL, *times).serving() as cluster:
+        yield cluster
+
+
+def test_only_periods_that_are_on_sale_and_open_are_granted(market: Cluster, sites: Sites) -> None:
+    def reasons() -> list[str | None]:
+        periods = HOUR - 1, LAST, LAST + 1, HOUR + 60
+        return [sites[0].bid([Leg("line", it, [1])]).reason for it in periods]
+
+    assert reasons() == ["over", None, "not_open", "not_open"]
+    assert [it.period for it in sites[0].bid([Leg("line", LAST, [1, 1])]).short] == [LAST + 1]
+    assert sites[1].pool("line", HOUR - 1, 1).free == [None]
+    assert sites[1].pool("line", LAST, 2).state == ["exact", "not_open"]
+    with urllib.request.urlopen(f"{market.urls[0]}/metrics") as answer:
+        assert b'stillframe_pool_horizon_seconds{pool="line"} -9' in answer.read()
+    market.change(0, "pool", "line", f"--open-until={HOUR + 99}")
+    assert reasons() == ["over", None, None, "not_open"]
+    assert "only be raised" in run(market, "roster", "pool", "line", f"--open-until={LAST}")[1]
+
+
+def test_the_commands_take_and_show_times(market: Cluster) -> None:
+    def command(*words: str) -> str:
+        status, said = run(market, *words, f"--node={market.urls[0]}", "--timeout-ms=120000")
+        assert status == 0, said
+        return said
+
+    assert f"line@{at(HOUR + 5)}=600x3" in command("bid", f"line@{at(HOUR + 5)}=600x3", "--id=a")
+    command("give-back", "--id=a", f"--leg=line@{at(HOUR + 7)}=0")
+    assert f"line@{at(HOUR + 5)}=600x2,0" in command("bids")
+    assert "400 of 1000" in command("free", "--pool=line", f"--period={at(HOUR + 6)}")
+    work = "--limit=200", f"--from={at(HOUR + 6)}", f"--until={at(HOUR + 8)}"
+    market.change(0, "pool", "line", *work)
+    assert f"200 in periods {at(HOUR + 6)} to {at(HOUR + 7)}" in command("pools")
+    rows = [it.split() for it in command("pools", "line").splitlines()]
+    assert [at(HOUR + 6), "200", "600", "0", "0", "exact"] in rows
+
+
+def test_a_doubt_ends_with_the_horizon_and_takes_no_word(market: Cluster, sites: Sites) -> None:
+    assert "takes no --free-from" in run(market, "roster", "retire", "3", "--free-from=line=0")[1]
+    market.kill(3)
+    market.change(0, "retire", "3", "--free-from=0")
+    market.change(0, "pool", "line", "--limit=2000")
+    market.change(0, "pool", "line", f"--open-until={LAST + 9}")
+    assert sites[0].pool("line", LAST, 2).free == [LINE_KW - SITE_KW, 2000]
+    assert [it.free_from for it in sites[0].pools()[0].doubts] == [LAST + 1]
+
+
+def test_a_restart_blocks_just_the_periods_that_were_open(market: Cluster, sites: Sites) -> None:
+    sites[0].update("telemetry")
+    market.restart(sites[0].scan(proof=True))
+    market.change(0, "pool", "line", f"--open-until={LAST + 9}")
+    assert [sites[0].reserve("line", LAST + it, 1).reason for it in (0, 1)] == ["in_doubt", None]
+
+
+def test_a_bid_leaves_the_list_when_it_is_over(market: Cluster, sites: Sites) -> None:
+    terms = "--limit=9", "--rating=9", "--calendar=1s", "--ahead=1h"
+    market.change(0, "pool", "fast", *terms)
+    soon = "--limit=10", f"--free-from={at(HOUR)}"
+    assert "too early" in run(market, "roster", "pool", "fast", *soon)[1]
+    wait_for("a bid in time", lambda: sites[0].bid([Leg("fast", int(time.time()) + 2, [1])]))
+    assert sites[0].bid([Leg("fast", int(time.time()) + 3000, [1])], id="later")
+    wait_for("the first to end", lambda: [it.id for it in sites[0].bids()] == ["later"])
