@@ -59,4 +59,5 @@ Merging bids into the old list would have lost their ids.
 ## Wrong at first
 
 - What stayed of an unsure bid after a give-back was listed as `kept`, although it may never have been granted. A model tester found that by reading. The list now says which it was.
+- A limit for a range came back when a closed pool was raised again from a later period, which could sell a period twice. A model tester found it within ten minutes.
 - The search reported an oversale under a raised limit for one period. Its check took the limit of the caller that heard last, and the promise is that of the latest grant.

@@ -27,13 +27,14 @@ in_two_terminals README.md 'stillframe up'
 value 0 0.82
 # The API's page begins with a free line.
 stop $up && rm -r stillframe-cluster
-stillframe up --pool line=1000 --rating 600 &
+stillframe up --pool line=1000 --pool feeder=1000 --rating 600 &
 up=$!
 for port in 740{0..3}; do soon stillframe status --node "http://127.0.0.1:$port"; done
 cp stillframe-cluster/roster.toml .
 
 for words in /v1/slot /v1/scan /v1/ticket; do block docs/api.md $words; done
 block docs/totals.md 'curl -X PUT' | grep -F '"total":412.5,'
+block docs/api.md /v1/bids | grep -F '"free":[700,700,750]'
 block docs/api.md /v1/reserve | grep -F '"limit":1000,"free":750,"available":600'
 block docs/reservations.md grant.json
 block docs/cli.md verify
@@ -58,9 +59,13 @@ text_of docs/clients.md 'import stillframe' | python | grep -F 0.82
 python -c 'import stillframe; help(stillframe.AsyncClient)' | grep update_then_scan
 python <<END
 import stillframe
-node, period, kw, bid, sell = stillframe.Client(), 19, 400, "bid-2", lambda period, kw: 250
-$(text_of docs/reservations.md node.reserve)
-assert node.free("line", period).free == 750
+from collections import Counter
+node, tomorrow, first, forecast = stillframe.Client(), 300, 400, range(96)
+$(text_of docs/reservations.md answer.short)
+$(text_of docs/reservations.md 'def sell')
+assert answer and sell(first, 250) and not sell(first, 151)
+close(first)
+assert node.pool("line", first, 2).free == [750, 600] and not sell(first, 1)
 END
 stop $up
 

@@ -42,6 +42,7 @@ stillframe roster set poll_gap_ms=30
 block docs/roster.md 'roster withdraw'
 block docs/configuration.md 'roster set'
 block docs/reservations.md 'roster pool'
+block docs/reservations.md --calendar
 stillframe roster pool line --periods 400
 # Until its period is named, a retired site counts in full.
 stillframe roster retire 35 && stillframe roster submit

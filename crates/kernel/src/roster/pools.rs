@@ -198,6 +198,8 @@ struct Exception {
     limit: Amount,
     /// The pool's own limit when this was set. A lower one holds at once, and so here too.
     usual: Amount,
+    /// How many doubts the pool had then. A later one may keep such a cut in force.
+    doubts: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -240,15 +242,14 @@ impl Pool {
 
     /// The lowest limit that may hold in the period.
     pub fn limit_in(&self, period: Period) -> Amount {
-        if let Some(it) = self.exceptions.iter().rfind(|it| it.periods.contains(&period)) {
-            let is_cut = self.terms.limit < it.usual;
-            return if is_cut { it.limit.min(self.terms.limit) } else { it.limit };
-        }
-        let earlier = self.doubts_on(period).filter_map(|cause| match cause {
-            Cause::Limit(earlier) => Some(*earlier),
+        let exception = self.exceptions.iter().rfind(|it| it.periods.contains(&period));
+        let doubts = self.doubts.iter().skip(exception.map_or(0, |it| it.doubts));
+        let earlier = doubts.filter(|it| it.is_on(period)).filter_map(|it| match it.cause {
+            Cause::Limit(earlier) => Some(earlier),
             _ => None,
         });
-        earlier.fold(self.terms.limit, Amount::min)
+        let usual = earlier.fold(self.terms.limit, Amount::min);
+        exception.map_or(usual, |it| if usual < it.usual { it.limit.min(usual) } else { it.limit })
     }
 
     /// Whether the operator has given a limit to a range that has this period.
@@ -260,7 +261,7 @@ impl Pool {
     pub fn other_limits(&self) -> Vec<(RangeInclusive<Period>, Amount)> {
         let ranges = self.exceptions.iter().map(|it| &it.periods);
         let edges = ranges.flat_map(|it| [Some(*it.start()), it.end().checked_add(1)]);
-        let steps = self.timetable().into_iter().map(|(_, end)| end);
+        let steps = self.doubts.iter().map(|it| it.free_from);
         let starts = BTreeSet::from_iter(edges.chain(steps).flatten().chain([0]));
         let mut steps = Vec::from_iter(starts.into_iter().map(|it| (it, self.limit_in(it))));
         steps.dedup_by_key(|(_, limit)| *limit);
@@ -422,8 +423,8 @@ impl Pools {
             (&PoolEdit::Limit { from, until, limit, .. }, Some(pool)) => {
                 (from <= until).then_some(()).ok_or(PoolError::Range)?;
                 (limit <= AMOUNT_MAX).then_some(()).ok_or(PoolError::Amount)?;
-                let usual = pool.terms.limit;
-                pool.exceptions.push(Exception { periods: from..=until, limit, usual });
+                let (usual, doubts) = (pool.terms.limit, pool.doubts.len());
+                pool.exceptions.push(Exception { periods: from..=until, limit, usual, doubts });
             }
             (&PoolEdit::Calendar { calendar, .. }, Some(pool)) => {
                 pool.calendar =

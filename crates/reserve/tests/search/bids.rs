@@ -221,3 +221,14 @@ fn what_stays_of_an_unsure_bid_is_not_called_granted() {
         |id| fleet.world.desk(0).granted().contains(&stillframe_reserve::Name::of_bid(0, id));
     assert_eq!(["bid-1", "bid-2"].map(is_granted), [false, true]);
 }
+
+#[test]
+fn a_limit_for_a_range_reopens_no_period_that_was_closed_since() {
+    let mut fleet = fleet();
+    [LimitIn(1, 5), LimitIn(2, 20), LimitIn(4, 20), Limit(0)]
+        .into_iter()
+        .for_each(|it| _ = fleet.take(Change(it, None)));
+    fleet.take(Change(Limit(LIMIT), Some(4)));
+    fleet.take(Change(LimitIn(3, 7), None));
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|it| fleet.free(it)), [0, 0, 0, 7, 20, LIMIT]);
+}
