@@ -657,7 +657,12 @@ def test_an_observer_that_has_lost_its_quorum_never_turns_green_again(
 def test_the_table_of_pools_shows_their_use(cluster: Cluster, page: Page) -> None:
     cluster.roster("pool", "feeder", "--limit=80", "--rating=50")
     cluster.roster("submit", f"--node={cluster.url(0)}")
-    bid = [os.environ["STILLFRAME"], "bid", "feeder@300=20x2", f"--node={cluster.url(0)}"]
+    bid = [
+        os.environ["STILLFRAME"],
+        "bid",
+        "feeder@300=20x2",
+        f"--node={cluster.url(0)}",
+    ]
     subprocess.run([*bid, "--timeout-ms=60000"], check=True)
     page.goto(cluster.url(0))
     page.get_by_text("Pools, over the periods").click()

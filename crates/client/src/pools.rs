@@ -93,8 +93,13 @@ pub mod period {
 
     #[cfg(feature = "utoipa")]
     pub(crate) fn schema() -> utoipa::openapi::Object {
-        use utoipa::openapi::schema::{Object, SchemaType, Type};
-        Object::with_type(SchemaType::from_iter([Type::Integer, Type::String]))
+        use utoipa::openapi::schema::{KnownFormat, ObjectBuilder, SchemaFormat, SchemaType, Type};
+        ObjectBuilder::new()
+            .schema_type(SchemaType::from_iter([Type::Integer, Type::String]))
+            .format(Some(SchemaFormat::KnownFormat(KnownFormat::Int64)))
+            .minimum(Some(0))
+            .pattern(Some("^[0-9]{16,20}$"))
+            .build()
     }
 }
 
