@@ -32,10 +32,6 @@ impl Grid {
         let region = |id: &NodeId| &roster.listing().members[usize::from(*id)].region;
         let mut order: Vec<_> = roster.voters().iter().collect();
         order.sort_by_key(region);
-        if crate::trial::on("deal") || crate::trial::on("deal4") {
-            let run = if crate::trial::on("deal") { 1 } else { 4 };
-            order.sort_by_key(|id| (region(id), u32::from(*id / run).wrapping_mul(0x9e37_79b9)));
-        }
         let mut positions = vec![usize::MAX; roster.slots()];
         order.iter().enumerate().for_each(|(at, id)| positions[usize::from(*id)] = at);
         let by_region = order.chunk_by(|a, b| region(a) == region(b)).enumerate();

@@ -103,12 +103,6 @@ impl Collector {
                 let owners =
                     owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().to_members());
                 let awaited = owners.iter().filter(|id| base.cx.roster.voters().contains(*id));
-                let needs_slow = base.needs_slow();
-                let awaited = awaited.filter(|id| {
-                    !crate::trial::on("order")
-                        || needs_slow
-                        || !base.peers.is_passed_over(*id, base.cx.now)
-                });
                 let missing = awaited.filter(|id| !tally.voters.contains(*id)).count();
                 if missing > 8 && !base.cx.is_due(quorum_at + OWNER_WORTH * missing as u32) {
                     continue;

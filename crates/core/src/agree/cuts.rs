@@ -318,22 +318,6 @@ impl Cuts {
     ) {
         self.forget(base, stock);
         self.vouched.batches().for_each(|filled| stock.batches.hold(filled));
-        if crate::trial::on("ahead")
-            && let Some(filled) = self.vouched.newest()
-            && let Some(at) = voter.first_share_at
-            && base.cx.is_due(at + base.pace.linger())
-            && !base.needs_slow()
-        {
-            let slow = filled
-                .items()
-                .iter()
-                .filter(|it| it.verdict().is_none() && base.peers.slow.contains(it.entry().slot));
-            let slow = Vec::from_iter(slow.take(32));
-            if !slow.is_empty() {
-                Held::check_all(&base.cx.roster, slow, &mut base.cx.rng);
-                base.cx.go_on_soon();
-            }
-        }
         if self.offers.is_empty() {
             return;
         }

@@ -47,10 +47,6 @@ impl Vouched {
         dropped
     }
 
-    pub fn newest(&self) -> Option<&Arc<Filled>> {
-        self.0.last().map(|it| &it.filled)
-    }
-
     pub fn retain(&mut self, keeps: impl Fn(&Cut) -> bool) {
         self.0.retain(|it| keeps(&it.cut));
     }

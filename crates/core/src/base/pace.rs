@@ -105,8 +105,7 @@ impl Pace {
 
     /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
     pub fn poll_spacing(&self) -> Duration {
-        let spacing = self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large());
-        spacing * u32::from(spacing >= Duration::from_millis(160) || !crate::trial::on("sp160"))
+        self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large())
     }
 
     fn for_surge(&self) -> Duration {

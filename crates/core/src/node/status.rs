@@ -48,8 +48,7 @@ impl Node {
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
-            notices.poll_spacing =
-                self.base.pace.poll_spacing() * u32::from(!crate::trial::on("nospace"));
+            notices.poll_spacing = self.base.pace.poll_spacing();
             self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
             let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;

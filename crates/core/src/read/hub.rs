@@ -141,7 +141,7 @@ impl Hub {
             let served = self.open.iter().position(|it| it.is_served);
             self.open.remove(served.unwrap_or(self.open.len() / 2));
         }
-        let wait = hub_wait(trips) + strained_gap(cx) * u32::from(!crate::trial::on("hubfree"));
+        let wait = hub_wait(trips) + strained_gap(cx);
         self.open.push_back(Question {
             number,
             asked_at: cx.now,

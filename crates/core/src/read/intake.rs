@@ -51,9 +51,7 @@ impl Intake {
             return;
         }
         // A few scanners that are not short of processor time could otherwise use every turn.
-        let is_spared = !crate::trial::on("hubfree")
-            && hops == 0
-            && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
+        let is_spared = hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
         match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {

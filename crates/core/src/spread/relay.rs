@@ -22,8 +22,6 @@ use crate::{Message, NodeId, Time};
 /// A subscription that is not the default, or the end of one that is, lasts this long.
 pub(super) const LEASE: Duration = Duration::from_secs(30);
 const BUNDLE_BYTES_MAX: usize = 256 << 10;
-/// So that a copy fits one packet.
-const COPIED_BYTES_MAX: usize = 1000;
 /// An owner that is behind may sign for two rounds within one of this node's.
 const RELAYS_PER_ROUND_MAX: u32 = 2;
 
@@ -121,15 +119,6 @@ impl Relay {
         let pushed = pool.packer.pack(base, &held, again);
         if pushed.seq == seq_of(base.round()) {
             base.stopwatch.end(Stage::Sign, base.cx.now);
-        }
-        // A slow link loses some packets, and each relay that TCP then kept waiting would make all its subscribers fetch.
-        if crate::trial::on("twice")
-            && base.cx.roster.has_takes()
-            && base.peers.said_slow().contains(base.cx.me)
-            && pushed.bytes.len() <= COPIED_BYTES_MAX
-            && !again
-        {
-            base.cx.send_all(self.listeners(base), Message::Copy(Box::new(pushed.clone())));
         }
         self.add(base, pool, held, pushed);
         self.send_to_row(base);
@@ -274,8 +263,6 @@ impl Relay {
                     + doubled(gap, sent.saturating_sub(1), base.cx.tuning.wave_gap_min)
             }
             true => self.sent_at + linger / 2,
-            false if crate::trial::on("relay1") => since + linger * (1 + sent),
-            false if crate::trial::on("second") && sent > 0 => since + linger / 2,
             false => since + linger * (2 + sent),
         };
         if base.cx.is_due(send_at) {

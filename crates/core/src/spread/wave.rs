@@ -78,8 +78,7 @@ fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
 
 /// How much later than most a slow node finishes a round.
 fn rest(base: &Base) -> Duration {
-    base.pace.work() * u32::from(base.cx.tuning.rest_percent)
-        / if crate::trial::on("rest") { 200 } else { 100 }
+    base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.
