@@ -82,7 +82,7 @@ impl Publisher {
         {
             self.uncovered_since.get_or_insert((base.cx.now, round + lag));
             // The rest may have forgotten the value that an old snapshot shows.
-            relay.publish(base, &mut stock.pool, held, lag >= LIVE_ROUNDS);
+            relay.publish(base, (&mut stock.pool, &stock.wave), held, lag >= LIVE_ROUNDS);
             let are_entries_slow = self.to_cover.usual() > base.cx.tuning.patience_min;
             self.gauge.follow_entry(&mut base.cx, bytes, are_entries_slow);
             self.gauge.measure(&base.cx, &base.peers, &mut base.pace);
@@ -224,7 +224,7 @@ impl Publisher {
                 self.pleaded = held.entry().seq;
             }
             let plea = Message::Plea(Box::new(held.published()));
-            relay.publish(base, &mut stock.pool, held.clone(), true);
+            relay.publish(base, (&mut stock.pool, &stock.wave), held.clone(), true);
             self.has_pleaded_to_all = is_passed_over
                 && (self.repeats > 0
                     || base.cx.grid.is_flat()

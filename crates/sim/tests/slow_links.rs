@@ -323,3 +323,36 @@ fn two_members_behind_one_slow_link_both_say_that_they_are_slow() {
         assert!(world.run_until(ms(60_000), |_| *said.borrow() == both).unwrap(), "seed {seed}");
     });
 }
+
+/// 25 members with waves over 100 ms apart, once member 0 has said that its link is slow.
+fn with_one_slow_owner(wire_version: u16) -> World {
+    let mut setup = Setup { wire_version, ..Setup::new(25) };
+    setup.tuning.wave_gap_min = ms(120);
+    let mut world = World::new(setup);
+    world.network.uplink[0] = (ms(60), 0.0);
+    let values = ValueKind::Random(200);
+    let load = Load { updates_per_second: 40.0, scans_per_second: 0.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    world.start_all();
+    world.run_for(ms(5000)).unwrap();
+    world
+}
+
+#[test]
+fn a_slow_owners_entry_reaches_its_relays_though_tcp_holds_it_up() {
+    for (wire_version, is_copied) in [(8, false), (9, true)] {
+        let (mut world, relayed) = (with_one_slow_owner(wire_version), Rc::new(Cell::new(0)));
+        let seen = relayed.clone();
+        let seq = world.status(0).unwrap().snapshot.view.seq(0) + 4;
+        world.filter(move |parcel, _| match &parcel.message {
+            Message::Bundle(_) if parcel.from == 0 => Verdict::Hold,
+            Message::Bundle(all) if all.iter().any(|it| it.slot == 0 && it.seq > seq) => {
+                seen.set(seen.get() + 1);
+                Verdict::Pass
+            }
+            _ => Verdict::Pass,
+        });
+        world.run_for(ms(1000)).unwrap();
+        assert_eq!(relayed.get() > 0, is_copied, "under wire version {wire_version}");
+    }
+}

@@ -22,6 +22,8 @@ use crate::{Message, NodeId, Time};
 /// A subscription that is not the default, or the end of one that is, lasts this long.
 pub(super) const LEASE: Duration = Duration::from_secs(30);
 const BUNDLE_BYTES_MAX: usize = 256 << 10;
+/// So that a copy fits one packet.
+const COPIED_BYTES_MAX: usize = 1000;
 /// An owner that is behind may sign for two rounds within one of this node's.
 const RELAYS_PER_ROUND_MAX: u32 = 2;
 
@@ -115,10 +117,21 @@ impl Relay {
     }
 
     /// Sends this node's own entry. One that is sent `again` goes whole, in case its base was the trouble.
-    pub fn publish(&mut self, base: &mut Base, pool: &mut Pool, held: Arc<Held>, again: bool) {
+    pub fn publish(
+        &mut self,
+        base: &mut Base,
+        (pool, wave): (&mut Pool, &Wave),
+        held: Arc<Held>,
+        again: bool,
+    ) {
         let pushed = pool.packer.pack(base, &held, again);
         if pushed.seq == seq_of(base.round()) {
             base.stopwatch.end(Stage::Sign, base.cx.now);
+        }
+        // A slow link loses some packets. Each relay that waited for TCP's repair would have all its subscribers fetch.
+        let is_slow = wave.head_start(base, base.cx.me).is_some() && !base.cx.grid.is_flat();
+        if is_slow && base.cx.roster.has_takes() && pushed.bytes.len() <= COPIED_BYTES_MAX {
+            base.cx.send_all(self.listeners(base), Message::Copy(Box::new(pushed.clone())));
         }
         self.add(base, pool, held, pushed);
         self.send_to_row(base);
