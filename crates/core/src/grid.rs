@@ -11,6 +11,8 @@ pub(crate) const BLOCKS_MIN: usize = 4;
 /// A member may subscribe to only this many of a row, so that liars cannot all lean on one relay.
 const SOURCES_MAX: usize = 6;
 
+const NEIGHBOURS_KEPT: NodeId = 4;
+
 /// Some voters that stand next to each other, as positions in the grid's order.
 type Group = Range<usize>;
 
@@ -31,7 +33,7 @@ impl Grid {
         let tuning = tuning.clone().under(roster);
         let region = |id: &NodeId| &roster.listing().members[usize::from(*id)].region;
         let mut order: Vec<_> = roster.voters().iter().collect();
-        order.sort_by_key(region);
+        order.sort_by_key(|id| (region(id), roster.has_takes().then(|| scattered(*id))));
         let mut positions = vec![usize::MAX; roster.slots()];
         order.iter().enumerate().for_each(|(at, id)| positions[usize::from(*id)] = at);
         let by_region = order.chunk_by(|a, b| region(a) == region(b)).enumerate();
@@ -121,6 +123,13 @@ impl Grid {
     }
 }
 
+/// From wire version 9 on, a region's voters stand in this order. Sites that are listed together tend to have the same
+/// kind of link, and a row with no quick member must relay over slow ones. The golden ratio spreads any run or
+/// pattern of them evenly. A few neighbours stay together, since a machine that they share then delays only one row.
+fn scattered(id: NodeId) -> u32 {
+    u32::from(id / NEIGHBOURS_KEPT).wrapping_mul(0x9e37_79b9)
+}
+
 /// Cuts the voters into groups of about `width`, along the edges of regions where it can.
 fn split(regions: &[usize], width: usize) -> Vec<Group> {
     let (mut groups, mut start) = (Vec::new(), 0);
@@ -142,6 +151,8 @@ fn split(regions: &[usize], width: usize) -> Vec<Group> {
 #[cfg(all(test, feature = "stand-in"))]
 mod tests {
     use super::*;
+    use crate::crypto::SecretKeys;
+    use crate::roster::Edit;
 
     fn grid(members: usize, regions: usize) -> Grid {
         Grid::new(&Roster::stand_in(members, regions).0, &Tuning::default())
@@ -176,6 +187,20 @@ mod tests {
             }
         }
         assert!(subscribers.into_iter().max().unwrap() <= grid.rows() * 5 / 4);
+    }
+
+    #[test]
+    fn under_wire_version_9_a_run_of_slow_voters_takes_under_half_of_any_row() {
+        let operator = SecretKeys::from_seed(&[0; 32]);
+        let roster = Roster::stand_in(600, 4).0.founded(vec![Edit::Version(9)], &operator).unwrap();
+        let grid = Grid::new(&roster, &Tuning::default());
+        for start in 0..600 {
+            for row in 0..grid.rows() {
+                let members = grid.row_members(row);
+                let slow = members.iter().filter(|id| (start..start + 37).contains(*id)).count();
+                assert!(slow * 2 < members.len(), "{slow} from {start} on are in row {row}");
+            }
+        }
     }
 
     #[test]
