@@ -356,3 +356,12 @@ fn a_slow_owners_entry_reaches_its_relays_though_tcp_holds_it_up() {
         assert_eq!(relayed.get() > 0, is_copied, "under wire version {wire_version}");
     }
 }
+
+/// A scan needs one poll for each of eight blocks, and a node makes five a second.
+#[test]
+fn a_fleet_with_slow_voters_to_spare_asks_few_further_hubs() {
+    let report = small_fleet("--slow-uplinks --loss 1");
+    let row = report.lines().find(|line| line.starts_with(" Poll ")).unwrap();
+    let polls: f64 = row.split_whitespace().nth(1).unwrap().parse().unwrap();
+    assert!(polls < 75.0, "{report}");
+}

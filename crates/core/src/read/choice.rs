@@ -16,6 +16,8 @@ use crate::message::Tick;
 
 /// The share of polls that may need a hedge.
 const RISK: f64 = 0.001;
+/// Busy machines fail as hubs less often than this. Liars can make it more.
+const FEW: f64 = 0.1;
 const HUBS_MAX: i32 = 4;
 /// The rates follow about this many polls.
 const POLLS_WEIGHED: usize = 6;
@@ -51,6 +53,10 @@ impl Choice {
     pub fn hubs(&self, cx: &Context, spare: usize) -> usize {
         let risk = |hubs| chance_of_over(spare, cx.grid.blocks(), self.failing.powi(hubs));
         (1..HUBS_MAX).find(|hubs| risk(*hubs) < RISK).unwrap_or(HUBS_MAX) as usize
+    }
+
+    pub fn do_few_fail(&self) -> bool {
+        self.failing < FEW
     }
 
     /// The turns of different hubs from `first` on, until `count` can be relied on.
