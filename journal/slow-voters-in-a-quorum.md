@@ -171,7 +171,4 @@ That machine also had 0.4.1's worst calls. We saw no sign of the rules in them, 
 **Cellular voters that never said so.** The same split showed that the draft's 15 to 21% of cellular misses were mostly at an eighth of those voters, which missed nearly every round and never signed early.
 After three slow pongs a node checks its last quick peer. If that was a neighbour behind the same link, the check passed for ever. The simulator had put the slow link between neighbours too. Checks now stop after twelve slow pongs.
 
-## 600 real sites again
-
-**The question.** The simulator's voters hardly wait for values, where real ones wait 23 to 30 ms, and its rounds are far too long once its machines pause as unevenly as real ones. Which of a dozen small rules shorten a real round or a real poll?
-And with those, what is left against 0.4.1: calm, with a region hung, and with slow sites side by side?
+[The next runs of the fleet](mixed-fleet-waves-and-polls.md) have these rules, and three more.
