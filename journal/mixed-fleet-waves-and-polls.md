@@ -95,6 +95,19 @@ That exact build has not run on 600 real sites. One hub has a cost where every l
 
 A region that is all slow still relays for itself.
 
+## A region hangs
+
+These are 600 simulated voters, for 6 s from the hang, with one seed each: `measure --mixed-fleet --wire-version 9 --start-speedup 8 --settle 2s --warm-up 6s --span 6s --kill-at 0s --kill-region 3 --hang`.
+"Before" has the rules for slow voters and the edits switched off.
+
+| | Fibre: medians | p99s | Cellular: p99s | Fibre entries that miss | Messages a second |
+|---|---|---|---|---|---|
+| Before | 238 / 902 | 772 / 1,410 | 928 / 1,670 | 62% | 704 |
+| What was kept | 118 / 582 | 339 / 974 | 471 / 1,126 | 0.7% | 547 |
+
+That is 0.44 / 0.69, where the aim is 0.45 / 0.7. The medians are 144 / 672 in the second half of the first second, and 132 / 549 after it.
+The simulator had promised as much for the first draft, whose real acknowledgments then came to 1.18. So this needs the fleet.
+
 ## The roofline
 
 | Stage of a real round, mean ms | 0.4.1 | New | The network alone |
