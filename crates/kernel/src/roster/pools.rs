@@ -149,6 +149,11 @@ pub enum PoolError {
     Range,
     #[error("a period lasts at least a second")]
     Length,
+    #[error(
+        "the pool's periods last {0} s, and another length would give what is sold new numbers, \
+         and free it: make a new pool"
+    )]
+    OtherLength(u32),
     #[error("only a new pool can be given --open-until, since an old one may have sold any period")]
     NoHorizon,
     #[error("the pool is open up to period {0} already, and that can only be raised")]
@@ -427,6 +432,9 @@ impl Pools {
                 pool.exceptions.push(Exception { periods: from..=until, limit, usual, doubts });
             }
             (&PoolEdit::Calendar { calendar, .. }, Some(pool)) => {
+                if let Some(old) = pool.calendar.filter(|old| old.seconds != calendar.seconds) {
+                    return Err(PoolError::OtherLength(old.seconds));
+                }
                 pool.calendar =
                     Some((calendar.seconds > 0).then_some(calendar).ok_or(PoolError::Length)?);
             }

@@ -1,7 +1,7 @@
 //! Pools with a calendar and a horizon, in which any clock may be wrong and no doubt needs a word.
 
 use stillframe_kernel::roster::Edit;
-use stillframe_kernel::roster::pools::{PoolEdit, Terms};
+use stillframe_kernel::roster::pools::{Calendar, PoolEdit, Terms};
 use stillframe_reserve::Outcome::{Full, Granted, Refused};
 use stillframe_reserve::{Period, Refusal};
 
@@ -96,4 +96,16 @@ fn only_the_clock_takes_periods_off_a_full_list() {
     fleet.take(Clock(0, 2 * DAY));
     assert_eq!(day(&mut fleet, refused), Granted);
     assert_eq!([0, 2 * DAY].map(|it| fleet.free(it)), [5000, 8000]);
+}
+
+/// Claims name periods by number, so with another length a time that is sold would be free again.
+#[test]
+fn a_calendar_keeps_its_length_but_may_sell_further_ahead() {
+    let roster = start().view.roster.clone();
+    let is_taken = |seconds, ahead| {
+        let (pool, calendar) = ("line".into(), Calendar { seconds, ahead });
+        let edits = vec![Edit::Pool(PoolEdit::Calendar { pool, calendar })];
+        roster.follow(&[roster.propose(edits).sign(&operator())]).is_ok()
+    };
+    assert!(is_taken(1, 5) && !is_taken(2, 1));
 }
