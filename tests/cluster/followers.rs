@@ -63,6 +63,21 @@ async fn a_follower_takes_every_call_that_a_voter_does() {
 }
 
 #[tokio::test]
+async fn the_roster_caps_what_a_follower_may_write() {
+    let cluster = running().await;
+    assert_says(cluster.operate("roster limit 4 --gap-ms=100").unwrap_err(), "once in each round");
+    assert_says(cluster.operate("roster limit 10 --value-bytes=4096").unwrap_err(), "2048 bytes");
+    cluster.update(4, &"x".repeat(9000)).await;
+    cluster.operate("roster limit 4-5 --value-bytes=4096").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    assert_eq!(cluster.scan(4).await[4].len(), 9000, "a value outlasts its limit");
+    let refusal = cluster.client(4).update("x".repeat(4097)).await.unwrap_err();
+    assert_says(refusal.to_string(), "allows this follower 4096");
+    cluster.update(4, &"x".repeat(4096)).await;
+    cluster.update(6, &"x".repeat(VALUE_BYTES_MAX)).await;
+}
+
+#[tokio::test]
 async fn followers_outlast_their_upstreams_a_change_a_blackout_and_their_own_restarts() {
     let mut cluster = running().await;
     let hung = upstream(&cluster, 4).await;

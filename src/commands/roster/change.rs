@@ -79,7 +79,7 @@ pub enum Command {
         #[command(flatten)]
         signing: Signing,
     },
-    /// Change what light sites may write
+    /// Change what light sites and followers may write
     Limit {
         #[command(flatten)]
         limit: Limit,

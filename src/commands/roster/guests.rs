@@ -8,15 +8,14 @@ use anyhow::{Context, Result, ensure};
 use stillframe_config::keys;
 use stillframe_core::crypto::PublicKeys;
 use stillframe_core::roster::{
-    Edit, Guest, GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits, Location, RosterError, SITES_PER_EDIT,
+    Edit, Guest, GuestEdit, Limits, Location, RosterError, SITES_PER_EDIT,
 };
 use stillframe_core::{NodeId, Roster};
 
 #[derive(clap::Args)]
 pub struct Limiting {
-    /// The longest value that each may write [a new light site: 256]
+    /// The longest value that each may write [a new light site: 256, and at most 2048. A new follower: 65535, which is a voter's limit]
     #[arg(long, value_name = "BYTES")]
-    #[arg(value_parser = clap::value_parser!(u16).range(..=i64::from(LIGHT_VALUE_BYTES_MAX)))]
     value_bytes: Option<u16>,
     /// The least time between two of its values, over a long run [a new light site: 200]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -26,7 +25,7 @@ pub struct Limiting {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Limit {
-    /// A light site's slot, or a range such as 600-999
+    /// A light site's or a follower's slot, or a range such as 600-999
     #[arg(value_name = "SLOT", value_parser = parse_range, requires = "Limiting")]
     #[arg(required_unless_present = "total_bytes_per_second")]
     slots: Vec<RangeInclusive<NodeId>>,

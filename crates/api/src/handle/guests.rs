@@ -91,10 +91,11 @@ impl Handle {
     }
 
     pub(crate) fn check_length(&self, roster: &Roster, bytes: usize) -> Result<(), Failure> {
-        let most = roster.light_gap(self.slot()).map(|_| roster.value_bytes_max(self.slot()));
+        let most = roster.limits(self.slot()).map(|_| roster.value_bytes_max(self.slot()));
+        let kind = if roster.is_follower(self.slot()) { "follower" } else { "light site" };
         let Some(most) = most.filter(|most| bytes > *most) else { return Ok(()) };
         let message = format!(
-            "the value has {bytes} bytes, and the roster allows this light site {most}: \
+            "the value has {bytes} bytes, and the roster allows this {kind} {most}: \
              `stillframe roster limit` changes that"
         );
         Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "value_too_large", message))

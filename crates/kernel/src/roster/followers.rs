@@ -5,13 +5,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{GuestKeys, Limits, NodeId, Roster};
+use super::{GuestKeys, Limits, NodeId, Roster, RosterError};
 
 /// The first wire version in which a voter's bundles may hold its followers' entries.
 pub const FOLLOWERS_FROM_VERSION: u16 = 9;
 
-/// Only marks its guest as an owner. [`Roster::value_bytes_max`] and the rounds set the real limits.
+/// A new follower's. The largest number stands for a voter's limit, which is one byte more.
 pub(super) const FOLLOWER_LIMITS: Limits = Limits { value_bytes: u16::MAX, gap_ms: 0 };
+
+/// The rounds alone set a follower's rate.
+pub(super) fn checked_for_follower(limits: Limits) -> Result<Limits, RosterError> {
+    (limits.gap_ms == 0).then_some(limits).ok_or(RosterError::FollowersRate)
+}
 
 /// Where a follower is. This affects only speed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,7 +67,26 @@ impl Roster {
 
     /// The longest value that the slot's owner may sign (G5).
     pub fn value_bytes_max(&self, slot: NodeId) -> usize {
-        let limits = self.limits(slot).filter(|_| !self.is_follower(slot));
+        let limits = self.limits(slot).filter(|it| *it != FOLLOWER_LIMITS);
         limits.map_or(crate::VALUE_BYTES_MAX, |it| it.value_bytes.into())
     }
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn voters_allow_a_follower_no_more_than_its_cap() {
+    use super::GuestEdit;
+
+    let follower = |id| Follower {
+        keys: (&crate::crypto::SecretKeys::stand_in(id, 0).public()).into(),
+        location: Location::default(),
+    };
+    let cap = GuestEdit::Limit(vec![4], Limits { value_bytes: 3000, gap_ms: 0 });
+    let edits = vec![GuestEdit::Follow([4, 5].map(follower).into()), cap];
+    let roster = Roster::stand_in_with(4, 1, edits).0;
+    let allows = |(slot, bytes)| roster.allows(slot, 4, &vec![0; bytes]);
+    assert_eq!(
+        [(4, 3000), (4, 3001), (5, crate::VALUE_BYTES_MAX)].map(allows),
+        [true, false, true]
+    );
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::change::Edition;
-use super::followers::{FOLLOWER_LIMITS, Follower, Location};
+use super::followers::{FOLLOWER_LIMITS, Follower, Location, checked_for_follower};
 use super::key_index::KeyIndex;
 use super::pools::Cause;
 use super::{Member, NodeId, Roster, RosterError, SLOTS_MAX, SigningKey};
@@ -75,7 +75,7 @@ pub enum GuestEdit {
     Rekey(NodeId, GuestKeys) = 1,
     /// A light site's slot keeps its last value. No id is given out again.
     Retire(Vec<NodeId>) = 2,
-    /// These light sites get other limits.
+    /// These light sites or followers get other limits.
     Limit(Vec<NodeId>, Limits) = 3,
     /// The voter becomes a light site, with the same slot and key.
     Demote(NodeId, Limits) = 4,
@@ -189,9 +189,12 @@ impl Edition {
             GuestEdit::Limit(slots, limits) => {
                 for slot in slots {
                     let site = self.guest(*slot).ok().filter(|it| it.limits.is_some());
-                    let site = site.filter(|_| !self.guests.followers.contains(*slot));
                     let site = site.ok_or(RosterError::NoLightSite(*slot))?;
-                    self.list_guest(*slot, Some(Guest { limits: Some(checked(*limits)?), ..site }));
+                    let limits = match self.guests.followers.contains(*slot) {
+                        true => checked_for_follower(*limits)?,
+                        false => checked(*limits)?,
+                    };
+                    self.list_guest(*slot, Some(Guest { limits: Some(limits), ..site }));
                 }
             }
             GuestEdit::Demote(slot, limits) => {

@@ -126,6 +126,8 @@ pub enum RosterError {
         "a light site's values take {LIGHT_VALUE_BYTES_MAX} bytes at most, and no rate is zero"
     )]
     BadLimits,
+    #[error("a follower writes once in each round, so only the length of its value has a limit")]
+    FollowersRate,
     #[error(
         "followers need wire version {FOLLOWERS_FROM_VERSION}, which `stillframe roster version` puts \
          in force. A fleet that has had one cannot go back"
