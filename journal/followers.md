@@ -131,9 +131,8 @@ It tightened the simulator in four places. A voter's scan must be as high as any
 1. Trace the thin links' tail among 600 slots, and seed 1472. Then run it on 600 sites: everything above about links is from the simulator.
 2. A follower unpacks views, checks certificates and serves polls on one thread, at `peers.bulk_nice`. Polls should not wait for the rest.
 3. A follower feeds a view on only once it has all of it. Passing on each piece would save a transfer for each level.
-4. Liars: a dripping upstream; one that teaches a long patience; forged differences for followers' slots from a row mate, which cost a check each and convict no one; followers that equivocate at two gateways, once for each key;
-   budgets for all of a feeder's seats together; a room for an unproven view, as `guest/coming` has; a `Meddler` for the feeder's thread.
-5. A follower stays with a distant voter after an outage, and one behind NAT is referred to in vain.
+4. [Lying feeds](lying-feeds.md) has what is left of the liars.
+5. A follower behind NAT is offered in vain once by each feeder.
 6. A cell's header is 15 of its 125 bytes. Voters' own waves could use `fields` too.
 7. No command adds a follower to a fleet that runs, though the roster's edit exists.
 8. A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
