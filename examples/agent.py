@@ -8,7 +8,7 @@ import logging
 import time
 import uuid
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 import stillframe
 from fleet import Fleet
@@ -22,7 +22,7 @@ log = logging.getLogger("agent")
 
 
 class Agent:
-    """Call `reserve` before each sale, while `run` runs."""
+    """Call `bid` or `reserve` before each sale, while `run` runs."""
 
     def __init__(self, node: stillframe.AsyncClient, telemetry: Callable[[], bytes]) -> None:
         self.node, self.telemetry = node, telemetry
@@ -65,6 +65,42 @@ class Agent:
 
     async def note_liars(self) -> None:
         self.fleet.equivocators = (await self.node.status()).equivocators
+
+    async def bid(self, name: str, first: int, kws: Sequence[int]) -> Sequence[int]:
+        """What the site holds from period `first` on: `kws`, less what was freed, or nothing.
+
+        Take `name` from the market, so that an agent which restarts asks for the same bid again.
+        """
+        legs, answers = [stillframe.Leg(POOL, first, kws)], list[stillframe.Decision]()
+
+        async def bid() -> None:
+            answers.append(await self.node.bid(legs, id=name, receipt=False))
+
+        try:
+            await self.insist(bid)
+        except stillframe.Refused as refusal:
+            if refusal.code != "too_many_claims":
+                raise
+            return []
+        # An unsure bid stays, since an earlier agent may have sold it. `close` frees the rest.
+        if answers[-1].reason != "given_back":
+            return kws if answers[-1] else []
+        holdings = list[stillframe.Holding]()
+
+        async def bids() -> None:
+            holdings.extend(await self.node.bids())
+
+        await self.insist(bids)
+        kept = (it.legs[0].amounts for it in holdings if (it.id, it.state) == (name, "kept"))
+        return next(kept, [])
+
+    async def close(self, name: str, period: int, sold: int) -> None:
+        """Frees what was not `sold` of a bid's period. Stop selling that period first."""
+
+        async def give_back_bid() -> None:
+            await self.node.give_back_bid(name, keep=[stillframe.Leg(POOL, period, [sold])])
+
+        await self.insist(give_back_bid)
 
     async def reserve(self, period: int, kw: int) -> bool:
         """Whether the site may sell `kw` more for `period`. It asks until it has an answer."""

@@ -31,7 +31,7 @@ No node has a clock that it may trust, and a site that sells only the next perio
 
 A bid first left only whole. A home with one bid for a month then could not list its daily bids, whose past stayed as merged amounts under the long one. Now a period leaves all bids at once.
 
-**Reservations that are never given back** fill any list: a home holds about 130 with long ids. Refusing would stop a program that 0.4.1 serves for ever. So a reservation may merge those of lower periods. The amounts stay exact and the line is not blocked, but those ids are gone.
+**Reservations that are never given back** fill any list: a home holds fewer than 200 with long ids. Refusing would stop a program that 0.4.1 serves for ever. So a reservation may merge those of lower periods. The amounts stay exact and the line is not blocked, but those ids are gone.
 
 ## Calendars, and the end of a doubt
 
@@ -55,6 +55,23 @@ Two sites can then disagree on a third bid that is held up elsewhere. That costs
 
 The new list begins `ff fe 01`, which 0.4.1 reads as more books than fit, so it counts the site at its full rating. A site writes the old list again once that loses no bid, and `roster version 8` refuses until then unless it is told to go on.
 Merging bids into the old list would have lost their ids.
+
+## Figures
+
+`scripts/bench/bids target/release 100 --duration 15` ran three times on an idle machine with 32 cores. Each run has the main job with no bids, and then a new cluster in which each site holds two days on four lines.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One reservation, median in ms | 39.5 | 38.4 | 36.0 |
+| A day on two lines | 43.0 | 42.0 | 41.1 |
+| Races that just one rival won | 20 of 20 | 20 of 20 | 20 of 20 |
+| Sent by a node, Mbit/s: none, held | 22.4, 22.4 | 22.6, 22.7 | 22.6, 22.5 |
+| Its disk writes, KB/s | 273, 271 | 277, 276 | 275, 272 |
+| Acknowledgment p99, ms | 145, 170 | 138, 140 | 137, 141 |
+| Scan p99, ms | 15.3, 20.5 | 15.1, 14.9 | 12.8, 15.4 |
+
+The scans' p99 was 1.34, 0.99 and 1.20 times as long with bids held, and its medians differ by 2%. The first run waited most for its host. Three runs cannot tell that from noise, and the case with bids always came second.
+On 0.4.1 a day took 192 calls and 19.5 MB of receipts. Its one receipt is now 253 KB, nearly all of it the other sites' lists.
 
 ## Wrong at first
 

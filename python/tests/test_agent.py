@@ -54,6 +54,20 @@ async def test_a_dead_sites_value_is_old_but_its_claim_counts(market: Cluster) -
         assert await watcher.reserve(PERIOD, 400)
 
 
+async def test_an_agent_goes_on_with_its_bid_after_a_restart(market: Cluster) -> None:
+    async def bid(site: int) -> list[int]:
+        async with AsyncClient(market.urls[site], timeout=PATIENCE) as node:
+            return list(await Agent(node, bytes).bid("day", PERIOD, [600] * 3))
+
+    assert [await bid(0), await bid(1)] == [[600] * 3, []]
+    async with AsyncClient(market.urls[0], timeout=PATIENCE) as node:
+        await Agent(node, bytes).close("day", PERIOD, 250)
+    with market.killed(0):
+        pass
+    market.wait_until_ready()
+    assert await bid(0) == [250, 600, 600]
+
+
 async def test_a_claim_is_never_repeated_once_its_give_back_was_sent() -> None:
     claim = {"slot": 0, "pool": "line", "period": PERIOD, "amount": 600, "id": "bid"}
     # The last answer would do for a claim and for a give-back.

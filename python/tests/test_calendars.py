@@ -1,5 +1,6 @@
 """A pool with a calendar of hours and a horizon, at real nodes."""
 
+import subprocess
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -87,3 +88,16 @@ def test_a_bid_leaves_the_list_when_it_is_over(market: Cluster, sites: Sites) ->
     wait_for("a bid in time", lambda: sites[0].bid([Leg("fast", int(time.time()) + 2, [1])]))
     assert sites[0].bid([Leg("fast", int(time.time()) + 3000, [1])], id="later")
     wait_for("the first to end", lambda: [it.id for it in sites[0].bids()] == ["later"])
+
+
+def test_an_old_pool_gets_only_the_calendar_by_which_it_has_sold(
+    market: Cluster, sites: Sites, capfd: pytest.CaptureFixture[str]
+) -> None:
+    market.change(0, "pool", "old", "--limit=9", "--rating=9")
+    assert sites[0].bid([Leg("old", 4 * (HOUR + 9), [9])])
+    with pytest.raises(subprocess.CalledProcessError):
+        market.change(0, "pool", "old", "--calendar=1h")
+    assert f"has sales in period {4 * (HOUR + 9)}" in capfd.readouterr().err
+    market.through(0, "withdraw")
+    market.change(0, "pool", "old", "--calendar=15min")
+    assert sites[1].pool("old", 4 * (HOUR + 9), 1).free == [0]

@@ -3,37 +3,55 @@
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Saved, note, say};
 use stillframe_client::Client;
+use stillframe_client::history::Time;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::{NodeId, Roster};
-use stillframe_reserve::{Objection, Seen, objection, oversold};
+use stillframe_reserve::{Objection, Seen, Usage, objection, oversold};
 
 use crate::commands::pools::{is_cut, period_text};
 
 /// A report names no more sites or ranges of periods than this.
 const NAMED_MAX: usize = 20;
 
-/// C5: refuses the last change of `next` if a scan speaks against its `--free-from`.
+/// C5: refuses the last change of `next` if a scan speaks against its `--free-from` or `--calendar`.
 pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> Result<()> {
     let outcome = match is_first_try {
         true => "was not submitted",
         false => "may come into force by an earlier try. It was not sent again",
     };
     let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
-    let has_word = edits.any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. })));
+    let has_word = edits
+        .any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. } | PoolEdit::Calendar { .. })));
     let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
     let saved = match scan_under(&current, next, client).await {
         Ok(Some(saved)) => saved,
         // The change is in force already.
         Ok(None) => return Ok(()),
         Err(error) => bail!(
-            "roster {} {outcome}, for --free-from could not be compared with the fleet's \
+            "roster {} {outcome}, for --free-from or --calendar could not be compared with the fleet's \
              sales. Try again, or if you are sure of it, run `stillframe roster submit \
              --trust-free-from`. The scan failed: {error:#}",
             next.number()
         ),
     };
     let Some(seen) = Seen::of(current.into(), &saved.snapshot, None) else { return Ok(()) };
+    // The same hour could be sold again under its new number.
+    for (was, pool) in seen.roster.pools().all().iter().zip(next.pools().all()) {
+        let Some(calendar) = pool.calendar.filter(|_| was.calendar.is_none()) else { continue };
+        let now = *calendar.on_sale(Time::now().0 / 1000).start();
+        let sold = Usage::of(&seen, was, 0).periods.map(|it| *it.end());
+        if let Some(sold) = sold.filter(|sold| sold.abs_diff(now) > now / 50) {
+            bail!(
+                "roster {} {outcome}: pool {} has sales in period {sold}, and by that calendar the \
+                 present one is {now}. Run `stillframe roster withdraw`, and give the length by which \
+                 its periods count from 1970, or make a new pool. If all those sales are over, run \
+                 `stillframe roster submit --trust-free-from`",
+                next.number(),
+                pool.terms.name
+            );
+        }
+    }
     for pool in next.pools().all().iter().filter(|it| it.open_until.is_none()) {
         if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
             bail!(

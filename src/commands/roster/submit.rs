@@ -18,7 +18,7 @@ pub struct Args {
     operator: Operator,
     #[command(flatten)]
     connection: Connection,
-    /// Submit a --free-from even if the fleet's sales speak against it
+    /// Submit a --free-from or a --calendar even if the fleet's sales speak against it
     #[arg(long)]
     trust_free_from: bool,
 }

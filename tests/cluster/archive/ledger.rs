@@ -4,8 +4,8 @@ use std::fs;
 
 use base64_simd::STANDARD as BASE64;
 use serde_json::json;
-use stillframe_client::Claim;
 use stillframe_client::history::Moment;
+use stillframe_client::{Bid, Claim, Keep, Leg};
 
 use super::Fleet;
 use crate::common::until;
@@ -89,6 +89,27 @@ async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
     let grant = fs::read_to_string(fleet.path("grants/c.json")).unwrap();
     fs::write(fleet.path("grants/c.json"), grant.replace(":70,", ":700,")).unwrap();
     assert_says(fleet.verify("grants").unwrap_err(), "c.json is NOT verified");
+}
+
+#[tokio::test]
+async fn bids_that_were_given_back_while_the_archive_was_away_are_whole_in_the_ledger() {
+    let mut fleet = Fleet::recording().await;
+    let (site, day) =
+        (fleet.cluster.client(0), |id, kw| Bid::new(id, [Leg::new("line", 10, [kw; 96])]));
+    let grant = site.bid(&day("seen", 100)).await.unwrap();
+    fs::write(fleet.path("grant.json"), serde_json::to_vec(&grant).unwrap()).unwrap();
+    fleet.await_ledger(10, 96, [9600, 0, 9600, 0]).await;
+    fleet.history("sale grant.json").unwrap();
+    fleet.process = None;
+    for (id, keep) in [("withdrawn", Keep::NOTHING), ("halved", Keep::at_most(200))] {
+        assert!(site.bid(&day(id, 400)).await.unwrap().granted);
+        site.give_back_bid(id, &keep).await.unwrap();
+    }
+    fleet.record(&[]).await;
+    fleet.await_ledger(10, 96, [900, 600, 300, 0].map(|it| 96 * it)).await;
+    assert!(!fleet.archive().ledger("line", 10, 96).await.unwrap().amounts.partial);
+    fleet.history("ledger --pool=line --from=10 --count=96 --proofs=day").unwrap();
+    assert_eq!(fleet.verify("day").unwrap()["ledgers"][0]["given_back"], 96 * 600);
 }
 
 #[tokio::test]

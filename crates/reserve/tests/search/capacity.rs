@@ -97,6 +97,9 @@ fn a_day_that_is_dropped_counts_in_full_and_takes_no_new_bid() {
     (0..8).for_each(|it| assert_eq!(market.bid(HOME, 2, day(it)).1, Granted));
     market.assert_exact(day(4).start..day(9).end);
     assert_eq!(market.fleet.free(NOW), LIMIT / 2);
+    // These leave it room, so that only the dropped period can refuse the next.
+    assert_eq!(market.fleet.call(cancel(HOME, 8)), Kept(0));
+    assert_eq!(market.bid(HOME, 2, day(7).start..day(7).start + 48).1, Granted);
     assert_eq!(
         market.fleet.call(bid(HOME, 99, &[(0, NOW - 1, &[1, 1])])),
         Refused(Refusal::Dropped)

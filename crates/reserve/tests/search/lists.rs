@@ -104,6 +104,10 @@ fn a_claim_is_not_merged_while_it_is_given_back() {
     let back = fleet.take(give_back(0, 1, 0, 0));
     assert_eq!(fleet.call(without_id(1, most)), Granted);
     assert_eq!(fleet.world.calls[&back].1, Some(Kept(0)));
+    // This one keeps all, and so stays the oldest.
+    let back = fleet.take(give_back(0, 1, 2, 200));
+    assert_eq!(fleet.call(without_id(1, most + 1)), Granted);
+    assert_eq!(fleet.world.calls[&back].1, Some(Kept(200)));
 }
 
 /// A book as a thief would encode it, with a sum of 1 in each of the periods.
@@ -215,7 +219,7 @@ fn a_new_key_that_makes_room_frees_nothing_that_the_last_one_sold() {
     for (period, id) in (NOW - 50..NOW).flat_map(|period| (0..9).map(move |id| (period, id))) {
         assert_eq!(fleet.call(reserve(0, period, id, 1)), Granted);
     }
-    (9..200).for_each(|id| assert_eq!(fleet.call(reserve(0, NOW - 1, id, 1)), Granted));
+    (9..400).for_each(|id| assert_eq!(fleet.call(reserve(0, NOW - 1, id, 1)), Granted));
     assert!(listed.into_iter().all(|it| fleet.free(it) <= 996));
 }
 
