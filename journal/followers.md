@@ -3,7 +3,7 @@
 **Decision.** A site can do the main job without voting. It is pushed each view as a draft, when the round's cut arrives, and the certificate follows. It polls through one voter and is fed by another, or by a follower.
 Its entry leaves with its gateway's. [The manual](../docs/followers.md) has what users see, and [F1](../docs/dev/spec.md#followers) the one new rule.
 
-Pairs are scan / acknowledgment p99, in ms. **No follower has run on many machines yet.**
+Pairs are scan / acknowledgment p99, in ms.
 
 ## The problem
 
@@ -84,12 +84,9 @@ Quicker rounds buy little, since more entries then miss their wave. No run has l
 **So 600 sites do not fit on one such machine,** as the roofline says. It is full, and makes about 2 rounds a second. `check` found failed calls in those runs, and no other broken promise.
 With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own. All followers unpack each view at the same moment, which is the likely cause. Feeding all from voters changed nothing in an earlier version.
 
-## 600 real sites
+## On 600 real sites
 
-**The question.** One machine cannot hold 600 sites, and the simulator has no TCP, no tunnel and no cost for a follower's work. Which stage of a follower's scan and acknowledgment misses its roofline on real links?
-Do quicker waves, a higher priority or a flatter tree of feeds help? That takes the mixed fleet's 150 machines, since a view's bytes and each voter's load follow from the number of sites.
-
-**The second question.** The first runs showed that the cut waits about 40 ms for stragglers, which only machines with other tenants have. For whom does it wait, and what does a shorter wait cost in missed entries? Does signing early end the followers' misses?
+[That has its own entry](followers-on-600-sites.md). Everything above is from before it.
 
 ## Checks
 
@@ -108,8 +105,8 @@ But only 1 − e^(−2t) of the fields change in t seconds, so views settle at 0
 | As the simulator writes them: a request's number in 8 binary bytes, then the text | 1,964 / 2,756 |
 | The same with that number in 8 digits, as an experiment | 1,210 / 1,782 |
 
-One changed byte outside a field makes `fields::pack` give up, and the whole value goes to zstd. The workload stays as it is, and the first limits are back as an expected failure.
-Every simulated figure above has those 8 bytes in each follower's value. They may explain part of the thin links' tail among 600 slots, which has not been run without them.
+One changed byte outside a field made `fields::pack` give up, and the whole value went to zstd. The workload stayed as it was. `pack` now overwrites such bytes in place, and the test meets its first limits.
+Every simulated figure above is from before that, with those 8 bytes in each follower's value.
 
 ### The second reading
 

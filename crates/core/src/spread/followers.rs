@@ -1,7 +1,7 @@
 //! Sends the entries of this voter's followers with its own, so that they reach the same cut.
 //!
-//! They leave once a round. No round waits for a follower: an entry that misses the wave is kept for the next,
-//! since it would otherwise reach some voters before the cut and some after it.
+//! They leave as the wave begins, and once more for those that were just too late. No round waits for a follower: an
+//! entry that misses the wave is kept for the next, since it would otherwise reach some voters before the cut and some after it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,11 +14,15 @@ use crate::lattice::{Entry, Round, may_cut, round_of};
 use crate::read::Board;
 use crate::{NodeId, Time};
 
+/// Each costs a message to every row mate, whose relays may then send one more bundle.
+const SENDS_PER_ROUND_MAX: u32 = 2;
+
 #[derive(Default)]
 pub(crate) struct Followers {
     /// The round and time since which an entry has waited.
     ready: Option<(Round, Time)>,
-    sent_in: Round,
+    /// How many times it has sent in which round.
+    sends: (Round, u32),
     /// Each follower's, and the last seq that went with it.
     packers: BTreeMap<NodeId, (Packer, u64)>,
 }
@@ -44,7 +48,8 @@ impl Followers {
             return self.ready = None;
         }
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
-        let has_missed = self.sent_in == round || wave.has_left_by(base, ready_at);
+        let sent = self.sends.1 * u32::from(self.sends.0 == round);
+        let has_missed = sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, ready_at);
         let latest = ready_at + base.pace.patience();
         if !base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }) {
             return;
@@ -57,7 +62,7 @@ impl Followers {
         // Large values may be left to wait for their turn.
         tray.entries.values().any(is_current).then(|| base.cx.go_on_soon());
         drop(tray);
-        (self.ready, self.sent_in) = (None, round);
+        (self.ready, self.sends) = (None, (round, sent + 1));
         for (slot, held) in due {
             let (packer, last_seq) = self.packers.entry(slot).or_default();
             let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
