@@ -25,6 +25,7 @@ const JITTER_PARTS: u32 = 8;
 /// An upstream can put an entry off by no more than this.
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 const SLACK: Duration = Duration::from_millis(150);
+const POLL_SLACK: Duration = Duration::from_millis(20);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
 /// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
 const PASSED_OVER_AFTER: u32 = 4;
@@ -56,6 +57,8 @@ pub(super) struct Entries {
     /// Its last entry, until a view covers that.
     uncovered: Option<Arc<Held>>,
     wait: Option<Wait>,
+    /// When the last wait began for which it has polled.
+    polled_for: Option<Time>,
     to_end: Samples<9>,
     ended: u64,
 }
@@ -133,7 +136,17 @@ impl Entries {
             self.wait =
                 Some(Wait { seq, round, began_at, views: 0, repeated_at, repeats: 0, link });
         }
-        self.repeat(cx, gateways, link)
+        self.is_overdue(cx) | self.repeat(cx, gateways, link)
+    }
+
+    /// True once for a wait that is half as long again as usual. A poll costs far less than a repeat, and a site
+    /// that only writes has no other way to find that its upstream lags.
+    fn is_overdue(&mut self, cx: &mut Context) -> bool {
+        let began_at = self.wait.map(|it| it.began_at).filter(|_| !self.to_end.is_empty());
+        let is_due = |at: &Time| cx.is_due(*at + self.to_end.usual() * 3 / 2 + POLL_SLACK);
+        let overdue = began_at.filter(|_| began_at != self.polled_for).filter(is_due);
+        self.polled_for = overdue.or(self.polled_for);
+        overdue.is_some()
     }
 
     fn sign(&mut self, cx: &mut Context) -> bool {
