@@ -124,13 +124,18 @@ impl CellBody {
 type Row<'a> = (NodeId, i64, u8, &'a [u8]);
 
 fn write_cells(cells: &[Cell], writer: &mut impl Write) -> Result<()> {
+    let room = Vec::with_capacity(cells.iter().map(Cell::bytes).sum::<usize>() * 9 / 8);
+    let mut all = postcard::to_extend(&cells.len(), room).map_err(Error::other)?;
     let mut last: (NodeId, Seq) = (0, 0);
-    let rows = Vec::<Row>::from_iter(cells.iter().map(|it| {
-        let ((cell, seq), (kind, bytes)) =
-            (std::mem::replace(&mut last, (it.cell, it.seq)), it.body.parts());
-        (it.cell.wrapping_sub(cell), it.seq.wrapping_sub(seq).cast_signed(), kind, bytes)
-    }));
-    postcard::to_allocvec(&rows).map_err(Error::other)?.serialize(writer)
+    for it in cells {
+        let (cell, seq) = std::mem::replace(&mut last, (it.cell, it.seq));
+        let (step, rise) = (it.cell.wrapping_sub(cell), it.seq.wrapping_sub(seq).cast_signed());
+        // Serde would write a slice byte by byte.
+        let (kind, bytes) = it.body.parts();
+        all = postcard::to_extend(&(step, rise, kind, bytes.len()), all).map_err(Error::other)?;
+        all.extend_from_slice(bytes);
+    }
+    all.serialize(writer)
 }
 
 fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {

@@ -2,9 +2,10 @@
 //! comes next. So a poll that is late or misdirected costs a message, and not a question.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::hub::Gathered;
-use super::proxy::GuestPolls;
+use super::proxy::{GuestPolls, time_to_fill};
 use super::rota::{Rota, stride};
 use super::{RoundTrips, gap, strained_gap, tick_length};
 use crate::context::{Budget, Context};
@@ -50,12 +51,15 @@ impl Intake {
         if is_foreign || !cx.roster.peers().contains(scanner) {
             return;
         }
+        let longest = if request.guest.is_some() { time_to_fill(cx) } else { Duration::MAX };
         // A few scanners that are not short of processor time could otherwise use every turn.
-        let is_spared = hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx)));
+        let is_spared =
+            hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx).min(longest)));
         match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {
-                let tick = rota.next_tick(cx, trips, block, gap(cx, trips, request.idle));
+                let tick =
+                    rota.next_tick(cx, trips, block, gap(cx, trips, request.idle).min(longest));
                 let poll = Poll { tick, hops: hops + 1, ..poll };
                 return cx.send(rota.hub(cx, block, tick), Read::Poll(poll));
             }

@@ -19,6 +19,8 @@ use crate::{Message, NodeId, Output, Time};
 pub(super) const GUESTS_PER_QUESTION_MAX: usize = 96;
 /// Guests' polls are gathered for at least this long, so that they share questions in a small fleet too.
 const GAP_MIN: Duration = Duration::from_millis(10);
+/// Questions leave room for each follower to poll this often.
+const FOLLOWER_POLLS_EVERY: Duration = Duration::from_millis(100);
 const HUBS_MAX: u8 = 3;
 /// When the voters are short of time, every guest's poll is late. So a gateway asks further hubs only once
 /// in this time for each voter.
@@ -56,6 +58,11 @@ pub(super) struct Proxy {
     asked_at: Time,
     /// Among more, polls wait for one of the node's own, whose packets they then share.
     waiting_since: Option<Time>,
+}
+
+/// How soon the followers' polls can fill a question. If they were gathered for longer, hubs would drop most.
+pub(super) fn time_to_fill(cx: &Context) -> Duration {
+    FOLLOWER_POLLS_EVERY * GUESTS_PER_QUESTION_MAX as u32 / cx.roster.followers().max(1) as u32
 }
 
 /// By block, the hub and the tick of a poll of this node's own that is about to leave.
@@ -112,7 +119,7 @@ impl Proxy {
                 direct.extend((0..cx.grid.blocks()).map(|it| (it, question(vec![(me, request)]))));
                 continue;
             }
-            let gap = gap(cx, trips, false).max(GAP_MIN);
+            let gap = gap(cx, trips, false).min(time_to_fill(cx)).max(GAP_MIN);
             let has_spare = effort > 0
                 && self.spare.try_spend(cx.now, SPARE_COSTS * voters as u32, Budget::SAVED);
             for block in 0..cx.grid.blocks() {
