@@ -1,6 +1,7 @@
 # Followers on 600 real sites
 
 **Decision.** A follower signs before the certificate where the next wave follows it closely, and keeps each view ready for its next poll. The waves keep their pace, and the cutter its wait.
+At fibre sites, the p99s are then 0.44 and 0.43 of those of 0.4.1's 600 voters. We had aimed at 0.4 and 0.35.
 
 Pairs are scan / acknowledgment p99, in ms. The mixed fleet has 600 sites on 150 machines of two cores, in four regions 20 ms apart, with 2 KB of telemetry. 121 sites vote, all on fibre and nearly all on machines of their own.
 "Fibre" leaves out the tenth of the machines that lost most time to other tenants. A run is 15 s, after 8 s of warm-up. Processors differ up to twofold between machines, and packets pass a tunnel that uses their cores.
@@ -89,3 +90,59 @@ Those saw a fleet with later rounds than their empty disks, and rightly refused 
 | A cell's header takes 4 bytes for 15, and a hash 4 bits a digit | 65 KB for 187 ms of changes, where 168 ms took 71. That is about a sixth less |
 | Texts are compared 16 bytes at a time | 2.6 µs to pack a value and 1.9 to unpack it, from 3.1 and 2.1 |
 | A reader and a writer of bits by hand, in place of the library | 2.5 and 2.1 µs, which is no gain. Left out |
+
+## In turn with 0.4.1
+
+This has all of the above, followers that go home, and the rules for [lying feeds](lying-feeds.md). Runs are in this order, and every history passed. The worst machine lost 48 to 66% of its time in each.
+
+| | Steal at the median machine | Fibre, medians | Fibre | Fibre, pooled | Cellular | Thin | Oldest slot, p99 | Failed calls: measured, warm-up |
+|---|---|---|---|---|---|---|---|---|
+| Followers | 5% | 48 / 285 | 144 / 561 | 172 / 586 | 182 / 637 | 1,621 / 2,223 | 2,381 | 0, 0 |
+| 0.4.1 | 6% | 82 / 625 | 220 / 1,107 | 357 / 1,185 | 412 / 1,605 | 3,324 / 4,318 | 8,537 | 2, 2,438 |
+| Followers | 3% | 43 / 262 | 95 / 474 | 131 / 511 | 205 / 661 | 1,540 / 2,366 | 2,299 | 0, 22 |
+| 0.4.1 | 7% | 80 / 613 | 215 / 1,132 | 446 / 1,286 | 554 / 1,663 | 3,809 / failed | 9,316 | 93, 2,665 |
+| Followers | 3% | 44 / 265 | 91 / 480 | 117 / 504 | 153 / 575 | 1,234 / 2,001 | 4,470 | 0, 9 |
+| 0.4.1 | 8% | 83 / 623 | 208 / 1,078 | 300 / 1,153 | 396 / 1,588 | 3,592 / 4,531 | 9,814 | 55, 2,833 |
+| A region hangs: followers | 5% | 48 / 265 | 127 / 480 | 156 / 504 | 215 / 637 | 1,464 / 2,118 | 2,282 | 0, 0 |
+| 0.4.1 | 9% | 226 / 985 | 526 / 1,398 | 622 / 1,412 | 1,082 / 1,819 | Failed | 8,615 | 1,372, 2,196 |
+| Followers | 7% | 54 / 313 | 139 / 632 | 158 / 642 | 245 / 773 | 901 / 1,505 | 1,433 | 0, 0 |
+| Random values: followers | 6% | 59 / 366 | 160 / 725 | 204 / 781 | 2,502 / 3,764 | Failed | Failed | 10,264, 5,320 |
+
+In calm runs with telemetry, every failed call was at a thin site.
+
+| Aim | By the middle runs | |
+|---|---|---|
+| Fibre: 0.4 / 0.35 of 0.4.1's | 0.44 / 0.43. The worst pair has 0.65 / 0.51 | Missed |
+| Cellular: 160 / 550 | 182 / 637, which is 0.44 / 0.40 | Missed |
+| Thin: 1,200 / 2,000, and no failed call from the first second | 1,540 / 2,223, and up to 22 in the warm-up | Missed |
+| The oldest slot: 2.5 s | 2.4 s, and 4.5 in one run | Met twice in three |
+| A follower: half of a voter's processor time in 0.4.1, and a fifth of its messages | 0.065 of a core for 0.136, and 18 a second for 907 | Met |
+| No site sends over 30 Mbit/s | The median voter sends 19, and the busiest 29, 35 and 40 | Missed |
+| A region hangs: no failed call, and twice the calm waits | None, and at most 1.5 times at fibre sites | Met |
+
+A voter takes 0.35 of a core. With random values the median voter sends 109 Mbit/s and the busiest 186. A follower on fibre then takes 34, and skips views. A whole view fills a thin link for 3.3 s, so no update there can end in 5.
+
+**The tails are no better than the first version's,** which had 76 / 513 on machines that lost nothing at the median, and 0.53 / 0.61 of 0.4.1's there. Only the ratios compare, and no run has each cure alone.
+
+- **Scans.** The median poll takes 40 ms, and a late one is hedged at about 80. We take the p99 for polls that met a starved hub or gateway, but these runs had no log.
+- **Acknowledgments.** With rounds of 170 ms, one that misses nothing takes up to 170 + 31 + 155 ms. So 0.35 needs shorter rounds, and under 1% of misses. The wave takes 85 ms to become a cut, where its hops and signatures need 45.
+- **The busiest voters** were not traced. A feeder keeps every follower that skips or will not move, beyond its budget. And the budget of 20 Mbit/s leaves out a voter's own 8.
+
+## 600 sites on one machine
+
+31 voters and 569 followers on 32 cores, with `scripts/bench/local PROGRAM 31 --followers 569 --values telemetry --warmup 8 --duration 10`. The builds had thin LTO and the log of messages.
+
+| One run each | Failed calls of 150,000 | A round, ms |
+|---|---|---|
+| Before the changes below | 128,945 and 69,687 | 740 and 850 |
+| Waves of 3 MB a second | 40,669 | 860 |
+| That, and the allocator keeps its memory | 135,017 | 1,080 |
+| Gateways aim at enough turns, but hubs still gather | 128,826 and 14,815 | 620 and 760 |
+| That, with waves of 2.5 and 1.5 MB a second | 108,040 and 119,803 | 970 and 1,080 |
+
+That is far worse than [the first version](followers.md#on-one-machine). Slower rounds do not help, since most of the cost does not follow them: the HTTP servers took 31% of the machine, and the load 20%.
+
+- **Hubs dropped most polls.** A full voter gathers polls for up to 200 ms, and a question has room for 96 guests. About 650 of 2,850 polls a second were answered.
+  Guests' polls are now gathered for no longer than the followers need to fill a question. We first changed only the gateways, and hubs passed those polls on to their own rare turns.
+- **Unanswered polls made work.** Each follower hedged about two polls and dialled three voters a second.
+- **Scans that overlap each get every value,** and each view that passes while they wait. So a slow spell doubles the servers' work.

@@ -125,11 +125,8 @@ It tightened the simulator in four places. A voter's scan must be as high as any
 
 ## Next
 
-1. Trace the thin links' tail among 600 slots, and seed 1472. Then run it on 600 sites: everything above about links is from the simulator.
-2. A follower unpacks views, checks certificates and serves polls on one thread, at `peers.bulk_nice`. Polls should not wait for the rest.
-3. A follower feeds a view on only once it has all of it. Passing on each piece would save a transfer for each level.
-4. [Lying feeds](lying-feeds.md) has what is left of the liars.
-5. A follower behind NAT is offered in vain once by each feeder.
-6. A cell's header is 15 of its 125 bytes. Voters' own waves could use `fields` too.
-7. No command adds a follower to a fleet that runs, though the roster's edit exists.
-8. A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
+[The 600 sites](followers-on-600-sites.md) and [lying feeds](lying-feeds.md) have what has been done since, and what still misses its aim.
+Seeds 1472 and 200093 pass now, but only since other changes gave them another course. Their causes were never traced.
+
+A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
+A follower behind NAT is offered in vain once by each feeder.
