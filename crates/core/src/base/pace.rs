@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use super::RoundDelay;
 use super::surge::Surge;
 use crate::Time;
 use crate::context::Context;
@@ -19,8 +18,6 @@ use crate::samples::{SAMPLE_MAX, Samples};
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
 /// Stand-ins, and a node's recaps, follow each other ever more slowly, down to this.
 pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
-/// Rounds that end no further apart have all the processor time that they need.
-const BRISK_ROUND_MAX: Duration = Duration::from_millis(500);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
 /// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most
@@ -32,7 +29,6 @@ pub(crate) struct Pace {
     pub trips: RoundTrips,
     pub lateness: Lateness,
     pub surge: Surge,
-    pub delay: RoundDelay,
     pub sync: Samples<9>,
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
@@ -67,7 +63,6 @@ impl Pace {
             trips: RoundTrips::default(),
             lateness: Lateness::default(),
             surge: Surge::default(),
-            delay: RoundDelay::default(),
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -105,19 +100,12 @@ impl Pace {
 
     /// Whether a large fleet's processors are full, or a load has begun that may fill them.
     pub fn is_pressed(&self) -> bool {
-        !(self.mean_crowding() + self.for_surge()).is_zero()
+        !(self.poll_spacing() + self.for_surge()).is_zero()
     }
 
-    /// What late turns add to a large fleet's quorum on average, if its processors are as full as this node's.
-    pub fn mean_crowding(&self) -> Duration {
+    /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
+    pub fn poll_spacing(&self) -> Duration {
         self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large())
-    }
-
-    /// How far apart to leave polls, if rounds have lately ended `round_time` apart. Unchecked, late ones take half of
-    /// a full processor. While the rounds are brisk, it is only busy as each wave passes.
-    pub fn poll_spacing(&self, round_time: Duration) -> Duration {
-        let round_time = round_time.max(self.aged_at.saturating_sub(self.round_at));
-        self.mean_crowding() * u32::from(round_time > BRISK_ROUND_MAX)
     }
 
     fn for_surge(&self) -> Duration {
@@ -151,10 +139,7 @@ impl Pace {
         } else {
             self.usual(&self.to_certify)
         };
-        // Most samples may be from before the rounds became late. No cutter can stretch this one.
-        let newest = self.to_certify.newest() * u32::from(!self.delay.at(self.aged_at).is_zero());
         measured
-            .max(newest)
             .max(self.trips.far)
             .max(self.needed_trip)
             .max(self.crowding())
@@ -174,7 +159,7 @@ impl Pace {
 
     /// What a quorum takes if its processors are as full as this node's.
     pub fn crowding(&self) -> Duration {
-        (self.lateness.level() * TURNS_A_QUORUM).max(self.mean_crowding() * 2).min(SAMPLE_MAX)
+        (self.lateness.level() * TURNS_A_QUORUM).max(self.poll_spacing() * 2).min(SAMPLE_MAX)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.

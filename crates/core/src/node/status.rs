@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::{LOOK_EVERY, Node};
-use crate::base::RoundDelay;
 use crate::io::{DISK_HANGS_AFTER, Standing};
 use crate::lattice::LIVE_ROUNDS;
 use crate::members::Members;
@@ -39,7 +38,6 @@ impl Node {
                 self.base.peers.note_voted(id, self.certified_at());
             }
         }
-        self.time_round(&mut notices);
         self.heed_draft(&mut notices);
         let is_look = self.base.cx.is_due(self.look_at);
         if is_look {
@@ -50,7 +48,7 @@ impl Node {
             notices.turnout.look(now, self.views.best(&self.base), is_round_open);
             self.take_vitals(&notices, now);
             self.base.pace.age(now);
-            notices.poll_spacing = self.base.pace.poll_spacing(self.stock.wave.round_time());
+            notices.poll_spacing = self.base.pace.poll_spacing();
             self.slowness.look(&mut self.base, self.sources.is_skipping());
             let are_links_full = self.stock.wave.are_links_full(now);
             let is_behind = self.sources.is_skipping() || self.views.lag(&self.base) >= LIVE_ROUNDS;
@@ -93,18 +91,6 @@ impl Node {
         drop(notices);
         is_look.then(|| self.look_at_links(polled_at));
         awaits_view
-    }
-
-    fn time_round(&mut self, notices: &mut Notices) {
-        let shared_at = self.voter.first_share_at.filter(|_| self.voter.is_waiting(&self.base));
-        let (now, round, pace) = (self.base.cx.now, self.base.round(), &mut self.base.pace);
-        let needed = (pace.trips.far.max(pace.needed_trip) + pace.sync.usual()) * 2;
-        pace.delay.note(now, round, shared_at, needed);
-        // Where messages are lost, rounds are late for that, and only repeats help.
-        if notices.is_lossy {
-            pace.delay = RoundDelay::default();
-        }
-        notices.delay = pace.delay;
     }
 
     fn take_vitals(&mut self, notices: &Notices, now: Time) {

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::poll::SLACK;
-use super::rota::{Rota, stride};
-use super::{strained_gap, tick_length};
+use super::rota::Rota;
+use super::tick_length;
 use crate::NodeId;
 use crate::context::Context;
 use crate::message::Tick;
@@ -69,10 +69,7 @@ impl Choice {
     ) -> Vec<Turn> {
         let skipped_max = SKIPPED_MAX.max(SLACK.div_duration_f64(tick_length(cx) * 2) as usize);
         let (mut turns, mut relied_on) = (Vec::<Turn>::new(), 0);
-        // Hubs that gather polls would only pass on those for other turns, and each further turn is a long wait.
-        let stride = stride(cx, strained_gap(cx));
-        let tried = if stride > 1 { count } else { count + skipped_max };
-        for tick in (0..tried as u64).map(|later| first.wrapping_add(later * stride)) {
+        for tick in (0..(count + skipped_max) as u64).map(|later| first.wrapping_add(later)) {
             let hub = rota.hub(cx, block, tick);
             if turns.iter().all(|turn| turn.hub != hub) {
                 let is_relied_on = self.owed.get(&hub).is_none_or(|owed| *owed <= 1)
