@@ -1,14 +1,101 @@
 # Backing off: lateness makes less work
 
-**This is not in the product yet,** but for the shared status. It fails the test of a quorum that needs slow members, at seed 21, and mixed seeds 1202 and 2088 are late with it. The whole suite has not run on it.
-The commits are 6c9f5710 to f90524a6, and b2e2cfa2 has the variants that lost. The history keeps them with no effect on the tree, so bring them back with `git cherry-pick`.
+**Neither design here is in the product yet.** The second is the commit "Gather polls while the rounds are late", which the next commit reverts. [Two fault tests](#why-it-is-not-merged) fail with it.
 
 **The problem.** A voter that is short of processor time, or on a link that has just become thin, got more work for being late. With f of 28 real nodes dead and two more held to 2% of a core,
 a third to nine tenths of all updates timed out. Each of those two sent 400 datagrams a second, mostly for polls, and spent 16 ms on a round that takes 7. In the simulator, one round had six rival cuts, and the starved voters vouched for several.
 
 All simulated figures are from `stillframe-sim stalls`, which was built for this. They give the share of calls that took over 5 s, and the longest wait of the median seed.
 
-## What was built
+## The second design
+
+Rounds pace themselves: one is open at a time, so a starved fleet has fewer of them. Polls come at the clients' rate, and each question wakes a whole block. So polls take their pace from the rounds too.
+
+1. **The rounds' delay** (`base/delay.rs`) is the time from a node's first share to the certificate, less two round trips, two syncs and 250 ms. It grows while a round is open. It shows a full processor or link at any voter that the rounds need,
+   and every node sees much the same. That matters, since one scanner that does not gather costs every voter a question for each of its scans. One slow round alone gets 500 ms more, since it is most likely a cutter's fault.
+2. **Polls are gathered** for a third of the delay, up to 200 ms. Meanwhile a scanner asks one hub a block, only at the gathered turns, and asks the voters itself a sixteenth as often.
+3. **Waits follow the newest round** while there is a delay. They follow only the time from a vote to its certificate, which no cutter can stretch.
+4. **Loss turns all that off.** A node whose pings to two peers that are up have lately been lost has no delay.
+5. **A large fleet spaces its polls only while rounds end over 500 ms apart.** Today a third of the healthy sites in a calm fleet of 600 do so, since their processors are full while each wave passes.
+   Alone, in one seed of `measure --mixed-fleet`, that took the quick sites' scan p99 from 259 ms to 232, but their update p99 from 839 to 911. That is no clear gain.
+
+## The table
+
+Eight seeds each, or twelve for the last row. The two builds also differ by three small changes to the waves and the choice of hubs.
+
+| Stall | Before | After |
+|---|---|---|
+| `processor/bare-quorum` | 13%, 6.0 s | None, 1.9 s |
+| `processor/two-needed` | 56%, 14.8 s | Under 0.1%, 3.7 s |
+| `processor/half` | None, 2.9 s | None, 2.2 s |
+| `processor/starved-machines` | 2.1%, 6.5 s | 1.7%, 7.4 s |
+| `processor/onset` | 1.2%, 6.7 s | 1.3%, 7.2 s |
+| `link/needed-becomes-thin` | 34%, 8.2 s | None, 4.2 s |
+| `link/thin-quorum` | 28%, 12.5 s | 3.5%, 7.7 s |
+| `link/lossy` | None, 4.1 s | **3.1%**, 4.6 s |
+| `link/thin-called-back` | 8.6%, 5.3 s | 2.6%, 4.9 s |
+
+## Why it is not merged
+
+| Test | Cause |
+|---|---|
+| `the_wire_version_goes_up_and_down_among_faults_and_liars`, seed 78 | A node says that another has written its slot. That is the symptom of [an open bug](bugs/displaced-in-a-switch.md) in the folder's note, which polls do not touch. We did not trace this seed's steps |
+| `a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry` | A call takes 4.89 s, where 4.75 are allowed. The test is one seed of `link/thin-called-back`. Without this design, eight of twelve seeds take over 5 s, and with it four. So the cure is a quicker call back |
+
+About a quarter of the simulator's tests have not run on it, and no sweep of seeds has. `known_issue_very_far_links_stay_slow_after_they_clear` may no longer meet its case.
+
+## On real processes
+
+28 voters had 30 updates and 7.5 scans a second each, and used 14% of a core each. Cgroups then limited them for 15 s. These are the updates that failed at sites with no limit, or at all sites if all had one.
+Each row is from three runs in turn on an idle 32-core machine, with both programs built without link-time optimization. A call also counts as failed if its client already had 700 waiting at that node.
+
+| Case | 0.4.1 | Without this design (bee76f96) | With a draft of it |
+|---|---|---|---|
+| All on 7% of a core | None | None | |
+| All on 3%, from the load's start | 1.8, 0, 0.8% | 4.4, 4.8, 4.1% | |
+| | 0.4, 0.4, 0% | | 1.0, 0, 0.9% |
+| All on 3%, after 46 s of load | 0, 0, 1.1% | **3.1, 10.7, 12.8%** | |
+| f dead, and two on 2% | 67, 71, 19% | | **35, 46, 26%** |
+
+In the draft's second run of the last case, 16% of scans failed too, where 0.4.1 failed none. So the aim of 1% is missed there.
+Why bee76f96 fails more than 0.4.1 long after its takes is not isolated. It used 4% more processor time over the runs, and under version 9 a value waits one round more if it meets a reservation.
+
+**The roofline of the last case.** A starved voter has 20 ms a second. These figures are from a crowded machine. Its own clients take 6.4, polls 4.8, and rounds the other 8.6, at about 12 ms each. With no polls at all it could end 1.1 rounds a second.
+An update takes two or three rounds, and one more if it meets a reservation. So that voter must also shed its own clients, or the timeout stays near. It also makes keys for handshakes with the dead, which take about 1 ms a second.
+
+## What each part gains
+
+These are from drafts, with three to eight seeds each.
+
+| Late calls, and the median seed's longest wait | `processor/two-needed` | `link/thin-quorum` | `link/lossy` |
+|---|---|---|---|
+| Before | 54%, 11.2 s | 28%, 12.6 s | None, 4.1 s |
+| Gathering and fewer hubs | 1 to 5%, 5.6 to 6.0 s | 30%, 12.6 s | |
+| Gathering, and waits that follow the newest round | 0 to 3%, 4.2 to 4.6 s | 3%, 7.1 s | 31%, 8.5 s |
+| All three | None, 3.5 s | 3%, 7.0 s | All, never |
+| All three, the test for loss, and rare direct asks in place of none | None, 3.6 s | 2%, 6.6 s | 1%, 4.1 s |
+
+## What failed
+
+- **Backing stand-ins, reminders and recaps off by the delay** gained nothing once waits followed the newest round: 3.1 s against 3.4, and the same in three other rows. So no gate on repeats was built.
+- **Deleting the scanner's own strain.** `processor/few-cores` went from 43% of late calls to 87%, and `processor/onset` from 0.3% to 8%. A voter whose polls fill its processor sends no share, so it measures no delay.
+- **Deleting the spacing of a large fleet's polls.** 200 crowded voters took 5.1 s as a load began, where their test allows 3.5. The first wave is slow before any share is out.
+- **Following the newest seal too** took `link/thin-quorum` to 0.7%. But a lying cutter sets that time, and could make the next round's steps 4 s.
+- **Gathering by how long polls take** cut datagrams on real processes from 230 a second to 160, and the read thread's time by only a tenth. Its cost is mostly in waking.
+- **A delay that only halves** never reached zero, so direct asks stayed rare, and a quorum that needs slow members took over five of their round trips for a scan.
+- **Judging loss by the peers that may be hubs** saw none behind NAT, where all but one are excused.
+
+## What is left
+
+- No scan is refused early, and the client thread has no share. A node whose clients fill its processor answers them up to 4 s after their timeout.
+- Loss shows only after a few pings. That probably explains the late calls of `link/lossy`.
+- The draft, the scanner's gap for a stall, the surge, the recaps' ration and the waits that follow a node's own lateness all stay.
+- None of this has run on 600 real nodes.
+
+## The first design, which lost
+
+It failed the test of a quorum that needs slow members, at seed 21, and made mixed seeds 1202 and 2088 late. Those failures were never traced. Its commits are 6c9f5710 to f90524a6, and b2e2cfa2 has its variants.
+The history keeps them with no effect on the tree. Only the shared status, and the idea that waits follow the newest round, are in the product.
 
 1. **No skipping.** A voter that could not carry the waves first skipped them, and left the rounds a second later. Now it only leaves. Fetching a view in stripes, and the transport's agreed resets, went with that.
 2. **The quorum's delay** (`read/delay.rs`). As a hub, a node sees how late each voter answers, against that voter's own quickest. The delay is that of the slowest voter which a quorum needs. Polls are gathered for that long,
@@ -19,7 +106,7 @@ All simulated figures are from `stillframe-sim stalls`, which was built for this
 5. **Calls that time out together share one status.** Each had asked the round thread for its own.
 6. **Late owners' leftover seals** no longer end a round before its wave. With ten part-time members of 31, one seed in six had an update p99 of 60 ms against 37. The worst of six is now 46.
 
-## The table
+### Its table
 
 Eight seeds each, on this code or a late draft of it. Rows that are left out did not move by more than their seeds differ.
 
@@ -35,7 +122,7 @@ Eight seeds each, on this code or a late draft of it. Rows that are left out did
 | `link/thin-quorum` | 28%, 12.5 s | 0.9%, 5.0 s |
 | `link/lossy` | None, 3.9 s | None, 4.1 s |
 
-## On real processes
+### Its runs on real processes
 
 28 voters had 30 updates and 7.5 scans a second each, and a cgroup held each to 3% of a core, a fifth of what it uses. The limit began with the load. These are the updates that failed, in three runs in turn.
 
@@ -45,9 +132,9 @@ Eight seeds each, on this code or a late draft of it. Rows that are left out did
 | Crowded, against 0.4.1 | All limited | None | 57, 25, 41% |
 | | f dead, and two on 2% of a core | 19, 30, 36% | 18, 19, 56% |
 
-So the aim of 1% is missed. A draft from before wire version 9 failed 0.3% and 0.8% in one run of those two cases. We suspect the two further rounds of a process's first write, which fall within the first case, and [later runs](wire-9.md#under-overload) fit that.
+So the aim of 1% is missed. A draft from before wire version 9 failed 0.3% and 0.8% in one run of those two cases. The cause of the first case was [a misnamed take](bugs/cut-misnames-a-light-take.md).
 
-## What each part gains
+### What each of its parts gained
 
 These are from drafts, with three to six seeds each.
 
@@ -62,7 +149,7 @@ These are from drafts, with three to six seeds each.
 
 Without the holding, the starved voter's read thread answers promptly, so nobody backs off. Step 1 alone changed no row of the table by more than its seeds differ.
 
-## What failed
+### What failed in it
 
 - **Backing off whenever a poll has had no quorum for long.** This was the best by far on thin links. With the draft switched off altogether, `link/needed-becomes-thin` took 3.6 s and `link/thin-quorum` 4.4 s, with no late call.
   But it cannot tell loss from a queue. `link/lossy` went from 3.9 s to never, and `link/dead-relays` from 2.9 to 5.1 s. Capped at 100 to 200 ms, and applied only to the rounds' repeats, it still made 42% of the lossy calls late.
@@ -77,11 +164,3 @@ Without the holding, the starved voter's read thread answers promptly, so nobody
 - **Ending a delay at the next prompt answer,** or following the newest round only while it lasts. `processor/two-needed` then had 12% and 5% of late calls, against 0.6%.
 - **Keeping a slow source that misses entries,** in a row with few quick members. Fewer then subscribed to the quick one, but with ten part-time members side by side, the update p99 of every seed rose from about 40 ms to 46 to 63.
 - **Slowing stand-ins in any fleet** once f have tried. If more cutters fail than that, an owner waited for good.
-
-## What is left
-
-- With no quorum, nothing backs off. That took `link/needed-becomes-thin` from 3.7% to 7.6%, but without it one lying relay made an operation late.
-- No scan is refused early, and the client thread has no share. A node whose clients alone fill its processor still answers them late.
-- A starved voter that no quorum needs serves its own clients more slowly than before as a load begins (`processor/onset`).
-- Only a voter's own block sees its delay, unless a scanner asks it directly. So the scanner's own gap for a stall of 1.5 s stays. None of this has run on 600 real nodes.
-- The surge, the recaps' ration on a full processor, and waits that follow a node's own lateness all stay.

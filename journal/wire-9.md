@@ -99,8 +99,7 @@ Gateways tell old guests by a protocol name in the TLS handshake. A new knock wo
 | With the load | 1.5, 0.8, 0.7% | **38.7, 21.0, 54.7%** |
 
 In those first 8 s, with no limit, updates' median was 151 to 161 ms against 114 to 116, and their p99 647 to 927 against 171 to 223.
-That fits the two further rounds of a first write, but we have not run the new program under version 8 to show it. Nor does it explain the first row.
-A process could take its slot before its first update, but a standby that only reads would then stop its original.
+We blamed the two further rounds of a first write. The main cause was [a misnamed take](bugs/cut-misnames-a-light-take.md).
 
 ## Seeds
 

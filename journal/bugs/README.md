@@ -233,6 +233,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
+| [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |

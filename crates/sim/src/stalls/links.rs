@@ -26,6 +26,16 @@ pub fn with_settled_thin_link(seed: u64) -> World {
     world
 }
 
+/// Then f others die, and the load is light.
+pub fn called_back(seed: u64) -> World {
+    let mut world = with_settled_thin_link(seed);
+    let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
+    world.clients.loads.fill(load);
+    world.run_for(ms(100)).unwrap();
+    (11..16).for_each(|pid| world.crash(pid));
+    world
+}
+
 /// Under a light load, f members have died, and then the link has become thin.
 pub fn needed_from_the_start(seed: u64) -> World {
     let mut world = World::new(Setup { seed, ..Setup::new(16) });

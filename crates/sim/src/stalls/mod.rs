@@ -114,6 +114,10 @@ const STALLS: &[(&str, Scenario)] = &[
         }),
     ),
     (
+        "link/thin-called-back",
+        Scenario::Script(|seed| waits(&mut links::called_back(seed), ms(3000), |pid| pid < 11)),
+    ),
+    (
         "link/restart-on-thin",
         Scenario::Script(|seed| vec![links::first_wait_after_a_restart(seed, 250_000)]),
     ),
