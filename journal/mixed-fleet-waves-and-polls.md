@@ -108,6 +108,17 @@ These are 600 simulated voters, for 6 s from the hang, with one seed each: `meas
 That is 0.44 / 0.69, where the aim is 0.45 / 0.7. The medians are 144 / 672 in the second half of the first second, and 132 / 549 after it.
 The simulator had promised as much for the first draft, whose real acknowledgments then came to 1.18. So this needs the fleet.
 
+## A fleet with no slow link
+
+These are the median p99s of six seeds of `measure --fleet -n 160 --start-speedup 8 --settle 2s`. The new build has wire version 9, and all other changes since 0.4.1 too. No real even fleet has run it.
+
+| | 0.4.1 | New | Ratio |
+|---|---|---|---|
+| Calm | 53.5 / 324 | 55.5 / 336 | 1.04 / 1.04 |
+| `--lie mixed` | 88 / 560 | 92 / 574 | 1.05 / 1.03 |
+
+That is just within the 1.05 allowed. We have not found which change costs it.
+
 ## The roofline
 
 | Stage of a real round, mean ms | 0.4.1 | New | The network alone |
