@@ -46,3 +46,23 @@ impl Settled {
         Some(cells.into_iter().zip(seqs).zip(bodies).map(entry))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No fixture's cluster writes enough to have such a record, so its bytes are kept here.
+    #[test]
+    fn stored_values_are_read_as_they_were_written_and_damaged_ones_not_at_all() {
+        let stored = b"\x28\xb5\x2f\xfd\x20\x38\x85\x01\x00\x54\x02\x02\x00\x00\x00\x1f\x00\x00\
+            \x00\x84\x03\x00\x00\x02\x00\x00\x00\x06\x00\x08\x00\x02\x63\x68\x61\x72\
+            \x67\x69\x6e\x67\x04\x00\x00\x00\x69\x64\x6c\x65\x03\x00\x2f\x59\x80\x81\
+            \x0d\x20\x0c";
+        let read = |bytes: &[u8]| Settled(bytes.to_vec()).unpack().map(Vec::from_iter);
+        let cell = |slot, seq, body: &'static [u8]| {
+            (Entry { slot, seq, digest: Digest::of(body) }, Bytes::from(body))
+        };
+        assert_eq!(read(stored), Some(vec![cell(31, 6, b"charging"), cell(900, 8, b"idle")]));
+        assert!((0..stored.len()).all(|length| read(&stored[..length]).is_none()));
+    }
+}
