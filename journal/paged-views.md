@@ -51,6 +51,19 @@ A start still reads every change and checks its signature. A saved roster would 
 A large change travels whole in each bid and decision, as a small one does. Sending its digest and fetching it once would be better on slow links, but notes about rosters may never change. The limit is 1 MiB because every message already has that room.
 Only the reminders that it has been chosen are slowed. We have not measured such a change among hundreds of voters, or on thin links.
 
+**On real processes.** Seven voters and a light site of a debug build ran on one busy machine, with their folders in memory. 16,000 sites with three labels each took two changes, and none of them wrote. These are two runs.
+
+| | |
+|---|---|
+| `roster admit`, which checks each key's file | 16 and 23 s |
+| `roster submit` | 1.0 and 2.3 s |
+| The slowest update at a voter meanwhile | 0.24 and 0.48 s. On a far busier machine, an earlier build took 1.3 |
+| A voter's memory: before, at its peak, and after a restart | 34, 86 and 58 MiB |
+| The light site's | 30, 50 and 38 MiB |
+
+So a home would be well over 48 MiB among 100,000. Each node still formats its whole `roster.toml` at every change, and a voter's first vote waits for that. Appending the change would spare it.
+The light site waited over 4 s for an update after a later change, since all light sites' shared gap had grown to 5.5 s.
+
 ## Wear
 
 A checkpoint already waited until the log had twice its size. But that size left out the roster, which at 100,000 slots should be a third of it.
