@@ -13,7 +13,7 @@ Two homes that each bid 3 kW for tomorrow closed a 1,000 kW line for 35 periods.
 | Fold a bid into per-period sums, with ids in a side table | A give-back and a repeat need the bid's own amounts anyway |
 | **A reservation is a bid whose name has a place** | Chosen. The desk, the tally and the queue know only bids. The list of version 8 is one more encoding of them |
 
-That removed the shelf, which set periods aside for undecided claims, and the guesses at the units of other pools' periods.
+That removed the shelf, which set periods aside for undecided claims. So under version 8, a claim that fits its pool and then loses or is cancelled can still push a period off a full list.
 An amount is a varint, and a run of equal ones takes four bytes. Packing bits would save a third on amounts below 1,024, and the stated capacities do not need it. Reservations that share an id and follow each other take three bytes each.
 An undecided bid has its age in two bytes and not its round in eight, so no change of stage makes a list longer.
 
@@ -77,4 +77,5 @@ On 0.4.1 a day took 192 calls and 19.5 MB of receipts. Its one receipt is now 25
 
 - What stayed of an unsure bid after a give-back was listed as `kept`, although it may never have been granted. A model tester found that by reading. The list now says which it was.
 - A limit for a range came back when a closed pool was raised again from a later period, which could sell a period twice. A model tester found it within ten minutes.
+- The guesses at the units of other pools' periods went too, with their tests. A model tester showed that a full list of version 8 then dropped open periods which 0.4.1 keeps, so both are back.
 - The search reported an oversale under a raised limit for one period. Its check took the limit of the caller that heard last, and the promise is that of the latest grant.

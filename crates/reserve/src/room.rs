@@ -4,10 +4,14 @@
 //! open. So a period is over once both the new bid and an earlier grant are as far past it as the pool
 //! has periods. One bid alone may have a slip in it. A wrong choice never oversells.
 
+mod extent;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillframe_kernel::roster::pools::{Calendar, Pools, Terms};
 
+use self::extent::Extent;
 use crate::bid::{Bid, Name, Stage};
 use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims, Encoding};
 use crate::{Period, Place};
@@ -291,7 +295,8 @@ impl Room<'_> {
         };
         let behind = Vec::from_iter(claims.loose_places().into_iter().filter(is_behind));
         let places = behind.iter().copied().filter(|it| self.may_go(claims, *it));
-        let lag = |(pool, period): &Place| fronts.get(pool).map(|it| it.0.saturating_sub(*period));
+        let ranks = ranks(claims, fronts);
+        let lag = |(pool, period): &Place| (ranks.get(pool), Reverse(*period));
         let has_lines = |it: &Place| claims.reserved(*it, *it).next().is_some();
         if let Some(place) = places.clone().filter(|it| !drops && has_lines(it)).max_by_key(lag) {
             claims.merge_reserved(place);
@@ -325,6 +330,17 @@ fn fronts(claims: &Claims, need: Need) -> Fronts {
     }
     fronts.extend(new);
     fronts
+}
+
+/// The pool whose lowest period ends first has the highest rank, and then that with the most claims.
+fn ranks(claims: &Claims, fronts: &Fronts) -> BTreeMap<u16, (Option<Reverse<Period>>, usize)> {
+    let mut pools = BTreeMap::<u16, Vec<Period>>::new();
+    let places = claims.bids.keys().filter_map(|it| it.place).chain(claims.merged.keys().copied());
+    places.for_each(|(pool, period)| pools.entry(pool).or_default().push(period));
+    let extent = |(pool, periods): (&u16, &Vec<Period>)| Extent::of(periods, fronts.get(pool)?.0);
+    let largest = pools.iter().max_by_key(|(_, periods)| periods.len()).and_then(extent);
+    let end = |pool| extent(pool)?.ends_before(largest?).map(Reverse);
+    pools.iter().map(|pool| (*pool.0, (end(pool), pool.1.len()))).collect()
 }
 
 /// By pool, the highest period that the present key holds for good.
@@ -364,3 +380,6 @@ pub(crate) fn is_near(now: Period, period: Period) -> bool {
 fn common_divisor(a: u64, b: u64) -> u64 {
     if a == 0 { b } else { common_divisor(b % a, a) }
 }
+
+#[cfg(test)]
+mod tests;
