@@ -243,8 +243,9 @@ impl Feeder {
             let is_allowed = self.is_allowed(now, rank, work);
             let seat = self.seats.get_mut(&id).filter(|_| is_allowed);
             let Some(mut message) = seat.and_then(|it| it.waiting[at].take()) else { continue };
-            // The further hubs that a late poll may have are kept for those that do not flood.
-            if let (Up::Poll { effort, .. }, true) = (&mut message, has_waited) {
+            // The further hubs that a late poll may have are kept for regulars that do not flood.
+            let is_plain = has_waited || rank.is_some_and(|it| !self.rations.polls_regularly(it));
+            if let (Up::Poll { effort, .. }, true) = (&mut message, is_plain) {
                 *effort = 0;
             }
             rank.inspect(|rank| self.rations.spend(now, *rank, work, Duration::ZERO));

@@ -21,7 +21,7 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const IDLE_MAX: Duration = Duration::from_secs(3);
 /// Hubs have room for about twice this, from all gateways together. They drop the rest, whoever made them.
 const FLEET_POLLS_PER_SECOND: u32 = 4500;
-const POOL_SAVED: Duration = Duration::from_millis(250);
+const POOL_SAVED: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(super) enum Work {
@@ -152,7 +152,12 @@ impl Rations {
     pub fn ready_at(&mut self, now: Time, Rank { place, guest }: Rank, work: Work) -> Time {
         let (regulars, [cost, saved, shared]) = (self.regulars, work.terms());
         let users = self.users(work);
-        let new = || User { since: now, served_at: now, ..User::default() };
+        let new = || {
+            let mut user = User { since: now, served_at: now, ..User::default() };
+            // A newcomer has saved up no polls, or the start of a flood would fill the hubs.
+            matches!(work, Work::Poll | Work::LatePoll).then(|| user.own.spend(now, saved));
+            user
+        };
         let is_known = users.all.contains_key(&guest);
         let user = users.all.entry(guest).or_insert_with(new);
         (user.place, user.asked_at) = (place, now);
@@ -164,6 +169,10 @@ impl Rations {
             false => user.served_at + shared * users.others.max(1),
         };
         own_at.min(users.pool.ready_at(POOL_SAVED)).min(now + REVIEW_EVERY)
+    }
+
+    pub fn polls_regularly(&self, rank: Rank) -> bool {
+        self.users[0].all.get(&rank.guest).is_some_and(|it| it.is_regular)
     }
 
     /// The work has been done. `sending` is what a view takes of the feeder's upload.
