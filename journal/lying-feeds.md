@@ -51,10 +51,11 @@ At full size, with `-n 121 --followers 479 --lying-followers 100 --value-bytes 4
 | `mixed`, which adds hostile followers | **600 / 506** | 718 / 1,368 | **4,442 / 5,748** | 40.3, 67.8 |
 | Its 17 that `bloat`, alone, for 3 s | 88 / 476 | 454 / 978 | 4,124 / 5,362 | 30.0, 42.6 |
 | Its 17 that `flood` | 250 / 256 | 370 / 458 | 886 / 1,264 | 6.9, 12.2 |
+| The same, once newcomers had no saved polls and only regulars got further hubs. `mixed` has not run since | 108 / 262 | 308 / 468 | 706 / 1,070 | 6.9, 10.2 |
 | Its 17 that `gorge` | 38 / 214 | 186 / 402 | 642 / 984 | 16.8, 20.1 |
 | Its 17 that `equivocate` | 38 / 292 | 174 / 412 | 632 / 1,048 | 4.2, 6.0 |
 
-**So lying upstreams and gateways cost under twice calm, except on thin links. Hostile followers still cost more.** Those that bloat add 270 KB to each view, which the roster allows until it caps them. No run has had a cap.
+**So lying upstreams and gateways cost under twice calm, except on thin links. Hostile followers still cost more.** A flood costs in its first half second, while budgets are full. Those that bloat add 270 KB to each view, which the roster allows until it caps them. No run has had a cap.
 
 When a region's voters hang and its followers do not, the small fleet's fibre went from 3,786 / 2,246 to 58 / 302, and cellular from 4,644 / 4,286 to 812 / 830.
 
