@@ -19,7 +19,7 @@ use super::{Note, Site};
 use crate::base::ENTRY_OVERHEAD_BYTES;
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
-use crate::lattice::{Certificate, Entry, Published, Seq, View};
+use crate::lattice::{Certificate, Entry, Published, Seq, View, is_annex};
 use crate::{Message, NodeId, Roster, Time};
 
 const TRACE_EVERY: Duration = Duration::from_millis(500);
@@ -155,6 +155,10 @@ impl Site {
         let open = self.fetch.requests.values().filter(|request| !request.is_lost);
         let begun = BTreeSet::from_iter(open.map(|request| request.first));
         slots.retain(|slot| !begun.contains(slot));
+        // Annexes are small and come last, so answers that began with them would all go on to the same first values.
+        if !slots.iter().all(|slot| is_annex(*slot)) {
+            slots.retain(|slot| !is_annex(*slot));
+        }
         slots
     }
 
