@@ -8,8 +8,6 @@ mod holdings;
 mod items;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use axum::extract::OptionalFromRequestParts;
 use axum::http::request::Parts;
@@ -21,7 +19,6 @@ use stillframe_core::lattice::Entry;
 use stillframe_core::{NodeId, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
 pub(crate) use self::holdings::Holdings;
 use self::holdings::{Base, Holding, Token};
@@ -42,10 +39,6 @@ const INLINE_BYTES_MAX: usize = 32;
 const NAMING_BYTES: usize = 128;
 /// A view that would gain less goes in one write anyway.
 const GAIN_BYTES_MIN: usize = 48 << 10;
-
-/// After a scan that has waited this long, nothing goes ahead. It would save a hundredth of such a wait, and each
-/// view that passed meanwhile would go to every waiting scan, which keeps a full processor full.
-const SLOW_AFTER: Duration = Duration::from_millis(300);
 
 /// Whether a scan of such a view is quicker with its values handed over ahead.
 pub(crate) fn pays_for(shown: &Shown) -> bool {
@@ -93,11 +86,8 @@ pub(crate) fn answer(
     has_proof: bool,
     scan: impl Future<Output = Result<Arc<Snapshot>, Failure>> + Send + 'static,
 ) -> impl Stream<Item = Part> {
-    let (payer, timer, began_at) = (account.clone(), app.clone(), Instant::now());
-    let charged = move |snapshot| {
-        timer.are_scans_slow.store(began_at.elapsed() > SLOW_AFTER, Relaxed);
-        (Arc::clone(&snapshot), payer.charge_view(&snapshot))
-    };
+    let payer = account.clone();
+    let charged = move |snapshot| (Arc::clone(&snapshot), payer.charge_view(&snapshot));
     let mut scan = Box::pin(scan.map(|outcome| outcome.map(charged)));
     // The scan must begin before any value is copied. It then runs as a task of its own, or a client
     // that has stopped reading would keep its view with no charge.
@@ -107,7 +97,7 @@ pub(crate) fn answer(
 
     let wait = Wait {
         task,
-        turn: account.turn_to_guess().filter(|_| !app.are_scans_slow.load(Relaxed)),
+        turn: account.turn_to_guess(),
         newest: app.handle.newest(),
         expected: app.handle.expected(),
     };

@@ -1,7 +1,6 @@
 //! The routes, and the state that they share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -44,8 +43,6 @@ pub(crate) struct App {
     pub exports: Exports,
     pub gate: Gate,
     pub holdings: Holdings,
-    /// Whether the last scan that could have had values ahead took long.
-    pub are_scans_slow: AtomicBool,
     pub reservations: Reservations,
     pub diagnoses: Diagnoses,
     pub prepared: Prepared,
@@ -137,7 +134,6 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         reservations: Reservations::default(),
         handle,
         holdings: Holdings::default(),
-        are_scans_slow: AtomicBool::default(),
         diagnoses: Diagnoses::default(),
         prepared: Prepared::default(),
         probe: Probe::default(),
