@@ -145,4 +145,22 @@ That is far worse than [the first version](followers.md#on-one-machine). Slower 
 - **Hubs dropped most polls.** A full voter gathers polls for up to 200 ms, and a question has room for 96 guests. About 650 of 2,850 polls a second were answered.
   Guests' polls are now gathered for no longer than the followers need to fill a question. We first changed only the gateways, and hubs passed those polls on to their own rare turns.
 - **Unanswered polls made work.** Each follower hedged about two polls and dialled three voters a second.
-- **Scans that overlap each get every value,** and each view that passes while they wait. So a slow spell doubles the servers' work.
+- **Scans that overlap each get every value,** and each view that passes while they wait. We took that for a second cause, and tried sending no values ahead after a scan of over 300 ms.
+
+With the cure at the hubs too, in this order on one fresh machine. Waits are the followers', and every history passed.
+
+| | Scan p50 / p99 | Acknowledgment p50 / p99 | A round | Failed calls: measured, warm-up |
+|---|---|---|---|---|
+| Nothing ahead in slow spells, with 469 followers | 3,522 / failed | 5,040 / failed | 420 | 52,869, 63,682 |
+| Nothing ahead in slow spells | 83 / 334 | 996 / 1,698 | 530 | 0, 63 |
+| **As it stands** | 139 / 510 | 1,363 / 2,182 | 660 | 0, 0 |
+| Nothing ahead in slow spells | 111 / 437 | 1,219 / 1,962 | 620 | 0, 282 |
+| **As it stands** | 102 / 361 | 1,069 / 1,548 | 550 | 0, 0 |
+| Nothing ahead in slow spells | 80 / 303 | 907 / 1,579 | 490 | 0, 0 |
+
+**So a full machine now makes about two rounds a second, and answers every call.** Holding values back gained nothing beyond the noise, and was taken out again.
+
+- **The first run failed, with fewer sites.** Inside the nodes its scans had a p99 of 175 ms, so the time went between them and the load, which was 387 ms late. We suspect the first touch of a fresh machine's memory, and did not trace it.
+  The first runs of the two earlier series were among their worst too.
+- **Each follower still dials 2 to 3 voters a second** there, and moves about once in 8 s. That is the next waste to remove.
+- etcd was not run in turn. Its earlier figures are in [alternatives.md](../docs/alternatives.md).

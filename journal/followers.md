@@ -81,7 +81,7 @@ Quicker rounds buy little, since more entries then miss their wave. No run has l
 | 569 | 5 | 880 to 4,050 | 3,600 or more | 2,900 or more | 0.029, 0.21 | 63, 89 and 23,585 |
 | 569 | 0 | 1,100 or more | 4,300 or more | 3,600 or more | 0.030, 0.21 | 2,232, 9,121 and 154,230 |
 
-**So 600 sites do not fit on one such machine,** as the roofline says. It is full, and makes about 2 rounds a second. `check` found failed calls in those runs, and no other broken promise.
+**So 600 sites fill one such machine,** as the roofline says. The failures [had another cause](followers-on-600-sites.md#600-sites-on-one-machine). It is full, and makes about 2 rounds a second. `check` found failed calls in those runs, and no other broken promise.
 With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own. All followers unpack each view at the same moment, which is the likely cause. Feeding all from voters changed nothing in an earlier version.
 
 ## On 600 real sites
