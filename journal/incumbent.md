@@ -54,3 +54,15 @@ Every cutter's empty cut is the same, so a jammed round now ends with that. That
 With links that kept changing, the longest wait in 24 seeds was 15.2 s before, and from under 5 to 11.6 s in the builds since. With links that clear, one seed of 12 takes 5.03 s. Calling a round jammed after 2 s, however long a step is, gave 9.6 s, but `largest_values_on_full_links_finish` then failed.
 
 In the known issue of an owner of large values, each newer value pushes out the last before it has had its time to spread. Keeping the older one (be6b79c) did not cure that, and a bare quorum then stalled for up to 24 s.
+
+## Can the probe or the incumbent go?
+
+Few tests need either, so we switched each off in `measure -n 600 --work 1 --lie mixed --wire-version 9 --span 4s`, which has 199 liars. Without the probe, a wary cutter still checked every signature.
+
+| Update p50 / p99, ms | Seed 0 | Seed 1 |
+|---|---|---|
+| Both | 194 / 291 | 202 / 345 |
+| No probe | 692 / 1,753 | 539 / 1,372 |
+| No incumbent | 200 / 344 | Not finished |
+
+The probe stays, since updates take three times as long without it. The incumbent stays too: one seed settles nothing, and it [gains much against single lies](#lying-cutters).
