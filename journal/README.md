@@ -26,6 +26,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
 | [bids](bids.md) | A claim is a bid over ranges of periods, and a full list refuses it | Stands |
 | [takes-under-test](takes-under-test.md) | What a model tester tried against takes and claims, and a second reading of the changed checks | Stands |
+| [bids-and-roles-under-test](bids-and-roles-under-test.md) | What a model tester tried against bids, roles and paged views, and a run of every weakening | Stands |
 | [wire-9](wire-9.md) | A process takes its slot before it writes, and claims stay in the annex | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
 | [light-signatures](light-signatures.md) | Every voter checks light sites' signatures, in batches, and their tags are gone | Stands |
