@@ -38,10 +38,11 @@ It also had its own answer to each question that a follower answers: whom to ask
 
 | Thin voters' calls, in ms | Scan p50 / p99 | Acknowledgment p50 / p99 | The oldest slot's age in everyone's scans, p99 |
 |---|---|---|---|
-| `--warm-up 5s --span 3s` | 619 / 905 | 1,162 / 1,930 | 1,249 |
-| `--warm-up 0s --span 2s`, the load's first calls | 3,377 / 4,806 | 5,862 / 6,973 | |
+| The lifeline, with `--warm-up 5s --span 3s` | 2,388 / 3,393 | 2,935 / over 1% had not ended | 2,135 |
+| The feed, the same | 619 / 905 | 1,162 / 1,930 | 1,249 |
+| The feed, with `--warm-up 0s --span 2s`: the load's first calls | 3,377 / 4,806 | 5,862 / 6,973 | |
 
-So **the first updates of a load still pass the default timeout.** Both runs were before the last changes to the probe.
+So **the first updates of a load still pass the default timeout.** The feed's runs were before the last changes to the probe. Fibre sites' acknowledgment p99 was 249 ms in the first run and 309 in the second, but other changes lie between them.
 
 A thin voter leaves about 1.5 s after the load begins. Its first view is whole, and comes 1.6 s later. Its first entry then only takes the slot, so the first update needs several more views.
 
@@ -53,11 +54,14 @@ With `--mixed-fleet`, which charges for work, the whole fleet made under 2 round
 | The longest call across a change of the roster, under wire version 9. The aim is 15 s | 16.4 s | 15.4 s |
 | The longest call in a quorum that needs the voter, under that version | 5.9 s | Under 4.75 s |
 
-Of the late [mixed seeds](bugs/late-mixed-seeds.md), 1202 passes. Seeds 1389 and 1400 are late by 0.2 s or less. In 1389 a hidden voter leaves just after an outage, and then takes 6 s to ask the other hidden voters again for the answers that its start needs.
+Of [mixed seeds](bugs/late-mixed-seeds.md) 0 to 1,499, the lifeline had 772, 1202, 1389 and 1400 late, by up to 3.2 s. Now 673, 1152 and 1389 are, by up to 1.4 s. The first two are not traced.
+In 1389 a hidden voter leaves just after an outage, and then takes 6 s to ask the other hidden voters again for the answers that its start needs.
+
+At d05d5ef3, seeds 275 and 1052 also failed as `uncertified`: a scan got a view for which the simulator had seen no quorum's votes sent. **That is not traced,** and they may pass now only by another course. We suspect a view that a poll confirmed (R18) while some votes had only collectors that were away, and so were never sent.
 
 ## On real processes
 
-Among 16 voters of which five had 200 kbit/s, the checked load passed, and so did `stillframe-chaos slow-link`, with first scans of 16 s. Among 13, one on 200 kbit/s failed no call from 8 s after its link shrank, both as the only voter of this release among those of 0.4.1, and the other way round.
+Among 16 voters of which five had 200 kbit/s, the checked load passed, and so did `stillframe-chaos slow-link`, with first scans of 16 s. Among 100, of which 33 said falsely that they lag, one on 500 kbit/s finished all 18 of its calls. Among 13, one on 200 kbit/s failed no call from 8 s after its link shrank, both as the only voter of this release among those of 0.4.1, and the other way round.
 
 ## What went, and what came
 
