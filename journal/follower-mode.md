@@ -57,7 +57,9 @@ With `--mixed-fleet`, which charges for work, the whole fleet made under 2 round
 Of [mixed seeds](bugs/late-mixed-seeds.md) 0 to 1,499, the lifeline had 772, 1202, 1389 and 1400 late, by up to 3.2 s. Now 673, 1152 and 1389 are, by up to 1.4 s. The first two are not traced.
 In 1389 a hidden voter leaves just after an outage, and then takes 6 s to ask the other hidden voters again for the answers that its start needs.
 
-At d05d5ef3, seeds 275 and 1052 also failed as `uncertified`: a scan got a view for which the simulator had seen no quorum's votes sent. **That is not traced,** and they may pass now only by another course. We suspect a view that a poll confirmed (R18) while some votes had only collectors that were away, and so were never sent.
+At d05d5ef3, seeds 275 and 1052 also failed as `uncertified`: a scan got a view for which the simulator had seen no quorum's votes sent. **Both answers were right.** In the replays, a whole quorum of correct voters named that view in their answers to polls (R18): 11 of 16, and 9 of 13.
+The check counts only shares that it has seen sent, and two of the 11 and one of the 9 sent none. In seed 275, both had synced their votes just before they named them. Three voters had just gone away there, and a share for one of those is dropped, which we take for the reason.
+The check is unchanged, so other seeds can raise the same false alarm. The cure is in `Voter::send`, which should name a further collector when all of its own are away.
 
 ## On real processes
 
