@@ -32,6 +32,8 @@ pub struct Recorder {
     /// `newest` is to be kept, unless its interval has a later one.
     is_waiting: bool,
     heard: u64,
+    /// When it last took a silence for a gap.
+    gave_up_at: u64,
     outage: Option<(Cause, String)>,
 }
 
@@ -45,6 +47,7 @@ impl Recorder {
             newest: None,
             is_waiting: false,
             heard: 0,
+            gave_up_at: 0,
             outage: Some((Cause::Stopped, "the node has given no view yet".into())),
         };
         recorder.publish();
@@ -119,6 +122,10 @@ impl Recorder {
 
     fn handle_unchanged(&mut self, time: u64) -> Result<()> {
         self.pass_time(time)?;
+        // A scan that has waited through a gap says nothing of that time, and the gap has been shown.
+        if time < self.gave_up_at {
+            return Ok(());
+        }
         let (Some(newest), Ok(writer)) = (&mut self.newest, &mut self.writer) else {
             return Ok(());
         };
@@ -132,6 +139,7 @@ impl Recorder {
 
     fn pass_time(&mut self, now: u64) -> Result<()> {
         if self.outage.is_none() && now > self.heard + SILENCE_MS_MAX {
+            self.gave_up_at = now;
             return self.interrupt(
                 Cause::Node,
                 "the node has no quorum, or it or the archive is too slow".into(),

@@ -98,6 +98,17 @@ impl Rig {
 }
 
 #[test]
+fn a_scan_that_waited_through_a_gap_does_not_take_it_back() {
+    let mut rig = Rig::new(Retention::default());
+    rig.write_and_show(1000);
+    let noticed = 1100 + SILENCE_MS_MAX;
+    rig.recorder.handle(None, noticed);
+    rig.recorder.handle(Some(Event::Unchanged(1750)), noticed + 400);
+    rig.write_and_show(noticed + 500);
+    assert_eq!(rig.gaps(), [(1000, noticed + 500, "node".into())]);
+}
+
+#[test]
 fn it_keeps_the_last_view_of_each_second_and_both_ends_of_a_silence() {
     let mut rig = Rig::new(Retention::default());
     for time in [1100, 1400, 1900, 2100, 2800] {
