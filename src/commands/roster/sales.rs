@@ -81,13 +81,18 @@ async fn scan_under(current: &Roster, newest: &Roster, client: &Client) -> Resul
 
 /// Says which periods are oversold in each pool that has a lower limit than under `before`. The `roster`
 /// is in force, so no grant can be added to them.
-pub async fn report_oversold(before: &Roster, roster: &Roster, client: &Client) {
+pub async fn report_oversold(
+    before: &Roster,
+    roster: &Roster,
+    client: impl AsyncFn() -> Option<Client>,
+) {
     let pools = before.pools().all().iter().zip(roster.pools().all());
     let cut = Vec::from_iter(pools.filter(|(was, pool)| is_cut(was, pool)));
     if cut.is_empty() {
         return;
     }
-    let Some(seen) = seen_under(roster, client).await else {
+    let seen = async { seen_under(roster, &client().await?).await };
+    let Some(seen) = seen.await else {
         return note!(
             "warning: the sales could not be read. `stillframe pools NAME` shows what is oversold"
         );

@@ -58,8 +58,9 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
         }
     }
     if let Some(before) = roster.earlier(first as u32).filter(|_| !connection.json) {
-        let client = operator.client(connection, &roster).await?;
-        sales::report_oversold(&before, &roster, &client).await;
+        // The change may have replaced the operator's key, and is in force all the same.
+        let client = async || operator.client(connection, &roster).await.ok();
+        sales::report_oversold(&before, &roster, client).await;
     }
     idle_guests::await_them(&roster, first as u32 + 1, &hidden, &operator.key_path(), connection)
         .await;
