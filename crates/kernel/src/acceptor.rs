@@ -37,10 +37,6 @@ impl Contents {
         Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view }))
     }
 
-    pub fn of(snapshot: &Snapshot) -> Self {
-        Self::join_batches(snapshot, std::iter::empty())
-    }
-
     /// `snapshot` joined with `seals`.
     fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
         Self::join_batches(snapshot, seals.map(|sealed| &**sealed.filled()))

@@ -22,7 +22,6 @@ mod note;
 mod read;
 mod round;
 mod survey;
-mod tunnel;
 mod versions;
 
 pub use codec::{DecodeError, NO_KIND};
@@ -38,5 +37,4 @@ pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
 pub use stillframe_kernel::roster::Versions;
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 pub use survey::{Health, OLD_GUESTS_MAX, Survey};
-pub use tunnel::{Frame, Tunnel};
 pub use versions::{OWN_VERSIONS, WIRE_VERSION, check_version};

@@ -59,11 +59,6 @@ impl SharedTray {
         Self::new(roster, recent_max)
     }
 
-    /// It is offered views only while a voter has a seat.
-    pub fn for_voters(roster: Arc<Roster>) -> Self {
-        Self::new(roster, RECENT_AT_VOTER)
-    }
-
     pub fn at_follower(roster: Arc<Roster>) -> Self {
         Self::new(roster, RECENT_AT_FOLLOWER)
     }
@@ -95,7 +90,7 @@ impl Tray {
         self.waker.iter().for_each(Waker::wake_by_ref);
     }
 
-    /// Forgets its views, as when a follower has entered that roster.
+    /// A follower has entered that roster.
     pub fn move_to(&mut self, roster: Arc<Roster>) {
         self.offer = Offer::empty(roster);
     }

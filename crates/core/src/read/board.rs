@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Dated, Witness};
 
-use super::{Loan, RoundTrips, gap};
+use super::{Carried, RoundTrips, gap};
 use crate::census::Census;
 use crate::context::Context;
 use crate::feed::SharedTray;
@@ -29,10 +29,7 @@ pub(crate) struct Board {
     pub successor: OnceLock<Arc<Board>>,
     notices: Mutex<Notices>,
     desk: Mutex<Desk>,
-    loan: Mutex<Loan>,
-    /// For the feeder of its guests, and for that of the voters that are away.
     pub tray: SharedTray,
-    pub voters_tray: SharedTray,
 }
 
 #[derive(Default)]
@@ -53,6 +50,7 @@ pub(crate) struct Notices {
     pub is_needed_on_full_link: bool,
     /// From the node: a round is open that cannot end without it.
     pub is_needed_now: bool,
+    pub carried: Carried,
     pub trips: RoundTrips,
     /// Its last few pings were all lost, or far slower than those.
     pub are_pings_late: bool,
@@ -91,7 +89,7 @@ pub(crate) struct Notices {
 impl Notices {
     /// `hub` has brought the tags of those `heard`, each with the round of its last vote, and says
     /// that the `abstaining` cannot vote.
-    pub fn note_report(
+    pub(super) fn note_report(
         &mut self,
         cx: &Context,
         (hub, sent_at): (NodeId, Time),
@@ -150,13 +148,7 @@ impl Board {
         });
         let (tray, (successor, desk)) =
             (SharedTray::at_voter(witness.roster().clone()), Default::default());
-        let voters_tray = SharedTray::for_voters(witness.roster().clone());
-        let loan = Loan::new(witness.clone()).into();
-        Arc::new(Self { witness, successor, notices, desk, loan, tray, voters_tray })
-    }
-
-    pub fn loan(&self) -> MutexGuard<'_, Loan> {
-        self.loan.lock().unwrap_or_else(PoisonError::into_inner)
+        Arc::new(Self { witness, successor, notices, desk, tray })
     }
 
     pub fn desk(&self) -> MutexGuard<'_, Desk> {

@@ -191,13 +191,13 @@ impl Relay {
             }
         }
         // G6: every voter checks a guest's signature, and the cut should not have to wait for that.
-        let guests = all.iter().filter(|(it, _)| base.is_following(it.slot));
+        let guests = all.iter().filter(|(it, _)| base.cx.roster.is_follower(it.slot));
         let guests = Vec::from_iter(guests.map(|(_, held)| held.clone()));
         pool.check(base, &guests);
         let mut taken = Vec::new();
         for (pushed, held) in all {
             let Pushed { slot, seq, .. } = pushed;
-            let is_followers = base.is_following(slot);
+            let is_followers = base.cx.roster.is_follower(slot);
             if is_followers && held.verdict() == Some(false) {
                 continue;
             }

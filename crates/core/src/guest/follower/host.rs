@@ -3,7 +3,6 @@
 //! Each has its own kernel, which checks all that the follower passes on.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stillframe_kernel::{Contents, Filled, Held, LastVote, Nonce, Taken};
 
@@ -19,11 +18,6 @@ pub(crate) trait Host {
 
     fn height(&self) -> Height {
         self.highest().map_or_else(Height::default, |it| it.height())
-    }
-
-    /// How long it knows its own link to hold things up just now, for which no one else is to blame.
-    fn link_delay(&self) -> Duration {
-        Duration::ZERO
     }
 
     /// Values that the next view will probably have.

@@ -25,7 +25,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
-use stillframe_kernel::{Contents, DATE_HOLDS_FOR};
+use stillframe_kernel::DATE_HOLDS_FOR;
 
 use self::entries::Entries;
 use self::gateways::Gateways;
@@ -38,7 +38,7 @@ use crate::feed::{Feeder, Received, SharedTray, draft_of};
 use crate::lattice::Certificate;
 use crate::message::feed::{Beat, Down, Up};
 use crate::message::guest::ToGateway;
-use crate::{NodeId, Roster, Snapshot, Time, Tuning};
+use crate::{NodeId, Roster, Time, Tuning};
 
 /// What the follower's components share during one call.
 pub(crate) struct Context<'a> {
@@ -83,23 +83,6 @@ impl Follower {
         Self::with(SharedTray::at_follower(roster))
     }
 
-    /// For a member that holds `snapshot` already.
-    pub fn with_view(roster: Arc<Roster>, snapshot: &Snapshot) -> Self {
-        let mut follower = Self::new(roster);
-        follower.upstreams.set_base(Contents::of(snapshot).into());
-        follower
-    }
-
-    /// The voter or the follower that feeds it.
-    pub fn upstream(&self) -> Option<NodeId> {
-        self.upstreams.member()
-    }
-
-    /// Whether that link brings views, or is racing the one that does.
-    pub fn is_feeding(&self, link: LinkId) -> bool {
-        self.upstreams.is_feeding(link)
-    }
-
     fn with(tray: SharedTray) -> Self {
         let (gateways, upstreams, polls, entries, closed, wants_poll) = Default::default();
         Self { gateways, upstreams, polls, entries, closed, wants_poll, tray }
@@ -140,7 +123,7 @@ impl Guest {
 
     /// The voter or the follower that feeds it.
     pub fn upstream(&self) -> Option<NodeId> {
-        self.follower.as_ref()?.upstream()
+        self.follower.as_ref()?.upstreams.member()
     }
 
     /// What feeds other followers from this one, on any thread and on the same clock.

@@ -194,10 +194,6 @@ impl Upstreams {
         }
     }
 
-    pub fn set_base(&mut self, contents: Arc<Contents>) {
-        (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
-    }
-
     /// The follower has taken `contents` as its highest view. Returns when the next wave leaves and how far apart
     /// waves are, but no more of `beat` than the last rounds bear out.
     pub fn note_higher(
@@ -206,7 +202,7 @@ impl Upstreams {
         contents: Arc<Contents>,
         beat: Beat,
     ) -> (Duration, Duration) {
-        self.set_base(contents);
+        (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
         let (round, (last, ended_at)) = (cx.kernel.height().round, self.round);
         if round > last {
             self.periods.add((cx.now - ended_at) / (round - last).try_into().unwrap_or(u32::MAX));
@@ -322,8 +318,7 @@ impl Upstreams {
         gone.into_iter().for_each(|link| self.leave(cx, link));
         let own = cx.kernel.height();
         self.claim.take_if(|it| it.height(cx) <= own);
-        if let Some(rival) = self.rival.take_if(|it| cx.is_due(it.ends_at + cx.kernel.link_delay()))
-        {
+        if let Some(rival) = self.rival.take_if(|it| cx.is_due(it.ends_at)) {
             self.give_up(cx, rival);
             return cx.go_on_soon();
         }
@@ -352,9 +347,8 @@ impl Upstreams {
         let arrived_for = self.arriving().saturating_sub(claim.arriving);
         let earned = if self.is_skipping { earned_max } else { arrived_for.min(earned_max) };
         let was_late = self.lost_race.is_some();
-        let due_at =
-            (claim.at + cx.kernel.link_delay() + (patience + earned) * u32::from(!was_late))
-                .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
+        let due_at = (claim.at + (patience + earned) * u32::from(!was_late))
+            .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
         let Some(voter) = cx.links.voter(link).filter(|_| cx.is_due(due_at)) else { return };
         // A referral, perhaps to the dead, must not stand in the way.
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
