@@ -131,7 +131,7 @@ async fn a_watch_can_print_only_what_changed() {
         let answer = answers.next().unwrap();
         assert_eq!(answer.since, Some(last.view.id));
         let [slot] = &answer.view.slots[..] else { panic!("it printed {answer:?}") };
-        assert_eq!((usize::from(slot.slot), &slot.value), (node, &Some(value.into())));
+        assert_eq!((slot.slot as usize, &slot.value), (node, &Some(value.into())));
         last = answer;
     }
     assert!(watch.wait().unwrap().success());

@@ -3,7 +3,9 @@ use std::process::{Command, Output};
 use base64_simd::STANDARD as BASE64;
 use stillframe_client::View;
 use stillframe_config::{Folder, keys, read_roster};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, Statement, encode};
+use stillframe_core::ids::Id;
 use stillframe_core::lattice::{self, Certificate, Version};
 
 use crate::common::{Cluster, PROGRAM};
@@ -26,7 +28,7 @@ fn recertify(view: &mut View, change: impl FnOnce(&mut Certificate)) {
         digest: slot.value.as_deref().map_or(lacking(slot.void), Digest::of),
     });
     let takes = proof.claims.iter().map(|text| {
-        let (cell, take): (_, Vec<u8>) =
+        let (Id(cell), take): (_, Vec<u8>) =
             borsh::from_slice(&BASE64.decode_to_vec(text).unwrap()).unwrap();
         let (seq, body): (_, Vec<u8>) = borsh::from_slice(&take).unwrap();
         (cell, Version { seq, digest: Digest::of(&body) })
@@ -98,11 +100,11 @@ async fn only_a_view_that_a_quorum_of_this_roster_signed_is_verified() {
 
     // With the members' own keys, three signatures pass and two do not.
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
-    let signed_by = |signers: u16, edit: &dyn Fn(&mut View)| {
+    let signed_by = |signers: NodeId, edit: &dyn Fn(&mut View)| {
         let sign = |certificate: &mut Certificate| {
             let topic = Statement::Vote(&certificate.ballot).topic(&roster);
-            let share = |node: u16| {
-                let path = Folder::of(cluster.dir.path(), node.into()).secret_key();
+            let share = |node: NodeId| {
+                let path = Folder::of(cluster.dir.path(), node as usize).secret_key();
                 keys::read_secret(&path).unwrap().share(node, topic)
             };
             certificate.votes = roster.add_up((0..signers).map(share).collect::<Vec<_>>().iter());

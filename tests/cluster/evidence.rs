@@ -5,6 +5,7 @@ use std::fs;
 use base64_simd::STANDARD as BASE64;
 use stillframe_client::View;
 use stillframe_config::{Folder, keys, read_roster};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::encode;
 use stillframe_core::lattice::{Equivocation, Published};
 
@@ -22,13 +23,13 @@ fn two_values_at(seq: u64, cluster: &Cluster, signer: usize, values: [&'static s
     let roster = read_roster(&cluster.dir.path().join("roster.toml")).unwrap();
     let keys = keys::read_secret(&Folder::of(cluster.dir.path(), signer).secret_key()).unwrap();
     let sign =
-        |value: &'static str| Published::sign(&roster, &keys, LIAR as u16, seq, value.into());
+        |value: &'static str| Published::sign(&roster, &keys, LIAR as NodeId, seq, value.into());
     let [first, second] = values.map(|value| sign(value).signed_entry());
     encode(&Equivocation(first, second))
 }
 
 pub fn marked(view: &View) -> Vec<usize> {
-    view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot.into()).collect()
+    view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot as usize).collect()
 }
 
 async fn until_all_have_stored_it(cluster: &Cluster) {
@@ -66,7 +67,7 @@ async fn a_proof_verifies_in_whatever_order_the_node_took_up_its_evidence() {
     let lines = [6, 5].map(|liar| {
         let keys = keys::read_secret(&Folder::of(cluster.dir.path(), liar).secret_key()).unwrap();
         let sign =
-            |value: &'static str| Published::sign(&roster, &keys, liar as u16, 6, value.into());
+            |value: &'static str| Published::sign(&roster, &keys, liar as NodeId, 6, value.into());
         hex::encode(encode(&Equivocation(sign("a").signed_entry(), sign("b").signed_entry())))
     });
     fs::write(cluster.folder(0).join("data/evidence"), lines.join("\n")).unwrap();
@@ -85,7 +86,7 @@ async fn the_mark_outlasts_restarts_a_blackout_and_a_lost_disk() {
         for node in 0..LIAR {
             let client = cluster.client(node);
             assert_eq!(marked(&client.scan().await.unwrap()), [LIAR]);
-            let names_it = async || client.status().await.unwrap().equivocators == [LIAR as u16];
+            let names_it = async || client.status().await.unwrap().equivocators == [LIAR as NodeId];
             until("the status names the liar", names_it).await;
         }
     }
@@ -185,7 +186,7 @@ async fn verify_believes_no_update_that_the_view_lacks_and_misses_no_restart() {
     let client = cluster.client(0).with_proofs(true);
     let seq = client.update("sold").await.unwrap().seq;
     let view = client.scan().await.unwrap();
-    let with_update = |slot: u16, seq: u64| {
+    let with_update = |slot: NodeId, seq: u64| {
         let mut saved = serde_json::to_value(&view).unwrap();
         saved["update"] = serde_json::json!({"slot": slot, "seq": seq, "superseded": false});
         verify_json(&cluster, &saved)

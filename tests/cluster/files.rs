@@ -45,7 +45,7 @@ fn an_init_that_is_killed_at_any_step_can_be_repeated_with_or_without_links() {
         let roster = read_roster(&disk.path().join("roster.toml")).unwrap();
         for slot in 0..2 {
             let config = Folder::of(disk.path(), slot).load(&[]).unwrap();
-            assert_eq!((config.roster.digest(), usize::from(config.me)), (roster.digest(), slot));
+            assert_eq!((config.roster.digest(), config.me as usize), (roster.digest(), slot));
         }
         assert_eq!(fs::read_dir(&disk).unwrap().count(), 5);
         if !was_killed {

@@ -27,7 +27,7 @@ fn start_with(cluster: &mut Cluster, node: usize, setting: &str) {
 }
 
 async fn upstream(cluster: &Cluster, node: usize) -> usize {
-    cluster.client(node).status().await.unwrap().lead.into()
+    cluster.client(node).status().await.unwrap().lead as usize
 }
 
 #[tokio::test]

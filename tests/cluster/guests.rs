@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use stillframe_client::{Client, Error, View};
 use stillframe_config::keys::create_public;
 use stillframe_config::{read_roster, replace_roster};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::handover::Fate;
 
@@ -29,7 +30,7 @@ fn choosing(cluster: &Cluster, node: usize, slots: &str) -> Client {
     cluster.client(node).with_slots(slots.parse().unwrap())
 }
 
-fn values(view: &View) -> Vec<(u16, &[u8])> {
+fn values(view: &View) -> Vec<(NodeId, &[u8])> {
     view.slots.iter().map(|it| (it.slot, it.value.as_deref().unwrap_or_default())).collect()
 }
 
@@ -94,7 +95,7 @@ async fn a_guest_receives_only_what_it_asks_for_and_only_once() {
 async fn guests_outlast_their_gateways_a_blackout_and_their_own_restarts() {
     let mut cluster = running().await;
     for node in [LIGHT, OBSERVER] {
-        let gateway = cluster.client(node).status().await.unwrap().lead.into();
+        let gateway = cluster.client(node).status().await.unwrap().lead as usize;
         cluster.process(gateway).signal(Signal::STOP);
         cluster.update(LIGHT, &format!("without {gateway}")).await;
         assert_eq!(cluster.scan(OBSERVER).await[LIGHT], format!("without {gateway}"));

@@ -23,7 +23,7 @@ async fn every_node_sees_every_update() {
 #[tokio::test]
 async fn the_rest_carry_on_without_the_lead() {
     let mut cluster = Cluster::running(4).await;
-    let lead = usize::from(cluster.client(0).status().await.unwrap().lead);
+    let lead = cluster.client(0).status().await.unwrap().lead as usize;
     let other = (lead + 1) % 4;
     cluster.update(lead, "before").await;
     cluster.kill(lead);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use stillframe_client::Error;
 use stillframe_config::{read_roster, read_roster_and_fate};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::encode;
 use tokio::time::timeout;
 
@@ -96,7 +97,8 @@ impl Cluster {
     }
 
     pub async fn submit_once_all_are_heard(&self, node: usize) {
-        let (client, stopped) = (self.client(node), |id: &u16| self.nodes[*id as usize].is_none());
+        let (client, stopped) =
+            (self.client(node), |id: &NodeId| self.nodes[*id as usize].is_none());
         let is_heard = async || client.status().await.unwrap().unheard.iter().all(stopped);
         until("every running node is heard", is_heard).await;
         assert_says(self.submit(node, "roster.toml").unwrap(), "is in force");

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use stillframe_core::NodeId;
 
 use crate::common::{Cluster, PROGRAM, program, until};
 use crate::disks::with_faulty_disk;
@@ -27,7 +28,7 @@ impl Cluster {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    async fn reports(&self, node: usize, margin: i64, not_voting: &[u16]) {
+    async fn reports(&self, node: usize, margin: i64, not_voting: &[NodeId]) {
         until(&format!("node {node} has margin {margin}, without {not_voting:?}"), async || {
             let status = self.get(node, "/v1/status");
             status["margin"] == margin && status["not_voting"] == Value::from(not_voting)
@@ -56,7 +57,7 @@ async fn a_member_whose_disk_hangs_is_not_counted_and_not_ready() {
         fs::write(faults.join("hang"), "").unwrap();
         cluster.update(1, "the others go on").await;
         for node in 0..4 {
-            cluster.reports(node, 0, &[faulty as u16]).await;
+            cluster.reports(node, 0, &[faulty as NodeId]).await;
         }
         assert_eq!(cluster.get(faulty, "/readyz")["error"], "disk_hangs");
         let text = cluster.printed(1, "status");

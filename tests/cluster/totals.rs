@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use stillframe_config::keys::{create_public, random};
 use stillframe_config::read_roster;
+use stillframe_core::NodeId;
 use stillframe_core::Roster;
 use stillframe_core::crypto::{SecretKeys, encode};
 
@@ -93,7 +94,7 @@ fn thousands_are_admitted_with_their_ratings_first_and_a_longer_list_admits_only
     cluster.with_homes(&list(1500, 10), ADMIT).unwrap();
     let first = cluster.signed_roster();
     for roster in (2..=first.number()).map(|number| first.earlier(number).unwrap()) {
-        for slot in 4..roster.slots() as u16 {
+        for slot in 4..roster.slots() as NodeId {
             let home = 1503 - u64::from(slot);
             assert_eq!(roster.name(slot), Some(&*format!("home-{home}")));
             assert_eq!(roster.pools().all()[0].terms.rating_of(slot), 5 + home % 7);
@@ -166,7 +167,7 @@ async fn one_change_brings_thousands_of_rated_homes_to_voters_a_guest_and_one_th
     let roster = cluster.signed_roster();
     let [admission, cut] = &roster.changes()[before as usize..] else { panic!("two changes") };
     assert!(encode(admission).len() > 600_000 && encode(cut).len() < 200);
-    assert_eq!(roster.pools().all()[0].terms.rating_of(HOMES as u16 + 4), 5 + 6999 % 7);
+    assert_eq!(roster.pools().all()[0].terms.rating_of(HOMES as NodeId + 4), 5 + 6999 % 7);
 
     cluster.kill(3);
     cluster.submit_once_all_are_heard(0).await;

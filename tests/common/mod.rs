@@ -125,7 +125,7 @@ impl Cluster {
 
     pub async fn update(&self, node: usize, value: &str) {
         let ack = self.client(node).update(value.to_owned()).await.unwrap();
-        assert_eq!((usize::from(ack.slot), ack.superseded), (node, false));
+        assert_eq!((ack.slot as usize, ack.superseded), (node, false));
     }
 
     /// Every slot's value, with "" for none.

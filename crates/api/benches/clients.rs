@@ -96,7 +96,7 @@ async fn node(
     let mut following = |last: &Snapshot, draft: &mut Draft| {
         let (mut next, set) = (last.clone(), sets.next().unwrap());
         for slot in (0..slots).step_by(one_in) {
-            let slot = slot as u16;
+            let slot = slot as NodeId;
             next.view.set(slot, Version { seq: last.round() + 1, ..set.view.version(slot) });
             next.values.set(slot, Some(set.body(slot).clone()));
         }

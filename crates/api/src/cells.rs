@@ -14,7 +14,7 @@ use stillframe_core::lattice::{Certificate, Entry, Equivocation, Seq, Version, V
 use stillframe_core::roster::{
     Edit, Founding, GuestEdit, Listing, OperatorKey, RosterError, SLOTS_MAX, SignedChange,
 };
-use stillframe_core::{NodeId, Roster, Snapshot};
+use stillframe_core::{Roster, Snapshot};
 
 use crate::Handle;
 use crate::account::Account;
@@ -35,14 +35,14 @@ pub struct Cell {
 impl Cell {
     /// The slot that it belongs to.
     pub fn slot(&self) -> u32 {
-        slot_of(self.number as NodeId).into()
+        slot_of(self.number)
     }
 }
 
 /// The cells that turn `old` into `new`, in order.
 pub fn changes(old: Option<&View>, new: &Snapshot) -> Vec<Cell> {
     let cell = |(number, Version { seq, digest })| Cell {
-        number: u32::from(number),
+        number,
         seq,
         body: (digest != Digest::VOID).then(|| new.body(number).clone()),
     };
@@ -76,9 +76,9 @@ impl Cells {
         for (Cell { number, seq, body }, digest) in self.0.values_mut() {
             let digest =
                 *digest.get_or_insert_with(|| body.as_deref().map_or(Digest::VOID, Digest::of));
-            view.join(&Entry { slot: (*number).try_into().ok()?, seq: *seq, digest });
+            view.join(&Entry { slot: *number, seq: *seq, digest });
         }
-        let body = |entry: &Entry| self.get(entry.slot.into())?.body.clone();
+        let body = |entry: &Entry| self.get(entry.slot)?.body.clone();
         let values = view.values(body).ok()?;
         Some(Snapshot { certificate, view, values, part: None })
     }

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use stillframe_client::wire::{Answer, CBOR_SEQUENCE, Issued, Problem};
 use stillframe_client::{Ack, Format, Proof};
 use stillframe_core::crypto::encode;
+use stillframe_core::ids::Id;
 use stillframe_core::lattice::{Body, Equivocation, annex_of, take_of};
 use stillframe_core::roster::number_at;
 use stillframe_core::{Roster, Snapshot};
@@ -403,12 +404,12 @@ pub(crate) fn proof_of(shown: &Shown, evidence: &[Equivocation]) -> Proof {
     let tails = shown.numbers().flat_map(|slot| {
         let (body, is_hidden) = (snapshot.body(slot), shown.hides(slot));
         let tail = if is_hidden { &body[..] } else { Body::split(body).1 };
-        (is_hidden || !tail.is_empty()).then(|| encode(&(slot, tail)))
+        (is_hidden || !tail.is_empty()).then(|| encode(&(Id(slot), tail)))
     });
     let cells = shown.numbers().map(annex_of).chain(shown.numbers().map(take_of));
     let annexes = cells.flat_map(|cell| {
         let seq = Some(snapshot.view.version(cell).seq).filter(|seq| *seq > 0)?;
-        Some(encode(&(cell, encode(&(seq, snapshot.body(cell))))))
+        Some(encode(&(Id(cell), encode(&(seq, snapshot.body(cell))))))
     });
     Proof {
         claims: tails.chain(annexes).map(|it| BASE64.encode_to_string(it)).collect(),

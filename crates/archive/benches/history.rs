@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use stillframe_api::{Capacity, Server, Settings};
 use stillframe_client::history::{Moment, RowFormat, Span, Time};
 use stillframe_client::{Archive, Client, Download, Format, TotalQuery};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, SecretKeys, Statement};
 use stillframe_core::lattice::{Ballot, Certificate, Version, View, seq_of};
 use stillframe_core::roster::{GuestEdit, Limits, Listing, Member};
@@ -25,13 +26,13 @@ use stillframe_core::{Roster, Snapshot};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SLOTS: u16 = 600;
-const VOTERS: u16 = 4;
+const SLOTS: NodeId = 600;
+const VOTERS: NodeId = 4;
 const FIRST_TIME: u64 = 1_700_000_000_000;
 const ROUNDS_A_VIEW: u64 = 6;
 const QUESTIONS: usize = 100;
 
-fn keys(slot: u16) -> SecretKeys {
+fn keys(slot: NodeId) -> SecretKeys {
     SecretKeys::from_seed(&Digest::plain(&slot.to_le_bytes()).0)
 }
 
@@ -49,8 +50,7 @@ fn roster() -> Result<Roster> {
 
 fn fill(dir: &Path, roster: &Arc<Roster>, count: u64, updates: usize, gap_ms: u64) -> Result<()> {
     let (run, voters) = (fastrand::u64(..), Vec::from_iter((0..VOTERS).map(keys)));
-    let mut sites =
-        Vec::from_iter((0..SLOTS).map(|it| stillframe_bench::telemetry(run, it.into(), 2048)));
+    let mut sites = Vec::from_iter((0..SLOTS).map(|it| stillframe_bench::telemetry(run, it, 2048)));
     let make = move |number: u64| {
         let round = (number + 1) * ROUNDS_A_VIEW;
         let newest = sites.par_iter_mut().map(|site| site.nth(updates - 1).unwrap_or_default());

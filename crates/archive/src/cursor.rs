@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use stillframe_api::cells::Cells;
+use stillframe_core::NodeId;
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Equivocation;
 use zstd_safe::DCtx;
@@ -38,8 +39,8 @@ struct Position {
 
 impl Cursor {
     /// Its views have only this slot and some near it, so only checksums vouch for them.
-    pub fn for_slot(slot: u16) -> Self {
-        Self { only: Some(page_of(slot.into())), ..Self::default() }
+    pub fn for_slot(slot: NodeId) -> Self {
+        Self { only: Some(page_of(slot)), ..Self::default() }
     }
 
     pub fn read(&mut self, store: &Store, place: Place) -> Result<Kept> {

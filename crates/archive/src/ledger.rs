@@ -24,7 +24,7 @@ pub fn post(
 ) -> Result<()> {
     let (mut accounts, mut periods) = (tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?);
     for &key in changed {
-        let name = (key.pool, key.period, key.slot.into());
+        let name = (key.pool, key.period, key.slot);
         let stored = accounts.get(name)?.map(|row| unpack(row.value())).transpose()?;
         let mut account: Account = stored.unwrap_or_default();
         account.observe(key, seen, time, follows);
@@ -55,10 +55,10 @@ pub fn accounts(
     first: Key,
     last: u64,
 ) -> Result<impl Iterator<Item = Result<(Key, Account)>>> {
-    let range = (first.pool, first.period, first.slot.into())..=(first.pool, last, u32::MAX);
+    let range = (first.pool, first.period, first.slot)..=(first.pool, last, u32::MAX);
     Ok(index.0.open_table(ACCOUNTS)?.range_owned(range)?.map(|row| {
         let (name, row) = row?;
         let (pool, period, slot) = name.value();
-        Ok((Key { pool, period, slot: slot.try_into()? }, unpack(row.value())?))
+        Ok((Key { pool, period, slot }, unpack(row.value())?))
     }))
 }

@@ -71,11 +71,11 @@ impl Cluster {
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Launch {
-        &mut self.nodes[usize::from(id)]
+        &mut self.nodes[id as usize]
     }
 
     pub fn folder(&self, id: NodeId) -> Folder {
-        Folder(self.rig.folder(id.into()))
+        Folder(self.rig.folder(id as usize))
     }
 
     pub fn log(&self, id: NodeId) -> PathBuf {
@@ -88,24 +88,24 @@ impl Cluster {
         command.arg("--dir").arg(self.folder(id).0).arg(format!("--parent={}", std::process::id()));
         let process =
             Process::spawn_into(command.args(arguments).envs(environment), &self.log(id))?;
-        self.rig.nodes[usize::from(id)] = Some(process);
+        self.rig.nodes[id as usize] = Some(process);
         Ok(())
     }
 
     /// Kills them all at once, and fails if one had ended by itself.
     pub fn kill(&mut self, ids: &[NodeId]) -> Result<()> {
         self.rig.check_running()?;
-        self.rig.kill_together(ids.iter().copied().map(usize::from));
+        self.rig.kill_together(ids.iter().copied().map(|id| id as usize));
         Ok(())
     }
 
     pub fn signal(&self, ids: &[NodeId], signal: Signal) {
-        ids.iter().for_each(|id| self.rig.process(usize::from(*id)).signal(signal));
+        ids.iter().for_each(|id| self.rig.process(*id as usize).signal(signal));
     }
 
     /// Puts a request to one node.
     pub fn ask<T>(&self, id: NodeId, request: impl AsyncFnOnce(Client) -> T) -> T {
-        self.runtime.block_on(async { request(self.rig.client(id.into())).await })
+        self.runtime.block_on(async { request(self.rig.client(id as usize)).await })
     }
 
     /// Puts a request to each of `ids`, all at once.
@@ -116,7 +116,7 @@ impl Cluster {
         self.runtime.block_on(async {
             let mut requests = tokio::task::JoinSet::new();
             for &id in ids {
-                let asked = request(id, self.rig.client(id.into()));
+                let asked = request(id, self.rig.client(id as usize));
                 requests.spawn(async move {
                     asked.await.with_context(|| format!("node {id} does not serve"))
                 });
@@ -134,7 +134,7 @@ impl Cluster {
 
     pub fn await_ready(&mut self, ids: &[NodeId]) -> Result<()> {
         let ready =
-            self.runtime.block_on(self.rig.await_ready(ids.iter().copied().map(usize::from)));
+            self.runtime.block_on(self.rig.await_ready(ids.iter().copied().map(|id| id as usize)));
         self.rig.check_running().and(ready)
     }
 }

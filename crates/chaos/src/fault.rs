@@ -217,8 +217,9 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
 
 /// Sends all of `slow`'s peer traffic through a throttle, which is open for now.
 fn reroute(cluster: &mut Cluster, slow: NodeId) -> Result<Throttle> {
-    let address =
-        |cluster: &Cluster, id: NodeId| ([127, 0, 0, 1], cluster.rig.ports.peer(id.into())).into();
+    let address = |cluster: &Cluster, id: NodeId| {
+        ([127, 0, 0, 1], cluster.rig.ports.peer(id as usize)).into()
+    };
     let throttle = Throttle::new()?;
     let inward = throttle.proxy(address(cluster, slow), true)?;
     for peer in (0..cluster.followers().start).filter(|peer| *peer != slow) {

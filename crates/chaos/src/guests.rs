@@ -46,7 +46,7 @@ impl Meddler<SeatId> for Lying {
 }
 
 pub(crate) fn run_lying_gateway(config: Config) -> Result<()> {
-    let lie = GatewayLie::ALL[usize::from(config.me) / 3 % GatewayLie::ALL.len()];
+    let lie = GatewayLie::ALL[config.me as usize / 3 % GatewayLie::ALL.len()];
     println!("this gateway lies: {lie:?}");
     let liar = Lying(LyingGateway::new(lie, config.roster.clone()));
     stillframe_node::run_with_meddlers(

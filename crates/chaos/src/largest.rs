@@ -48,7 +48,7 @@ pub(crate) fn survive(cluster: &mut Cluster, correct: &[NodeId]) -> Result<Strin
 fn read(cluster: &Cluster, id: NodeId, slots: &[NodeId]) -> Result<()> {
     let view = cluster.ask(id, async |client| client.scan().await)?;
     for &slot in slots {
-        let value = view.slots[usize::from(slot)].value.as_deref();
+        let value = view.slots[slot as usize].value.as_deref();
         ensure!(value == Some(&value_of(slot)), "node {id} shows another value in slot {slot}");
     }
     Ok(())

@@ -13,6 +13,7 @@ use stillframe_client::history::{
 };
 use stillframe_client::wire::{Answer, TIMEOUT_MS_MAX};
 use stillframe_client::{Archive, Choice, Client, Download, Error, View};
+use stillframe_core::NodeId;
 
 use crate::display::escape;
 use crate::total::Formula;
@@ -74,7 +75,7 @@ enum Command {
     },
     /// Export one slot's values, as CSV unless --json is given
     Values {
-        slot: u16,
+        slot: NodeId,
         #[command(flatten)]
         span: SpanArgs,
     },
@@ -278,13 +279,13 @@ async fn steady_ledger(archive: &Archive, periods: &Periods) -> Result<(Ledger, 
 
 async fn save_ledger(client: Client, periods: &Periods, folder: &Path) -> Result<Ledger> {
     let (ledger, text) = steady_ledger(&Archive::new(client.clone()), periods).await?;
-    let mut views = BTreeMap::<Time, BTreeSet<u16>>::new();
+    let mut views = BTreeMap::<Time, BTreeSet<NodeId>>::new();
     for row in serde_json::Deserializer::from_slice(&text).into_iter() {
         let LedgerRow { site, proofs, .. } = row?;
         proofs.into_iter().for_each(|time| _ = views.entry(time).or_default().insert(site.slot));
     }
     let bar = &bar(views.len() as u64, "{bar:30} {pos}/{len} proofs  {eta} left");
-    let fetch = async |(time, slots): (Time, BTreeSet<u16>)| {
+    let fetch = async |(time, slots): (Time, BTreeSet<NodeId>)| {
         let saved = save_view(client.clone().with_slots(slots.into_iter().collect()), time, folder);
         saved.await.map(|()| bar.inc(1)).map_err(|error| match error.downcast_ref() {
             Some(Error::Refused { status: 404, .. }) => error.context("a proof has expired"),

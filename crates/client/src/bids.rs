@@ -56,7 +56,7 @@ impl Bid {
 pub struct Decision {
     /// The site may sell all of the legs.
     pub granted: bool,
-    pub slot: u16,
+    pub slot: u32,
     /// The caller's, or else one that the node drew. Giving back takes it.
     pub id: String,
     pub legs: Vec<Leg>,
@@ -126,7 +126,7 @@ impl Keep {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Remainder {
-    pub slot: u16,
+    pub slot: u32,
     pub id: String,
     /// What the bid still holds, in all its periods together. It never rises.
     pub kept: u64,
@@ -142,7 +142,7 @@ pub struct Remainder {
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Holdings {
     pub round: u64,
-    pub slot: u16,
+    pub slot: u32,
     pub bids: Vec<Holding>,
 }
 

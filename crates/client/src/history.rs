@@ -136,7 +136,7 @@ pub struct Amounts {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteAmounts {
-    pub slot: u16,
+    pub slot: u32,
     #[serde(flatten)]
     pub amounts: Amounts,
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::ids;
 use stillframe_core::roster::{Follower, GuestEdit, GuestKeys, Limits, Location};
 use stillframe_core::{NodeId, Roster, Tuning};
 
@@ -33,13 +34,36 @@ pub struct GuestConfig {
 #[serde(deny_unknown_fields, tag = "action", rename_all = "lowercase")]
 pub(crate) enum GuestTable {
     Admit { limits: Option<LimitsTable>, keys: Vec<Key> },
-    Rekey { id: NodeId, key: Key },
-    Retire { ids: Vec<NodeId> },
+    Rekey { id: GuestId, key: Key },
+    Retire { ids: Vec<GuestId> },
     Limit { slots: Vec<NodeId>, limits: LimitsTable },
     Demote { slot: NodeId, limits: LimitsTable },
     Cap { bytes_per_second: u32 },
     Follow { follower: Vec<FollowerTable> },
     Locate { slot: NodeId, address: String, region: String },
+}
+
+/// A slot or an observer. Files have always numbered observers from 16,384, so a slot that high says what it is.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+pub(crate) enum GuestId {
+    Narrow(u16),
+    Wide { slot: NodeId },
+}
+
+impl From<NodeId> for GuestId {
+    fn from(id: NodeId) -> Self {
+        ids::narrow(id).map_or(Self::Wide { slot: id }, Self::Narrow)
+    }
+}
+
+impl From<GuestId> for NodeId {
+    fn from(id: GuestId) -> Self {
+        match id {
+            GuestId::Narrow(number) => ids::widen(number),
+            GuestId::Wide { slot } => slot,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,8 +93,8 @@ impl From<GuestTable> for GuestEdit {
             GuestTable::Admit { limits, keys } => {
                 Self::Admit(keys.into_iter().map(keys_of).collect(), limits.map(limits_of))
             }
-            GuestTable::Rekey { id, key } => Self::Rekey(id, keys_of(key)),
-            GuestTable::Retire { ids } => Self::Retire(ids),
+            GuestTable::Rekey { id, key } => Self::Rekey(id.into(), keys_of(key)),
+            GuestTable::Retire { ids } => Self::Retire(ids.into_iter().map(Into::into).collect()),
             GuestTable::Limit { slots, limits } => Self::Limit(slots, limits_of(limits)),
             GuestTable::Demote { slot, limits } => Self::Demote(slot, limits_of(limits)),
             GuestTable::Cap { bytes_per_second } => Self::Cap(bytes_per_second),
@@ -98,8 +122,10 @@ impl From<GuestEdit> for GuestTable {
             GuestEdit::Admit(keys, limits) => {
                 Self::Admit { limits: limits.map(table), keys: keys.into_iter().map(key).collect() }
             }
-            GuestEdit::Rekey(id, keys) => Self::Rekey { id, key: key(keys) },
-            GuestEdit::Retire(ids) => Self::Retire { ids },
+            GuestEdit::Rekey(id, keys) => Self::Rekey { id: id.into(), key: key(keys) },
+            GuestEdit::Retire(ids) => {
+                Self::Retire { ids: ids.into_iter().map(Into::into).collect() }
+            }
             GuestEdit::Limit(slots, limits) => Self::Limit { slots, limits: table(limits) },
             GuestEdit::Demote(slot, limits) => Self::Demote { slot, limits: table(limits) },
             GuestEdit::Cap(bytes_per_second) => Self::Cap { bytes_per_second },

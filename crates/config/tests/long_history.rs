@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use peak_alloc::PeakAlloc;
 use stillframe_config::{read_roster, write_roster};
+use stillframe_core::NodeId;
 use stillframe_core::Roster;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::roster::pools::Terms;
@@ -12,9 +13,9 @@ use stillframe_core::roster::{Listing, Member};
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
 
-const SITES: u16 = 600;
+const SITES: NodeId = 600;
 
-fn keys(seed: u16) -> SecretKeys {
+fn keys(seed: NodeId) -> SecretKeys {
     SecretKeys::from_seed(&std::array::from_fn(|at| seed.to_le_bytes()[at % 2]))
 }
 

@@ -76,7 +76,7 @@ impl Testbed {
         self.sign_again(&mut message, from);
         let to = if rng.bool() { vec![*to] } else { (0..members as NodeId).collect() };
         self.world.send(
-            from.into(),
+            from as usize,
             &Vec::from_iter(to.into_iter().filter(|to| *to != from)),
             message,
         );
@@ -84,7 +84,7 @@ impl Testbed {
 
     /// Damage that a signature would catch goes no deeper, so the sender signs what it can.
     fn sign_again(&self, message: &mut Message, from: NodeId) {
-        let (roster, keys) = (&self.world.roster, &self.world.keys[usize::from(from)]);
+        let (roster, keys) = (&self.world.roster, &self.world.keys[from as usize]);
         let sign = |entry: &mut Published| {
             if entry.slot == from {
                 *entry = Published::sign(roster, keys, from, entry.seq, entry.value.clone());
@@ -137,7 +137,7 @@ pub fn messages_to_nodes(input: &[u8]) {
         1 => Some(script.below(members) as NodeId),
         _ => None,
     };
-    let is_correct = |pid: &usize| liar.is_some_and(|liar| usize::from(liar) != *pid);
+    let is_correct = |pid: &usize| liar.is_some_and(|liar| liar as usize != *pid);
     let (correct, liars): (Vec<_>, Vec<_>) = (0..members).partition(is_correct);
     world.watch.dishonest.extend(liars.into_iter().map(|pid| pid as NodeId));
     let outcome = testbed.play(&mut script, liar);

@@ -128,8 +128,10 @@ fn stockpiled(members: usize, has_outage: bool) -> (World, Plot) {
     let shared_keys = plot.liars().iter().map(|id| (id, SecretKeys::stand_in(id, 0))).collect();
     let (plot, told) = (Plot { shared_keys, waits_for_load: true, ..plot }, world.told.clone());
     for id in plot.liars().iter() {
-        let keys = world.keys[usize::from(id)].clone();
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+        let keys = world.keys[id as usize].clone();
+        world.turn_liar(id as usize, |node| {
+            Box::new(Liar::new(node, id, keys, &plot, told.clone()))
+        });
     }
     world.run_for(ms(3000)).unwrap();
     let liars = plot.liars();
@@ -141,7 +143,7 @@ fn stockpiled(members: usize, has_outage: bool) -> (World, Plot) {
     for (bytes, seconds) in [if has_outage { (5, 120) } else { (16, 15) }, (3, 8)] {
         for id in plot.liars().iter() {
             let now = world.now();
-            world.turn_liar(id.into(), |mut liar| {
+            world.turn_liar(id as usize, |mut liar| {
                 liar.handle_update(now, u64::MAX, vec![0; bytes].into());
                 liar
             });
@@ -153,7 +155,7 @@ fn stockpiled(members: usize, has_outage: bool) -> (World, Plot) {
 
 fn mebibytes_in_stock(members: usize, has_outage: bool) -> usize {
     let (world, plot) = stockpiled(members, has_outage);
-    mebibytes_at(world, plot.dupes()[0].into())
+    mebibytes_at(world, plot.dupes()[0] as usize)
 }
 
 /// Each batch has 2 MiB, and six would be sealed if only their number counted.
@@ -178,6 +180,6 @@ fn voters_that_such_a_stock_has_spent_serve_again_after_the_outage() {
     let (mut world, plot) = stockpiled(40, true);
     world.filter(|_, _| Verdict::Pass);
     let healed_at = world.now();
-    world.serve(&Vec::from_iter(plot.dupes().into_iter().map(usize::from))).unwrap();
+    world.serve(&Vec::from_iter(plot.dupes().into_iter().map(|id| id as usize))).unwrap();
     assert!(world.now() - healed_at < ms(5000), "{:?}", world.now() - healed_at);
 }

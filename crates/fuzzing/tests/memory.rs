@@ -32,13 +32,15 @@ fn held(lies: &str, seconds: u64) -> usize {
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let (plot, told) = (Plot::new(roster, tuning, &lies.parse().unwrap(), 4, 0), Told::default());
     for &id in plot.cast.keys() {
-        let keys = world.keys[usize::from(id)].clone();
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+        let keys = world.keys[id as usize].clone();
+        world.turn_liar(id as usize, |node| {
+            Box::new(Liar::new(node, id, keys, &plot, told.clone()))
+        });
     }
     world.run_for(ms(seconds * 1000)).unwrap();
     assert!(told.count() > 1000, "{lies} were hardly told");
     let region = Region::new(ALLOCATOR);
-    plot.dupes().into_iter().for_each(|id| world.crash(id.into()));
+    plot.dupes().into_iter().for_each(|id| world.crash(id as usize));
     let change = region.change();
     change.bytes_deallocated - change.bytes_allocated
 }
@@ -57,16 +59,16 @@ fn held_at_rest(lie: &str, has_quorum: bool, seconds: u64) -> (usize, bool) {
     let plot =
         Plot { waits_for_load: true, ..Plot::new(roster, tuning, &lie.parse().unwrap(), 1, 0) };
     let (id, told) = (plot.liars().iter().next().unwrap(), Told::default());
-    let keys = world.keys[usize::from(id)].clone();
-    world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+    let keys = world.keys[id as usize].clone();
+    world.turn_liar(id as usize, |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
     world.run_for(ms(2000)).unwrap();
-    plot.dupes()[1..].iter().filter(|_| !has_quorum).for_each(|id| world.crash((*id).into()));
-    let (round, signal) = (world.watch.height().round, world.update(id.into()));
+    plot.dupes()[1..].iter().filter(|_| !has_quorum).for_each(|id| world.crash((*id) as usize));
+    let (round, signal) = (world.watch.height().round, world.update(id as usize));
     world.cancel(signal);
     world.run_for(ms(seconds * 1000)).unwrap();
     let is_reached = told.count() > 100 && world.watch.height().round == round;
     let region = Region::new(ALLOCATOR);
-    world.crash(plot.dupes()[0].into());
+    world.crash(plot.dupes()[0] as usize);
     let change = region.change();
     (change.bytes_deallocated - change.bytes_allocated, is_reached)
 }
@@ -79,15 +81,17 @@ fn held_after_a_stockpile(seconds: u64) -> usize {
     let plot = Plot::new(roster, tuning, &"stockpile".parse().unwrap(), 4, 0);
     let (plot, told) = (Plot { waits_for_load: true, ..plot }, Told::default());
     for id in plot.liars().iter() {
-        let keys = world.keys[usize::from(id)].clone();
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told.clone())));
+        let keys = world.keys[id as usize].clone();
+        world.turn_liar(id as usize, |node| {
+            Box::new(Liar::new(node, id, keys, &plot, told.clone()))
+        });
     }
     world.run_for(ms(3000)).unwrap();
     // The length of an update tells the lie what to do.
     for (bytes, seconds) in [(16, seconds), (3, 20)] {
         for id in plot.liars().iter() {
             let now = world.now();
-            world.turn_liar(id.into(), |mut liar| {
+            world.turn_liar(id as usize, |mut liar| {
                 liar.handle_update(now, u64::MAX, vec![0; bytes].into());
                 liar
             });
@@ -97,7 +101,7 @@ fn held_after_a_stockpile(seconds: u64) -> usize {
     assert!(told.count() > 20, "the seals were not made and shown");
     // The liars share the values' buffers, so this weighs only the rest of each seal.
     let region = Region::new(ALLOCATOR);
-    world.crash(plot.dupes()[0].into());
+    world.crash(plot.dupes()[0] as usize);
     let change = region.change();
     change.bytes_deallocated - change.bytes_allocated
 }
@@ -117,7 +121,7 @@ fn held_of_large_entries() -> usize {
         let from = if row == grid.row_of(0) { slot } else { grid.sources(0, row).next().unwrap() };
         let (seq, base, bytes) = (seq_of(round), round % 2, vec![0; VALUE_BYTES_MAX].into());
         let entry = Pushed { slot, seq, signature: [0; 64], base, bytes };
-        world.send(from.into(), &[0], Message::Bundle(vec![entry]));
+        world.send(from as usize, &[0], Message::Bundle(vec![entry]));
     }
     world.run_for(ms(100)).unwrap();
     let region = Region::new(ALLOCATOR);
@@ -144,7 +148,7 @@ fn held_of(
         });
         for &from in senders {
             let messages = lie(&world, from, nonce.unwrap());
-            messages.into_iter().for_each(|it| world.send(from.into(), &[0], it));
+            messages.into_iter().for_each(|it| world.send(from as usize, &[0], it));
         }
         world.run_for(ms(1)).unwrap();
         let region = Region::new(ALLOCATOR);
@@ -197,7 +201,7 @@ fn held_of_a_forged_cut(members: usize) -> usize {
 fn assert_sums_are_bounded(members: usize) {
     let liars = Vec::from_iter((1..members as NodeId).step_by(3));
     let entry = |world: &World, liar: NodeId, round| {
-        let (keys, value) = (&world.keys[usize::from(liar)], vec![7; VALUE_BYTES_MAX].into());
+        let (keys, value) = (&world.keys[liar as usize], vec![7; VALUE_BYTES_MAX].into());
         Published::sign(&world.roster, keys, liar, seq_of(round), value)
     };
     let pleas = held_of(members, &liars, |world, liar, _| {
@@ -205,7 +209,7 @@ fn assert_sums_are_bounded(members: usize) {
     });
     let answers = held_of(members, &liars, |world, liar, nonce| {
         let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 0 };
-        let keys = world.keys[usize::from(liar)].clone();
+        let keys = world.keys[liar as usize].clone();
         let kernel = Kernel::new(world.roster.clone(), liar, keys, storage, nonce);
         let (voted, seals) = (Height { round: 9, weight: 9 }, vec![Digest([1; 32]); 2 * members]);
         let answer =

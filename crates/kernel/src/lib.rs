@@ -47,6 +47,7 @@ mod doubt;
 mod ending;
 mod freshness;
 mod guest;
+pub mod ids;
 mod kernel;
 pub mod lattice;
 mod log;

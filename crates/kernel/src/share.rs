@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, MultiSignature, SecretKeys, Signature, Statement};
+use crate::ids;
 use crate::lattice::{Ballot, Cut, Round};
 use crate::{NodeId, Roster};
 
@@ -31,6 +32,7 @@ impl Subject {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Share {
     pub subject: Subject,
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub voter: NodeId,
     pub point: [u8; 96],
     /// On the topic and the point. It is checked only once a sum has turned out bad.

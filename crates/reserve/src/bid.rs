@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillframe_kernel::NodeId;
 use stillframe_kernel::crypto::{Digest, hash_of};
+use stillframe_kernel::ids::Id;
 use stillframe_kernel::lattice::Round;
 
 use crate::{Legs, Period, Place};
@@ -22,11 +23,14 @@ pub struct Name {
 
 impl Name {
     pub fn of_bid(slot: NodeId, id: &str) -> Self {
-        Self { place: None, tag: tag(hash_of("bid", &(slot, id))) }
+        Self { place: None, tag: tag(hash_of("bid", &(Id(slot), id))) }
     }
 
     pub fn of_reservation(slot: NodeId, pool: u16, period: Period, id: &str) -> Self {
-        Self { place: Some((pool, period)), tag: tag(hash_of("claim", &(slot, pool, period, id))) }
+        Self {
+            place: Some((pool, period)),
+            tag: tag(hash_of("claim", &(Id(slot), pool, period, id))),
+        }
     }
 
     pub(crate) fn of(slot: NodeId, place: Option<Place>, id: &str) -> Self {

@@ -36,7 +36,7 @@ impl World {
         let member = |id: NodeId| Member {
             keys: SecretKeys::stand_in(id, roster.number() + 1).public(),
             address: format!("member-{id}:1"),
-            region: format!("region-{}", usize::from(id) % self.setup.geography.regions),
+            region: format!("region-{}", id as usize % self.setup.geography.regions),
         };
         let edits = steps.iter().map(|step| match *step {
             Step::Add => Edit::Add(member(added.next().unwrap_or_default())),
@@ -44,7 +44,7 @@ impl World {
             Step::Retire(id) => Edit::Retire(id),
             Step::Rekey(id) => Edit::Replace(id, member(id)),
             Step::Move(id) => {
-                let old = roster.listing().members[usize::from(id)].clone();
+                let old = roster.listing().members[id as usize].clone();
                 Edit::Replace(id, Member { region: format!("region-of-{id}"), ..old })
             }
         });
@@ -65,7 +65,7 @@ impl World {
     /// Sets up and starts a machine for each key that `roster` is the first to list.
     pub fn install(&mut self, roster: &Arc<Roster>) {
         for id in roster.voters().iter().filter(|id| !roster.staying().contains(*id)) {
-            let pid = usize::from(id);
+            let pid = id as usize;
             self.crash(pid);
             self.keys[pid] = SecretKeys::stand_in(id, roster.number());
             self.wrappers.remove(&id);
@@ -160,7 +160,7 @@ impl Plan {
     pub fn with_rivals(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(!seed);
         let members = [4, 4, 5, 5, 6, 7, 8, 10, 14][rng.usize(..9)];
-        let steps = (0..rng.u16(2..=4)).map(|id| vec![Step::Move(id)]).collect();
+        let steps = (0..rng.u32(2..=4)).map(|id| vec![Step::Move(id)]).collect();
         let hiding = [0.0, 0.3, 0.9][rng.usize(..3)];
         let mut plan = Plan::new(seed, Some(members));
         plan.faults.retain(|fault| *fault != crate::Fault::Twin);

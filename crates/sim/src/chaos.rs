@@ -232,7 +232,7 @@ impl Plan {
         for (&id, kind) in &plot.cast {
             world.note(&[id], "fault", format_args!("LIES: {kind:?}, after {:?}", plot.honest_for));
             let (keys, plot, told) =
-                (world.keys[usize::from(id)].clone(), plot.clone(), world.told.clone());
+                (world.keys[id as usize].clone(), plot.clone(), world.told.clone());
             let wrap = move |node: Site| -> Running {
                 let plot = Plot { roster: node.roster().clone(), ..plot.clone() };
                 Box::new(Liar::new(Box::new(node), id, keys.clone(), &plot, told.clone()))
@@ -333,7 +333,7 @@ impl World {
             return Ok(());
         }
         let history = self.clients.history(&self.watch.dishonest);
-        let faulty = self.watch.dishonest.iter().map(u32::from).collect();
+        let faulty = self.watch.dishonest.iter().collect();
         let assumptions = Assumptions { faulty, clock_error: 0, excuses: vec![Excuse::ALWAYS] };
         let verdict = check(&history, &assumptions);
         if verdict.passed() {

@@ -141,12 +141,12 @@ impl Clients {
     /// All that was asked of honest members. An acknowledgment's view counts as a scan too.
     pub fn history(&self, dishonest: &Members) -> history::History {
         let slots = self.loads.len() as NodeId;
-        let honest = (0..slots).filter(|id| !dishonest.contains(*id)).map(u32::from);
-        let mut record = history::History::for_owners(slots.into(), honest);
+        let honest = (0..slots).filter(|id| !dishonest.contains(*id));
+        let mut record = history::History::for_owners(slots, honest);
         let name = |digest: Digest| u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]));
         let mut views = BTreeMap::new();
         for operation in self.operations.iter().filter(|op| !dishonest.contains(op.node)) {
-            let (node, start, answer) = (operation.node.into(), operation.tick, &operation.answer);
+            let (node, start, answer) = (operation.node, operation.tick, &operation.answer);
             let end = answer.as_ref().map_or(self.ticks + 1, |answer| answer.tick);
             // A claim leaves the slot as it is, so it counts only as a scan.
             let value = operation.value.filter(|digest| !Body::has_only_claims(*digest));
@@ -171,7 +171,7 @@ impl Clients {
                         .versions()
                         .map(|slot| history::Cell { seq: slot.seq, value: name(slot.digest) });
                     let mut cells = Vec::from_iter(cells);
-                    cells.resize(slots.into(), history::Cell { seq: 0, value: 0 });
+                    cells.resize(slots as usize, history::Cell { seq: 0, value: 0 });
                     record.view(&cells)
                 });
                 let own_seq = saved.map_or(0, |(seq, _)| seq);
@@ -187,7 +187,7 @@ impl World {
     /// Asks process `pid` to save the next value of its load.
     pub fn update(&mut self, pid: Pid) -> RequestId {
         let Clients { operations, values, loads, .. } = &mut self.clients;
-        let kind = loads[usize::from(self.processes[pid].id)].values;
+        let kind = loads[self.processes[pid].id as usize].values;
         let value = values.next(pid, operations.len() as RequestId, kind);
         if self.clients.claimers.contains(&pid) {
             return self.claim(pid, &value);
@@ -302,7 +302,7 @@ impl World {
     }
 
     fn load(&self, pid: Pid) -> Load {
-        self.clients.loads[usize::from(self.processes[pid].id)]
+        self.clients.loads[self.processes[pid].id as usize]
     }
 
     fn plan_request(&mut self, pid: Pid, kind: Kind) {

@@ -110,7 +110,7 @@ impl World {
             format_args!("gets a TWIN for {:?}", Vec::from_iter(audience.iter())),
         );
         let mut disk = Disk::default();
-        disk.durable = self.processes[usize::from(id)].disk.durable.clone();
+        disk.durable = self.processes[id as usize].disk.durable.clone();
         disk.latency = self.setup.disk_latency;
         let twin = self.processes.len();
         self.processes.push(Process::new(id, disk, self.roster.clone()));

@@ -59,7 +59,7 @@ impl Meter {
         if !self.traffic.contains_key(kind) {
             self.traffic.insert(kind.into(), vec![Traffic::default(); self.disks.len()]);
         }
-        &mut self.traffic.get_mut(kind).expect("just inserted")[usize::from(id)]
+        &mut self.traffic.get_mut(kind).expect("just inserted")[id as usize]
     }
 
     pub(crate) fn sent(&mut self, parcel: &Parcel, copies: usize) {
@@ -76,14 +76,14 @@ impl Meter {
     }
 
     pub(crate) fn written(&mut self, id: NodeId, bytes: usize) {
-        let (writes, total) = &mut self.disks[usize::from(id)];
+        let (writes, total) = &mut self.disks[id as usize];
         (*writes, *total) = (*writes + 1, *total + bytes as u64);
     }
 
     pub(crate) fn scanned(&mut self, now: Time, snapshot: &Snapshot, operations: &[Operation]) {
         let oldest = self.oldest.entry((snapshot.certificate.ballot.view, self.live.len()));
         let oldest = oldest.or_insert_with(|| {
-            let values = self.live.iter().map(|slot| &snapshot.values[usize::from(slot)]);
+            let values = self.live.iter().map(|slot| &snapshot.values[slot as usize]);
             values.filter_map(|value| request_of(value)).min()
         });
         if let Some(oldest) = *oldest {

@@ -202,7 +202,7 @@ impl World {
         let certify = |round| {
             let ballot = Ballot { round, ..Certificate::genesis(&self.roster).ballot };
             let topic = Subject::Ballot(ballot).topic(&self.roster);
-            let vote = |id: NodeId| self.keys[usize::from(id)].share(id, topic);
+            let vote = |id: NodeId| self.keys[id as usize].share(id, topic);
             let votes = Vec::from_iter(self.roster.voters().iter().map(vote));
             Certificate { ballot, votes: self.roster.add_up(votes.iter()) }
         };

@@ -210,8 +210,8 @@ impl Nemesis {
         let mut pids: Vec<_> = (0..world.processes.len()).collect();
         self.rng.shuffle(&mut pids);
         if let Some(status) = world.status(pids[0]).filter(|_| self.rng.u8(..3) == 0) {
-            pids.retain(|pid| *pid != usize::from(status.lead));
-            pids.insert(0, status.lead.into());
+            pids.retain(|pid| *pid != status.lead as usize);
+            pids.insert(0, status.lead as usize);
         }
         let counts = [1, 1, world.roster.faults().max(1), self.rng.usize(1..=pids.len())];
         pids.truncate(counts[self.rng.usize(..counts.len())]);

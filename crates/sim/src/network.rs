@@ -145,7 +145,7 @@ impl Network {
     }
 
     pub(crate) fn one_way(&self, from: NodeId, to: NodeId) -> Duration {
-        let (from, to) = (usize::from(from), usize::from(to));
+        let (from, to) = (from as usize, to as usize);
         let Geography { regions, round_trip_near, round_trip_far } = self.geography;
         let region = |id| id * regions / self.lag.len();
         let round_trip = if region(from) == region(to) { round_trip_near } else { round_trip_far };
@@ -173,11 +173,11 @@ impl Network {
             return [None, None];
         }
         let mut at = left + one_way + noise.jitter.mul_f64(self.rng.f64());
-        let own_loss = |id: NodeId| self.packet_loss[usize::from(id)];
+        let own_loss = |id: NodeId| self.packet_loss[id as usize];
         let packet_loss = noise.packet_loss
             + own_loss(from)
             + own_loss(to)
-            + self.uplink_between(from.into(), to.into()).1;
+            + self.uplink_between(from as usize, to as usize).1;
         if packet_loss > 0.0 && is_datagram(lane, bytes) {
             if self.rng.f64() > (1.0 - packet_loss).powi(packets(lane, bytes) as i32) {
                 return [None, None];

@@ -58,7 +58,7 @@ impl World {
     /// Sends the held messages on. The filter and the cuts may hold them again.
     pub fn release(&mut self) {
         for (to, parcel) in std::mem::take(&mut self.transport.held) {
-            self.carry(parcel.from.into(), to, &parcel);
+            self.carry(parcel.from as usize, to, &parcel);
         }
     }
 
@@ -79,7 +79,7 @@ impl World {
             _ => {}
         }
         let members = self.setup.members;
-        for &to in to.iter().filter(|to| usize::from(**to) < members) {
+        for &to in to.iter().filter(|to| (**to as usize) < members) {
             self.carry(pid, to, &parcel);
         }
     }
@@ -88,7 +88,7 @@ impl World {
         let from = parcel.from;
         if self.trace.is_some() {
             let (nodes, message) = ([&[from], to].concat(), &parcel.message);
-            let twin = if pid == usize::from(from) { "" } else { "(twin) " };
+            let twin = if pid == from as usize { "" } else { "(twin) " };
             self.note(&nodes, &parcel.kind, format_args!("{twin}-> {to:?} {message:?}"));
             if let Some((readers, letter)) = wire::relayed(message) {
                 let (nodes, kind) = ([&[from], &readers[..]].concat(), wire::kind(&letter));
@@ -110,7 +110,7 @@ impl World {
         let from = parcel.from;
         let recipient = match self.transport.twins.get(&to) {
             Some((twin, audience)) if audience.contains(from) => *twin,
-            _ => to.into(),
+            _ => to as usize,
         };
         let cut = self.network.cut_between(from, to).map(|cut| cut.holds);
         let (here, there) = (&self.processes[sender], &self.processes[recipient]);
@@ -174,7 +174,7 @@ impl World {
         };
         let process = &mut self.processes[pid];
         let id = process.id;
-        let Some(last) = process.links.get_mut(usize::from(peer)) else { return };
+        let Some(last) = process.links.get_mut(peer as usize) else { return };
         if last.replace(up) != Some(up) && peer != id {
             let at = self.now + self.network.round_trip(id, peer) + ms(1);
             self.schedule(at, pid, Event::Input(Input::Link(peer, up)));
@@ -185,7 +185,7 @@ impl World {
     pub(crate) fn announce(&mut self, pid: Pid, up: bool) {
         let id = self.processes[pid].id;
         for peer in 0..self.processes.len() {
-            if self.processes[peer].links.get(usize::from(id)) == Some(&Some(!up)) {
+            if self.processes[peer].links.get(id as usize) == Some(&Some(!up)) {
                 self.hint(peer, id, up);
             }
         }

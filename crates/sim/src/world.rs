@@ -167,7 +167,7 @@ impl World {
         }
         let (id, local) = (process.id, Duration::from_millis(self.rng.u64(..100_000)));
         let records = process.disk.durable.iter().map(|record| record.to_vec()).collect();
-        let (keys, tuning) = (self.keys[usize::from(id)].clone(), self.setup.tuning.clone());
+        let (keys, tuning) = (self.keys[id as usize].clone(), self.setup.tuning.clone());
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
         let mut node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
         node.set_note(process.note);

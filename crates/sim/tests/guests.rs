@@ -106,7 +106,7 @@ fn hostile_light_sites_slow_the_voters_by_less_than_half() {
     [(7, 12), (16, 2)].into_par_iter().for_each(|size @ (voters, _)| {
         let calm = p99(size, Vec::new());
         GuestLie::ALL.into_par_iter().for_each(|lie| {
-            let slowed = p99(size, vec![lie; LIGHT.into()]);
+            let slowed = p99(size, vec![lie; LIGHT as usize]);
             let is_within = (0..2).all(|kind| slowed[kind] <= calm[kind] * 3 / 2);
             assert!(is_within, "{lie:?} among {voters} makes {calm:?} into {slowed:?}");
         });
@@ -336,7 +336,7 @@ fn a_liar_that_poses_as_away_has_nothing_spread_and_starves_no_light_site() {
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot = Plot::new(roster, tuning, &"sponge".parse().unwrap(), 1, 0);
     let id = *plot.cast.keys().next().unwrap();
-    let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
+    let (keys, told) = (world.keys[id as usize].clone(), world.told.clone());
     let liar = move |site| Liar::new(Box::new(site), id, keys.clone(), &plot, told.clone());
     world.corrupt(id, Box::new(move |site| Box::new(liar(site))));
     let spread = Rc::new(RefCell::new(0));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stillframe_core::NodeId;
 use stillframe_core::{Message, Tuning};
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::load::{Load, ValueKind};
@@ -23,10 +24,10 @@ fn busy_fleet(lie: &str) -> (World, Vec<Pid>) {
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot = Plot::new(roster, tuning, &lie.parse().unwrap(), world.roster.faults() - 3, 0);
     for &id in plot.cast.keys() {
-        let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told)));
+        let (keys, told) = (world.keys[id as usize].clone(), world.told.clone());
+        world.turn_liar(id as usize, |node| Box::new(Liar::new(node, id, keys, &plot, told)));
     }
-    let correct = (0..MEMBERS).filter(|pid| !world.faulty().contains(*pid as u16)).collect();
+    let correct = (0..MEMBERS).filter(|pid| !world.faulty().contains(*pid as NodeId)).collect();
     (world, correct)
 }
 
@@ -37,7 +38,7 @@ fn share_of_answers(world: &mut World, pids: &[Pid]) -> f64 {
     let mut bytes = [0; MEMBERS];
     for parcel in world.transport.log.take().unwrap() {
         if matches!(parcel.message, Message::Supply { .. }) {
-            bytes[usize::from(parcel.from)] += parcel.bytes;
+            bytes[parcel.from as usize] += parcel.bytes;
         }
     }
     let most = pids.iter().map(|pid| bytes[*pid]).max().unwrap();

@@ -101,8 +101,8 @@ fn longest_waits(setup: Setup, lies: &str) -> [Duration; 2] {
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot = Plot::new(roster, tuning, &lies.parse().unwrap(), world.faults_max, 0);
     for &id in plot.cast.keys() {
-        let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told)));
+        let (keys, told) = (world.keys[id as usize].clone(), world.told.clone());
+        world.turn_liar(id as usize, |node| Box::new(Liar::new(node, id, keys, &plot, told)));
     }
     let first = world.clients.operations.len();
     world.run_for(ms(3000)).unwrap();

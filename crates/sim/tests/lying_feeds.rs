@@ -101,7 +101,7 @@ fn one_liar_near_the_root_costs_those_below_it_one_move() {
         let above = upstreams(&world);
         let root = |id: &NodeId| {
             let way = std::iter::successors(Some(*id), |id| {
-                above.get(usize::from(id.checked_sub(4)?)).copied()
+                above.get(id.checked_sub(4)? as usize).copied()
             });
             way.take_while(|id| *id >= 4).last()
         };
@@ -132,7 +132,7 @@ fn after_two_bad_upstreams_a_follower_stays_with_voters() {
 fn followers_go_back_to_near_voters_after_an_outage() {
     let mut world = fleet(16, crowd(12), u64::MAX);
     let region = |world: &World, voter: NodeId| {
-        world.roster.listing().members[usize::from(voter)].region.clone()
+        world.roster.listing().members[voter as usize].region.clone()
     };
     let away = |world: &World| {
         let is_away = |it: &&Visitor| {

@@ -18,7 +18,7 @@ const FIRST: LinkId = 1;
 
 /// The first of ten light sites, which has just asked a voter for a scan, and a true certificate.
 fn scanning(voters: NodeId, chosen: Chosen) -> (Guest, Certificate) {
-    let mut world = World::new(Setup::new(voters.into()));
+    let mut world = World::new(Setup::new(voters as usize));
     world.admit_guests(Crowd { light: 10, ..Crowd::default() });
     world.start_all();
     world.serve(&[0]).unwrap();

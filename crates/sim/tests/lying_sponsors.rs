@@ -28,7 +28,7 @@ impl Liar {
         let values = ValueKind::Random(value_bytes);
         let load = Load { updates_per_second, scans_per_second: 1.0, values, impatience: 0.0 };
         world.clients.loads.fill(load);
-        world.set_link_rate(THIN.into(), Some(link_bits));
+        world.set_link_rate(THIN as usize, Some(link_bits));
         world.start_all();
         world.run_for(ms(20_000)).unwrap();
 
@@ -62,7 +62,7 @@ impl Liar {
         let is_answer = matches!(message, Lifeline::Answer(_));
         let (from, to) = if is_answer { (self.id, THIN) } else { (THIN, self.id) };
         self.is_passing_on.set(true);
-        self.world.send(from.into(), &[to], message.into());
+        self.world.send(from as usize, &[to], message.into());
         self.is_passing_on.set(false);
     }
 
@@ -104,7 +104,7 @@ fn one_that_cuts_the_view_differently_has_no_helper_banned_and_is_left() {
             liar.pass_on(message);
         }
     }
-    let banned = liar.world.status(THIN.into()).unwrap().unread;
+    let banned = liar.world.status(THIN as usize).unwrap().unread;
     assert!(banned.iter().all(|id| *id == liar.id), "it has banned {banned:?}");
     assert!(liar.is_left() && (1..=2).contains(&exchanges), "it was fooled {exchanges} times");
 }
@@ -155,6 +155,6 @@ fn one_that_leaves_false_values_behind_spoils_only_one_further_view() {
         }
     }
     assert!(liar.is_left() && forged > 0, "it forged {forged} values");
-    let scan = liar.world.scan(THIN.into());
+    let scan = liar.world.scan(THIN as usize);
     assert!(liar.world.run_until(ms(5000), |it| it.clients.answer(scan).is_some()).unwrap());
 }

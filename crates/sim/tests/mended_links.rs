@@ -19,7 +19,7 @@ fn record(world: &mut World) -> Sent {
     let sent = Sent::default();
     let seen = sent.clone();
     world.filter(move |parcel, to| {
-        if usize::from(parcel.from) == THIN {
+        if parcel.from as usize == THIN {
             seen.borrow_mut().push((parcel.message.clone(), to));
         }
         Verdict::Pass
@@ -53,7 +53,7 @@ fn one_that_was_behind_as_an_outage_began_does_not_leave_as_it_ends() {
         world.set_link_rate(THIN, None);
         world.network.lag[THIN] = ms(50);
         world.run_for(ms(5000)).unwrap();
-        let is_lost = |it: &Parcel, to| it.lane == Lane::Bulk && usize::from(to) == THIN;
+        let is_lost = |it: &Parcel, to| it.lane == Lane::Bulk && to as usize == THIN;
         world.filter(move |it, to| if is_lost(it, to) { Verdict::Drop } else { Verdict::Pass });
         world.run_for(ms(600 + 60 * seed)).unwrap();
         cut_off(&mut world, 15_000);
@@ -90,7 +90,7 @@ fn a_peer_that_is_away_too_is_not_asked_to_sponsor() {
     let mut world = fleet(0);
     world.run_for(ms(15_000)).unwrap();
     let sponsor = next(&mut world, 5000, asks).unwrap();
-    world.send(sponsor.into(), &[THIN as NodeId], Message::Away(true));
+    world.send(sponsor as usize, &[THIN as NodeId], Message::Away(true));
     assert_ne!(next(&mut world, 5000, asks).unwrap(), sponsor);
 }
 
@@ -100,7 +100,7 @@ fn one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it() {
     let is_piece = |it: &Lifeline| matches!(it, Lifeline::Answer(it) if it.len() > 1500);
     world.transport.lost = Some(Box::new(move |parcel| match &parcel.message {
         Message::Lifeline(it) => is_piece(it),
-        message => matches!(message, Message::Want { .. }) && usize::from(parcel.from) == THIN,
+        message => matches!(message, Message::Want { .. }) && parcel.from as usize == THIN,
     }));
     world.run_for(ms(15_000)).unwrap();
     world.set_link_rate(THIN, None);

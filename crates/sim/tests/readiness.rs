@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stillframe_core::NodeId;
 use stillframe_core::Status;
 use stillframe_core::message::Lane;
 use stillframe_sim::load::{Load, ValueKind};
@@ -47,7 +48,7 @@ fn assert_the_dead_never_count(leave: fn(&mut World), come_back: fn(&mut World))
         let seen = watch(&mut world, 0, ms(8000));
         for status in &seen {
             assert!(
-                dead.clone().all(|pid| status.unheard.contains(&(pid as u16))),
+                dead.clone().all(|pid| status.unheard.contains(&(pid as NodeId))),
                 "a dead one counts"
             );
             assert!(!status.ready || dead.len() == 1);

@@ -47,7 +47,7 @@ fn a_region_that_could_not_be_heard_is_soon_served_whenever_that_ends() {
 fn a_region_that_fell_behind_fetches_its_views_from_many() {
     let mut world = busy(48, ValueKind::Random(16 << 10));
     let (inside, outside): (Vec<_>, Vec<_>) = (0..48).partition(|id| id / 12 == 1);
-    let pids = Vec::from_iter(inside.iter().map(|id| usize::from(*id)));
+    let pids = Vec::from_iter(inside.iter().map(|id| *id as usize));
     leave_unheard(&mut world, &pids, ms(10_000)).unwrap();
     let asked = Rc::new(RefCell::new(Members::default()));
     let seen = asked.clone();

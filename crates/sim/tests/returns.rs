@@ -42,7 +42,7 @@ fn sends_within(
     let has_sent = Rc::new(Cell::new(false));
     let seen = has_sent.clone();
     world.filter(move |parcel, _| {
-        seen.set(seen.get() || usize::from(parcel.from) == pid && is_it(parcel.message.bare()));
+        seen.set(seen.get() || parcel.from as usize == pid && is_it(parcel.message.bare()));
         Verdict::Pass
     });
     world.run_until(limit, |_| has_sent.get()).unwrap()
@@ -137,8 +137,8 @@ fn cast(world: &mut World, lie: &str, count: NodeId) {
     let (_, kind) = plot.cast.pop_first().unwrap();
     plot.cast.extend((0..count).map(|id| (id, kind)));
     for id in 0..count {
-        let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
-        world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told)));
+        let (keys, told) = (world.keys[id as usize].clone(), world.told.clone());
+        world.turn_liar(id as usize, |node| Box::new(Liar::new(node, id, keys, &plot, told)));
     }
 }
 

@@ -209,13 +209,12 @@ fn recipients_of_an_impatient_owner(seed: u64, may_subscribe: bool) -> Members {
         let wants = |id: &NodeId| wishes.borrow().get(&(*id, caller)) == Some(&true);
         let before = Members::from_iter((0..16).filter(wants));
         world.run_for(ms(100)).unwrap();
-        assert!(world.status(caller.into()).unwrap().round_trip < SLOW_ROUND_TRIP / 2);
+        assert!(world.status(caller as usize).unwrap().round_trip < SLOW_ROUND_TRIP / 2);
         // A word that ends a subscription takes a while to arrive.
         for id in (0..16).filter(|id| wants(id) || before.contains(*id)) {
-            wanted_until[usize::from(id)] = Some(world.now() + SLOW_ROUND_TRIP);
+            wanted_until[id as usize] = Some(world.now() + SLOW_ROUND_TRIP);
         }
-        let is_due =
-            |id: &NodeId| in_row(id) || wanted_until[usize::from(*id)] >= Some(world.now());
+        let is_due = |id: &NodeId| in_row(id) || wanted_until[*id as usize] >= Some(world.now());
         let supplied = supplied.take();
         assert!(supplied.iter().all(|id| is_due(&id)), "it sends its entries to all");
         all.extend(supplied.iter());

@@ -1,12 +1,13 @@
 //! Status names the slow members among 100, in regions of which one is far from every quorum.
 
+use stillframe_core::NodeId;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, World, ms};
 
 const MEMBERS: usize = 100;
 /// One loses a fifth of its packets, one has a slow disk, and one a slow link.
-const SLOW: [u16; 3] = [37, 12, 58];
+const SLOW: [NodeId; 3] = [37, 12, 58];
 
 /// Nine in ten of the others must name each, and no one may ever name a healthy one.
 #[test]
@@ -21,7 +22,7 @@ fn slow_members_are_named_and_healthy_ones_are_not() {
     world.network.lag[75..].fill(ms(15));
     world.start_all();
     world.run_for(ms(2000)).unwrap();
-    let [lossy, slow_disk, slow_link] = SLOW.map(usize::from);
+    let [lossy, slow_disk, slow_link] = SLOW.map(|id| id as usize);
     world.network.packet_loss[lossy] = 0.2;
     world.set_disk(slow_disk, ms(400), false);
     world.network.lag[slow_link] = ms(150);

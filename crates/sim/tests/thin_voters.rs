@@ -162,8 +162,7 @@ fn sponsors_that_fail_it_in_any_way_cost_it_only_time() {
         let (mut world, mut liars) = (fleet(0), Vec::<NodeId>::new());
         // The first two that it turns to are the liars.
         world.filter(move |parcel, to| {
-            let is_asked =
-                matches!(parcel.message, Message::Lifeline(_)) && usize::from(to) != THIN;
+            let is_asked = matches!(parcel.message, Message::Lifeline(_)) && to as usize != THIN;
             liars.extend((is_asked && liars.len() < 2 && !liars.contains(&to)).then_some(to));
             let is_lost = liars.contains(&parcel.from) && is_dropped(&parcel.message);
             if is_lost { Verdict::Drop } else { Verdict::Pass }
@@ -178,7 +177,7 @@ fn count(world: &mut World, is_counted: fn(usize, &Message, usize) -> bool) -> R
     let count = Rc::new(Cell::new(0));
     let seen = count.clone();
     world.filter(move |parcel, to| {
-        let is_it = is_counted(parcel.from.into(), parcel.message.bare(), to.into());
+        let is_it = is_counted(parcel.from as usize, parcel.message.bare(), to as usize);
         seen.set(seen.get() + usize::from(is_it));
         Verdict::Pass
     });
@@ -204,7 +203,7 @@ fn it_stays_away_when_the_roster_changes() {
 fn what_it_sent_before_it_went_does_not_bring_the_rounds_back() {
     let mut world = fleet(0);
     let sent = count(&mut world, is_round_for_thin);
-    let others = Vec::from_iter((0..16).filter(|id| usize::from(*id) != THIN));
+    let others = Vec::from_iter((0..16).filter(|id| *id as usize != THIN));
     world.send(THIN, &others, Message::Away(true));
     world.run_for(ms(3000)).unwrap();
     world.send(THIN, &others, Message::Pass(1));
@@ -290,7 +289,7 @@ fn each_sponsor_that_doles_a_view_out_costs_it_the_same_few_seconds() {
         world.run_for(ms(1000)).unwrap();
         let piece = withheld.borrow_mut().pop();
         is_doling.set(true);
-        piece.into_iter().for_each(|(from, it)| world.send(from.into(), &[THIN as NodeId], it));
+        piece.into_iter().for_each(|(from, it)| world.send(from as usize, &[THIN as NodeId], it));
         is_doling.set(false);
     }
     let longest = longest_wait(&mut world, ms(5000), |pid| pid == THIN);
@@ -342,7 +341,7 @@ fn helpers_that_alter_values_are_found_out_and_not_asked_again() {
         world.run_for(ms(5)).unwrap();
         is_forging.set(true);
         for (liar, piece) in caught.take() {
-            world.send(liar.into(), &[THIN as NodeId], piece);
+            world.send(liar as usize, &[THIN as NodeId], piece);
             lies += 1;
         }
         is_forging.set(false);

@@ -176,7 +176,7 @@ fn a_spell_of_slow_rounds_is_forgotten_in_an_idle_fleet() {
         assert!(spell > ms(9 * 1900), "{spell:?}");
         (0..13).for_each(|pid| fleet.0.set_disk(pid, usual, false));
         fleet.wait(TIMEOUT);
-        let lead = usize::from(fleet.0.status(0).unwrap().lead);
+        let lead = fleet.0.status(0).unwrap().lead as usize;
         fleet.save_without(&[0, 1, 2, 3].map(|step| (lead + step) % 13), 100)
     });
 }
@@ -233,7 +233,7 @@ fn an_owner_that_is_cut_off_from_a_standing_cutter_is_not_left_out() {
         fleet.0.network.lag.fill(ms(15));
         fleet.0.start_all();
         let cutter = fleet.0.status(0).unwrap().lead;
-        fleet.load(cutter.into()..usize::from(cutter) + 1, 20.0, 100);
+        fleet.load(cutter as usize..cutter as usize + 1, 20.0, 100);
         fleet.wait(ms(3000));
         let owner = (cutter + 1) % 7;
         // The cutter still hears its votes, and so does not take it for absent.
@@ -241,7 +241,7 @@ fn an_owner_that_is_cut_off_from_a_standing_cutter_is_not_left_out() {
             "bundle" | "plea" if parcel.from == owner && to == cutter => Verdict::Drop,
             _ => Verdict::Pass,
         });
-        fleet.save([owner.into()], 100)
+        fleet.save([owner as usize], 100)
     });
 }
 
@@ -258,7 +258,7 @@ fn a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order(
         fleet.set_paused(paused, false);
         for id in 0..40 {
             let others = Vec::from_iter((0..40).filter(|other| *other != id));
-            fleet.0.send(id.into(), &others, Message::Skipping);
+            fleet.0.send(id as usize, &others, Message::Skipping);
         }
         fleet.wait(TIMEOUT);
         (0..3).map(|_| fleet.save(0..40, 2048)).max().unwrap()

@@ -7,6 +7,7 @@ use std::io::{Error, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
+use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Equivocation, Height, Published, Seq};
 use stillframe_kernel::{NodeId, Nonce};
 
@@ -66,7 +67,7 @@ pub enum Down {
     /// Proofs of equivocation that this connection has not had.
     Marks(Vec<Equivocation>) = 5,
     /// The sender feeds too many, and this follower could take its place. It goes on feeding meanwhile.
-    Refer(NodeId) = 6,
+    Refer(#[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")] NodeId) = 6,
 }
 
 /// Both ends of a subscription remember this many of its views. The base is the first.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
+use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Coding, Entry, Height, Published, Seq, View};
 use stillframe_kernel::{NodeId, Shard};
 
@@ -38,6 +39,7 @@ pub enum Goods {
 /// An entry to fetch. The digest is absent when only its place in a batch is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Wanted {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub seq: Seq,
     pub digest: Option<Digest>,

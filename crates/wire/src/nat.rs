@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::NodeId;
 use stillframe_kernel::crypto::{Digest, encode};
+use stillframe_kernel::ids;
 use stillframe_kernel::members::Members;
 use strum::{EnumDiscriminants, FromRepr};
 
@@ -33,16 +34,19 @@ pub enum Nat {
     } = 4,
     /// Pass this on. Each recipient has a label, by which it knows who wrote it.
     Forward {
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         to: Vec<(NodeId, Label)>,
         letter: Letter,
     } = 5,
     Forwarded {
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         from: NodeId,
         label: Label,
         letter: Letter,
     } = 6,
     /// Pass on nothing of this member's in that lane, for so long.
     Hush {
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         member: NodeId,
         is_bulk: bool,
         millis: u16,
@@ -92,6 +96,7 @@ pub struct Probe {
     pub life: Life,
     pub at_micros: u64,
     /// The relay, or the recipient itself.
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub via: NodeId,
     pub is_bulk: bool,
     /// The letters that went this way, and that no echo has accounted for.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, Rank, Signature};
+use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Seq, View};
 use stillframe_kernel::roster::{SignedChange, SigningKey};
 use stillframe_kernel::{Bid, Decision, NodeId, Pledge, Progress, RosterProof};
@@ -31,12 +32,14 @@ pub enum Note {
     WantValues {
         view: Digest,
         seqs: Vec<Seq>,
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         first: NodeId,
         bytes: u32,
     } = 3,
     /// The hand-over's view, and the values of the first of those slots, as many as fit.
     Values {
         view: View,
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         slots: Vec<(NodeId, Bytes)>,
     } = 4,
     /// The sender's best bid (H5).

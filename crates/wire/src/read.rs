@@ -1,6 +1,7 @@
 //! The messages by which a scanner polls the voters.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::ids;
 use stillframe_kernel::members::Members;
 use stillframe_kernel::{LastVote, NodeId, Nonce};
 use strum::{EnumDiscriminants, FromRepr};
@@ -19,6 +20,7 @@ pub enum Read {
         number: u64,
         /// The block's beat, in microseconds, by which its members take turns.
         beat: u64,
+        #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
         scanners: Vec<(NodeId, Nonce)>,
     } = 3,
     /// From a voter to a hub: its last vote and a tag for each scanner, if it may answer.
@@ -42,6 +44,7 @@ pub type Tick = u64;
 /// From a scanner to the hub of `tick`, or from a member of that block who passes it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Poll {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub scanner: NodeId,
     pub tick: Tick,
     /// How often it has been passed on.
@@ -59,6 +62,7 @@ pub struct Request {
     /// No client waits for it.
     pub idle: bool,
     /// The light site or observer that the tags are for, if the scanner is only its gateway.
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub guest: Option<NodeId>,
 }
 

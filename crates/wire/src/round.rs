@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, Signature};
+use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Cut, Equivocation, Height, Places, Round, Seq};
 use stillframe_kernel::members::Members;
 use stillframe_kernel::{NodeId, Share};
@@ -10,6 +11,7 @@ use stillframe_kernel::{NodeId, Share};
 /// A signed entry in a bundle. Relays pass it on as it is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pushed {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub seq: Seq,
     pub signature: Signature,

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 Slots = str | Iterable[int]
 """The slots' numbers, or text such as `"0-19,40"`."""
 
-_SLOT_MAX = 65_535
+SLOT_MAX = 999_999
+"""No cluster can have a slot with a higher number."""
 _RUN = re.compile(r"\s*([0-9]+)\s*(?:-\s*([0-9]+)\s*)?")
 
 
@@ -37,6 +38,6 @@ def _run(text: str) -> range:
 
 
 def _number(slot: int) -> int:
-    if not 0 <= (number := operator.index(slot)) <= _SLOT_MAX:
+    if not 0 <= (number := operator.index(slot)) <= SLOT_MAX:
         raise ValueError(f"there is no slot {number}")
     return number

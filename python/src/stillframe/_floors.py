@@ -22,6 +22,7 @@ from pathlib import Path
 import msgspec
 from yarl import URL
 
+from ._choice import SLOT_MAX
 from ._saver import Saver
 from ._types import Ack, Slot, View
 
@@ -205,7 +206,7 @@ def _save_seqs(folder: Path, cluster: str, risen: Mapping[int, int]) -> None:
     # Another cluster's seqs must not stay behind this one's.
     with _seq_file(folder).open("r+b" if seqs else "wb", buffering=0) as file:
         for slot, seq in risen.items():
-            if 0 <= slot < 1 << 16 and seq < 1 << 64:
+            if 0 <= slot <= SLOT_MAX and seq < 1 << 64:
                 seqs += [0] * (slot + 1 - len(seqs))
                 seqs[slot] = max(seqs[slot], seq)
         file.write(bytes.fromhex(cluster) + struct.pack(f">{len(seqs)}Q", *seqs))

@@ -11,6 +11,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from ._choice import SLOT_MAX
 from ._types import Answer, Slot, View
 
 # A larger stock is dropped when its scan ends, and the next scan is sent every value.
@@ -27,7 +28,7 @@ _Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 class _Names(msgspec.Struct):
     """Lists side by side, with a member for each value."""
 
-    numbers: list[Annotated[int, msgspec.Meta(ge=0, le=65535)]]
+    numbers: list[Annotated[int, msgspec.Meta(ge=0, le=SLOT_MAX)]]
     seqs: list[int]
     digests: list[_Digest]
 

@@ -51,7 +51,7 @@ impl Admit {
         };
         let (name, first) = match self.light {
             true => ("slot", roster.slots()),
-            false => ("observer", roster.next_observer().into()),
+            false => ("observer", roster.number_of(roster.next_observer()) as usize),
         };
         let (mut sites, mut holders, mut edits, mut new) =
             (vec![], BTreeMap::new(), vec![], vec![]);

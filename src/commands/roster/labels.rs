@@ -54,7 +54,7 @@ impl Label {
                 }
                 ensure!(!sites.is_empty(), RosterError::NoMember(*slots.start()));
                 ensure!(
-                    usize::from(*slots.end()) < roster.slots(),
+                    (*slots.end() as usize) < roster.slots(),
                     RosterError::NoMember(*slots.end())
                 );
                 sites
@@ -143,7 +143,7 @@ pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Ed
     if roster.voters().contains(slot)
         && let Some(region) = labels.remove(REGION)
     {
-        let old = &roster.listing().members[usize::from(slot)];
+        let old = &roster.listing().members[slot as usize];
         let is_other = plain_region(&region) != plain_region(&old.region);
         edits.extend(is_other.then(|| Edit::Replace(slot, Member { region, ..old.clone() })));
     }

@@ -31,7 +31,7 @@ pub fn slots(roster: &Roster, text: &str) -> Result<std::ops::RangeInclusive<Nod
 
 pub fn slot(roster: &Roster, text: &str) -> Result<NodeId> {
     match slots(roster, text)?.into_inner() {
-        (first, last) if first == last => Ok(first),
+        (first, last) if first == last => Ok(roster.id_of(first)),
         _ => bail!("give one slot, and not {text}"),
     }
 }

@@ -69,7 +69,7 @@ impl Promote {
 
 /// Where the slot's owner is. A light site has no address.
 pub fn location(roster: &Roster, slot: NodeId) -> Location {
-    let voter = roster.keys(slot).map(|_| &roster.listing().members[usize::from(slot)]);
+    let voter = roster.keys(slot).map(|_| &roster.listing().members[slot as usize]);
     let region = voter.map(|it| it.region.as_str()).or(roster.label(slot, REGION));
     roster.location(slot).cloned().unwrap_or_else(|| Location {
         address: roster.address(slot).unwrap_or_default().into(),
@@ -79,7 +79,7 @@ pub fn location(roster: &Roster, slot: NodeId) -> Location {
 
 /// All the keys of the slot's owner, if it votes or has voted with them.
 pub fn voting_keys(roster: &Roster, slot: NodeId) -> Option<PublicKeys> {
-    let keys = &roster.listing().members.get(usize::from(slot))?.keys;
+    let keys = &roster.listing().members.get(slot as usize)?.keys;
     (roster.contact(slot) == Some(keys.into())).then(|| keys.clone())
 }
 

@@ -100,7 +100,11 @@ pub async fn ask_voters(
              --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
         faults - count
     );
-    Ok(old_guests.into_iter().filter(|id| roster.guest(*id).is_some()).collect())
+    Ok(old_guests
+        .into_iter()
+        .map(|it| roster.id_of(it))
+        .filter(|id| roster.guest(*id).is_some())
+        .collect())
 }
 
 /// The node that was asked may lie, so only the voter's own signature counts.

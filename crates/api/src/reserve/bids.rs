@@ -156,7 +156,7 @@ pub(crate) async fn bids(
     demand: Demand,
 ) -> Result<(Naming, Json<Holdings>), Failure> {
     let (mut visit, slot) = (Visit::new(&app, demand, query.limit()), app.handle.slot());
-    if usize::from(slot) >= app.handle.roster().slots() {
+    if slot as usize >= app.handle.roster().slots() {
         app.handle.check_limits(0, query.limit()).await?;
     }
     let seen = visit.scan(&Some(Arc::new([slot].into_iter().collect()))).await?.seen;

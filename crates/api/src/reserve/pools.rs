@@ -192,7 +192,7 @@ fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
         limit,
     };
     let members = pool.sites(roster.slots()).filter(|slot| pool.terms.rating_of(*slot) > 0);
-    let is_site = usize::from(me) < roster.slots();
+    let is_site = (me as usize) < roster.slots();
     PoolTerms {
         name: pool.terms.name.clone(),
         limit: pool.terms.limit,

@@ -18,7 +18,7 @@ pub(crate) async fn rewrite_claims(app: Arc<App>) {
     let (mut rosters, me) = (app.handle.rosters(), app.handle.slot());
     loop {
         let roster = rosters.borrow_and_update().clone();
-        let sells = usize::from(me) < roster.slots() && roster.pools().of(me).next().is_some();
+        let sells = (me as usize) < roster.slots() && roster.pools().of(me).next().is_some();
         while sells && has_gone_back(&app.handle.roster()) && app.handle.check_membership().is_ok()
         {
             let mut visit = Visit::new(&app, Demand::none(&app), SCAN_WAIT);

@@ -86,7 +86,7 @@ impl Adder {
                 }
             };
             let digest = u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"));
-            Slot { slot: slot.into(), version: (seq, digest), excluded }
+            Slot { slot, version: (seq, digest), excluded }
         };
         let totals =
             tally.add_up(round, shown.slots().map(slot), |it| shown.slot(it as NodeId).value);

@@ -46,7 +46,7 @@ impl Dates {
         self.0.resize(self.0.len().max(snapshot.view.slots()), Record::default());
         let mut changed = Vec::new();
         for slot in shown.numbers() {
-            let (seq, record) = (snapshot.view.version(slot).seq, &mut self.0[usize::from(slot)]);
+            let (seq, record) = (snapshot.view.version(slot).seq, &mut self.0[slot as usize]);
             // Only a node that has served from a backup goes back in a scan that began later.
             if seq < record.newest.seq && *began > record.noted_at {
                 *record = Record::default();
@@ -70,7 +70,7 @@ impl Dates {
         for some in changed.chunks(1024) {
             let ages = &newest.borrow().ages;
             for slot in some {
-                let date = &mut self.0[usize::from(*slot)].newest;
+                let date = &mut self.0[*slot as usize].newest;
                 let [before, after] = ages.times(*slot, date.seq);
                 date.after = date.after.max(after);
                 date.before = before.map_or(date.before, |it| it.min(date.before));
@@ -81,7 +81,7 @@ impl Dates {
     /// Why the value at `seq` is not added, unless it is surely no older than `max_age`.
     pub fn judge(&self, slot: NodeId, seq: Seq, now: Time, max_age: Duration) -> Option<Exclusion> {
         let mut dates =
-            self.0.get(usize::from(slot)).into_iter().flat_map(|it| [it.newest, it.earlier]);
+            self.0.get(slot as usize).into_iter().flat_map(|it| [it.newest, it.earlier]);
         let is_recent = |time: Time| now.saturating_sub(time) <= max_age;
         match dates.find(|date| date.seq == seq) {
             Some(date) if date.after.is_some_and(is_recent) => None,

@@ -42,8 +42,7 @@ impl Served {
                     let health = Health { versions: OWN_VERSIONS, ..Health::default() };
                     inbox.note_health(id, Duration::ZERO, 0, health);
                     if let Some(it) = challenge {
-                        let signature =
-                            first.sign_versions(it, OWN_VERSIONS, &keys[usize::from(id)]);
+                        let signature = first.sign_versions(it, OWN_VERSIONS, &keys[id as usize]);
                         inbox.note_signature(id, it, signature);
                     }
                 }
@@ -82,7 +81,7 @@ async fn a_version_leaves_behind_neither_over_f_voters_nor_a_relay_that_is_neede
 #[tokio::test]
 async fn a_moved_site_passes_for_hidden_only_if_it_has_left_its_old_address() {
     let moved = |slot: NodeId| {
-        let old = roster(4).listing().members[usize::from(slot)].clone();
+        let old = roster(4).listing().members[slot as usize].clone();
         Edit::Replace(slot, Member { address: format!("new:{slot}"), ..old })
     };
     let second = second_roster(4, moved(3));

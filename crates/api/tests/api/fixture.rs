@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use stillframe_api::{Command, Inbox, ServeError, Settings, channel, serve};
 use stillframe_client::{Client, FloorKeeping, Slot, View};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
@@ -46,7 +47,7 @@ impl Served {
     }
 
     pub async fn of(
-        slot: u16,
+        slot: NodeId,
         roster: Arc<Roster>,
         address: SocketAddr,
         settings: Settings,
@@ -159,7 +160,7 @@ pub fn healthy() -> Status {
 }
 
 /// Nobody signed it.
-pub fn equivocation(slot: u16) -> Equivocation {
+pub fn equivocation(slot: NodeId) -> Equivocation {
     let signed = |value: &[u8]| SignedEntry {
         entry: Entry { slot, seq: 4, digest: Digest::of(value) },
         signature: [0; 64],

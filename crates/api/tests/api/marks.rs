@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde_json::json;
 use stillframe_client::{Format, View};
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, SecretKeys, Statement};
 use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::roster::{Edit, lost_edits};
@@ -14,14 +15,14 @@ use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
 use crate::snapshots::{after, in_second_roster, random, refilled, roster, second_roster};
 
 /// `base` with a rival of the slot's value joined in. Its seq must be even.
-pub fn voided(base: &Snapshot, slot: u16) -> Arc<Snapshot> {
+pub fn voided(base: &Snapshot, slot: NodeId) -> Arc<Snapshot> {
     let mut next = base.clone();
     assert!(next.view.join(&Entry { slot, seq: base.view.seq(slot), digest: Digest::of(b"no") }));
     next.values.set(slot, Some(Bytes::new()));
     after(&next, [])
 }
 
-fn marked(view: &View) -> Vec<u16> {
+fn marked(view: &View) -> Vec<NodeId> {
     view.slots.iter().filter(|slot| slot.equivocated).map(|slot| slot.slot).collect()
 }
 

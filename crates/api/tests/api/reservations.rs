@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stillframe_api::{Command, Purpose};
 use stillframe_client::FloorKeeping;
 use stillframe_client::pools::Claim;
+use stillframe_core::NodeId;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::{Body, Round, seq_of};
 use stillframe_core::roster::pools::Terms;
@@ -68,7 +69,7 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
 }
 
 /// A site of a pool in which slot 4 is light.
-pub async fn beside_a_light_site(slot: u16) -> Served {
+pub async fn beside_a_light_site(slot: NodeId) -> Served {
     let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
     let first =
         Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
@@ -81,7 +82,7 @@ pub async fn beside_a_light_site(slot: u16) -> Served {
 /// Whether the site in that slot tells of a grant, if only so many of its entries are saved. An `update`
 /// follows them, which was signed so many rounds after the last was shown.
 async fn is_granted_on(
-    slot: u16,
+    slot: NodeId,
     mut entries: usize,
     update: Option<Round>,
     timeout_ms: u32,
@@ -102,7 +103,7 @@ async fn is_granted_on(
                 Command::Update { request, value } if entries > 0 => {
                     // The claims follow the roster's number.
                     let body = Body { claims: &Body::of(&value).claims[4..], ..Body::of(b"") };
-                    (view, entries) = (after(&view, [(slot.into(), body.encode())]), entries - 1);
+                    (view, entries) = (after(&view, [(slot as usize, body.encode())]), entries - 1);
                     node.inbox.updated(request, view.round(), false, view.clone());
                 }
                 Command::Update { request, value } if value == "value" => {

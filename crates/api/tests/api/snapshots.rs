@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::lattice::Version;
 use stillframe_core::roster::Edit;
@@ -39,8 +40,8 @@ pub fn after(base: &Snapshot, writes: impl IntoIterator<Item = (usize, Bytes)>) 
     let mut next = base.clone();
     let seq = base.round() + 1;
     for (slot, value) in writes {
-        next.view.set(slot as u16, Version { seq, digest: Digest::of(&value) });
-        next.values.set(slot as u16, Some(value));
+        next.view.set(slot as NodeId, Version { seq, digest: Digest::of(&value) });
+        next.values.set(slot as NodeId, Some(value));
     }
     next.certificate.votes.signers.insert(0);
     next.certificate.ballot.round = seq;

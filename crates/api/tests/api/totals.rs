@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde_json::{Value, json};
 use stillframe_api::{Command, Settings};
 use stillframe_client::TotalQuery;
+use stillframe_core::NodeId;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::Body;
@@ -26,7 +27,7 @@ async fn total(node: &mut Served, snapshot: &Arc<Snapshot>, query: &str) -> (u16
     node.serving(snapshot, ask(node.address, &head, b"")).await
 }
 
-fn feeder(slot: u16, name: &str) -> Edit {
+fn feeder(slot: NodeId, name: &str) -> Edit {
     Edit::Label(slot, [("feeder".into(), name.into())].into())
 }
 

@@ -8,6 +8,7 @@ use base64_simd::STANDARD as BASE64;
 use serde_json::json;
 use stillframe_api::service::{Failure, Params};
 use stillframe_client::history::RowFormat;
+use stillframe_core::NodeId;
 use stillframe_core::roster::number_at;
 
 use super::App;
@@ -21,11 +22,11 @@ const COLUMNS: [&str; 5] = ["round", "seq", "value", "encoding", "marks"];
 
 pub async fn values(
     State(app): State<App>,
-    slot: Result<Path<u16>, PathRejection>,
+    slot: Result<Path<NodeId>, PathRejection>,
     Params(query): Params<SpanQuery>,
 ) -> Result<Response, Failure> {
     let slots = app.store.roster().map_or(0, |it| it.slots());
-    let Some(Path(slot)) = slot.ok().filter(|it| usize::from(it.0) < slots) else {
+    let Some(Path(slot)) = slot.ok().filter(|it| (it.0 as usize) < slots) else {
         let message = format!("there is no such slot: the archive knows {slots}, from 0");
         return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message));
     };

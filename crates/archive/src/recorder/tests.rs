@@ -17,7 +17,7 @@ use crate::index::Place;
 use crate::store::Damage;
 
 /// More than a page of them.
-const SLOTS: u16 = 19;
+const SLOTS: u32 = 19;
 
 struct Rig {
     recorder: Recorder,
@@ -47,7 +47,7 @@ impl Rig {
     }
 
     /// Certifies the next round, in which each of those slots gets a body, or becomes void.
-    fn write(&mut self, bodies: impl IntoIterator<Item = (u16, Option<Bytes>)>) {
+    fn write(&mut self, bodies: impl IntoIterator<Item = (u32, Option<Bytes>)>) {
         let old = self.view.snapshot.clone();
         let (round, mut view, mut new) = (old.round() + 1, old.view.clone(), Vec::new());
         for (slot, body) in bodies {

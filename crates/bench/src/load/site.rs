@@ -71,7 +71,7 @@ impl Cells {
             // The checker calls a view with no slots malformed.
             return Self::Whole(Vec::new());
         }
-        Self::Part(view.slots.iter().map(|it| (it.slot.into(), cell(it.slot.into(), it))).collect())
+        Self::Part(view.slots.iter().map(|it| (it.slot, cell(it.slot, it))).collect())
     }
 
     pub fn store(&self, history: &mut History) -> ViewId {

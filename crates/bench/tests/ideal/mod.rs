@@ -54,8 +54,8 @@ async fn run(listeners: Vec<TcpListener>, flaw: Flaw) {
             if let Some(Command::Update { value, .. }) = newest(slot).map(|at| &commands[at]) {
                 let mut value = value.to_vec();
                 value[0] ^= u8::from(flaw == Flaw::Corrupt && slot == 1);
-                next.view.set(slot as u16, Version { seq, digest: Digest::of(&value) });
-                next.values.set(slot as u16, Some(value.into()));
+                next.view.set(slot as u32, Version { seq, digest: Digest::of(&value) });
+                next.values.set(slot as u32, Some(value.into()));
             }
         }
         next.certificate.ballot.view = next.view.hash();

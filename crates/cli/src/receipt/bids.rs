@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use stillframe_client::Leg;
+use stillframe_core::NodeId;
 use stillframe_core::Roster;
 use stillframe_reserve::{Deal, NamedLeg, Receipt, Tallies};
 
@@ -15,7 +16,7 @@ use crate::verify::decode;
 struct Saved {
     granted: Option<bool>,
     kept: Option<u64>,
-    slot: u16,
+    slot: NodeId,
     id: String,
     legs: Vec<Leg>,
     receipt: String,

@@ -176,7 +176,7 @@ fn check(path: &Path, rosters: &Rosters) -> Result<Proof> {
     let part = part.map(|(slots, path)| Arc::new(Part { slots: slots.iter().collect(), path }));
     // `contents` gives only the listed slots' bodies, and a snapshot has one for each cell.
     let (mut listed, slots) = (values.into_iter(), view.slots());
-    let is_listed = |cell: NodeId| usize::from(cell) >= slots || answer.view.slot(cell).is_some();
+    let is_listed = |cell: NodeId| cell as usize >= slots || answer.view.slot(cell).is_some();
     let values = view.cells().map(|(cell, _)| is_listed(cell).then(|| listed.next()).flatten());
     let values = stillframe_core::lattice::Values::of(&view, values.map(Option::unwrap_or_default));
     let snapshot = Snapshot { certificate, view, values, part };

@@ -103,7 +103,7 @@ impl Archive {
     /// A row for each kept value of the slot, and for each gap.
     pub async fn values(
         &self,
-        slot: u16,
+        slot: u32,
         span: Span,
         format: RowFormat,
     ) -> Result<Download, Error> {

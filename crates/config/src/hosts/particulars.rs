@@ -181,7 +181,8 @@ fn nodes(
     for &(at, heading) in columns {
         let cell = cells.get(at).map_or("", String::as_str);
         let number = || {
-            whole_number::<u16>(cell)
+            whole_number::<NodeId>(cell)
+                .filter(|it| *it as usize <= stillframe_core::roster::SLOTS_MAX)
                 .with_context(|| format!("{heading} is {cell:?}, not a whole number"))
         };
         let is_slot = heading.eq_ignore_ascii_case(SLOT);
@@ -191,7 +192,7 @@ fn nodes(
             }
             _ if cell.is_empty() => {}
             Some(Column::Host) => site.host = Some(Address::split(cell)?.0),
-            Some(Column::Nodes) => count = number()?.into(),
+            Some(Column::Nodes) => count = number()? as usize,
             None => site.slot = Some(number()?),
             Some(Column::Port | Column::Region) => {}
         }

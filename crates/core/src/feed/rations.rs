@@ -128,7 +128,7 @@ impl Rations {
         }
         self.review_at = now + REVIEW_EVERY;
         if let Some((me, hidden)) = voter() {
-            let region = |id: NodeId| &roster.listing().members[usize::from(id)].region;
+            let region = |id: NodeId| &roster.listing().members[id as usize].region;
             let near = roster.voters().iter().filter(|id| region(*id) == region(me)).count();
             let locals = roster.owners().iter().flat_map(|id| roster.location(id));
             let locals = locals.filter(|it| it.region == *region(me)).count();
@@ -204,10 +204,10 @@ fn a_flood_gets_a_few_budgets_and_a_regular_never_waits() {
     let mut served = [0; 100];
     for now in (0..1000).map(|tick| Time::from_millis(tick * 10)) {
         for guest in (0..100).rev().filter(|guest| *guest != 5 || now.as_millis() % 200 == 0) {
-            let rank = Rank { place: guest.into(), guest };
+            let rank = Rank { place: guest as usize, guest };
             if rations.ready_at(now, rank, Work::Poll) <= now {
                 rations.spend(now, rank, Work::Poll, Duration::ZERO);
-                served[usize::from(guest)] += 1;
+                served[guest as usize] += 1;
             }
         }
     }

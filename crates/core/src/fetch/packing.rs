@@ -32,8 +32,9 @@ pub(crate) fn unpack(goods: Goods) -> Goods {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeId;
 
-    fn entries(count: u16) -> Vec<Published> {
+    fn entries(count: NodeId) -> Vec<Published> {
         let value = bytes::Bytes::from(vec![7; VALUE_BYTES_MAX]);
         let entry = |slot| Published { slot, seq: 4, signature: [0; 64], value: value.clone() };
         (0..count).map(entry).collect()
@@ -41,7 +42,7 @@ mod tests {
 
     #[test]
     fn a_full_chunk_unpacks_and_more_than_that_is_nothing() {
-        let full = (CHUNK_BYTES / VALUE_BYTES_MAX) as u16 + 1;
+        let full = (CHUNK_BYTES / VALUE_BYTES_MAX) as NodeId + 1;
         assert!(matches!(pack(entries(full)), Goods::Packed(packed) if packed.len() < 2000));
         assert_eq!(unpack(pack(entries(full))), Goods::Entries(entries(full)));
         assert_eq!(unpack(pack(entries(full + 1))), Goods::Nothing);

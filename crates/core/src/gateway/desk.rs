@@ -38,7 +38,7 @@ impl GuestReport {
     pub fn parts_by_id(&self, grid: &Grid) -> Vec<Tags> {
         let members = grid.block_members(self.report.block.into());
         let by_id = |part: &Tags| {
-            let ids = part.voters.iter().flat_map(|place| members.get(usize::from(place)).copied());
+            let ids = part.voters.iter().flat_map(|place| members.get(place as usize).copied());
             let (ids, mut tags) = (Vec::from_iter(ids), part.tags.clone());
             // A block that spans regions is not in the order of ids.
             if tags.len() > 1 {

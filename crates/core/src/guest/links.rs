@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::GuestOutput;
 use crate::context::{Budget, doubled};
 use crate::crypto::{Digest, hash_of};
+use crate::ids::Id;
 use crate::members::Members;
 use crate::message::guest::ToGateway;
 use crate::roster::SignedChange;
@@ -36,11 +37,11 @@ pub type LinkId = u64;
 
 /// A guest tries the voters from the least distant on.
 pub(crate) fn distance(guest: NodeId, voter: NodeId) -> Digest {
-    hash_of("gateway", &(guest, voter))
+    hash_of("gateway", &(Id(guest), Id(voter)))
 }
 
 fn is_near(roster: &Roster, me: NodeId, voter: NodeId) -> bool {
-    let region = &roster.listing().members[usize::from(voter)].region;
+    let region = &roster.listing().members[voter as usize].region;
     roster.location(me).is_some_and(|it| it.region == *region)
 }
 
@@ -296,7 +297,7 @@ impl Links {
     fn dial_gap(&self) -> Duration {
         let most = DIAL_EVERY.max(HANDSHAKE_MAX / self.order.len().max(LINKS_MAX) as u32);
         let longest = doubled(DIAL_EVERY, self.vain_dials / DIALS_SAVED, most);
-        let draw = hash_of("dial", &(self.me, self.last_id)).0[0];
+        let draw = hash_of("dial", &(Id(self.me), self.last_id)).0[0];
         DIAL_EVERY + (longest - DIAL_EVERY) * draw.into() / u8::MAX.into()
     }
 

@@ -11,6 +11,7 @@ use stillframe_wire::nat::{Echo, Label, Letter, Life, Probe};
 
 use crate::context::Context;
 use crate::crypto::{Digest, SecretKeys, encode};
+use crate::ids::Id;
 use crate::window::Window;
 use crate::{NodeId, Time};
 
@@ -55,12 +56,12 @@ impl Letters {
         place: Option<(Life, u64)>,
         digest: Digest,
     ) -> Option<(NodeId, Label)> {
-        let tag = self.tag(cx, to, &encode(&(cx.me, to, place, digest)))?;
+        let tag = self.tag(cx, to, &encode(&(Id(cx.me), Id(to), place, digest)))?;
         Some((to, Label { place, tag: Digest(tag.into()) }))
     }
 
     pub fn is_genuine(&mut self, cx: &Context, from: NodeId, label: Label, it: &Letter) -> bool {
-        let right = self.tag(cx, from, &encode(&(from, cx.me, label.place, it.digest())));
+        let right = self.tag(cx, from, &encode(&(Id(from), Id(cx.me), label.place, it.digest())));
         right.is_some_and(|right| right == label.tag.0)
     }
 

@@ -95,7 +95,10 @@ impl SecretKeys {
     /// The keys that slot `id` is given in the roster with that `number`.
     #[cfg(feature = "stand-in")]
     pub fn stand_in(id: NodeId, number: u32) -> Self {
-        Self { stand_in: Some(id), ..Self::from_seed(&super::hash_of("seed", &(id, number)).0) }
+        Self {
+            stand_in: Some(id),
+            ..Self::from_seed(&super::hash_of("seed", &(crate::ids::Id(id), number)).0)
+        }
     }
 
     /// Signs as slot `id` does under a stand-in roster. It is far cheaper to make than that slot's keys.

@@ -4,7 +4,7 @@ use super::{Digest, PublicKeys};
 use crate::NodeId;
 
 pub(super) fn public_keys(id: NodeId) -> PublicKeys {
-    let key = Digest::of(&id.to_le_bytes()).0;
+    let key = Digest::of(&super::encode(&crate::ids::Id(id))).0;
     PublicKeys { signing: key, voting: [0; 96], proof: [0; 48], exchange: key }
 }
 

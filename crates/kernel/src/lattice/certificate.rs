@@ -5,12 +5,12 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Height, Round, View, Weight};
+use crate::Roster;
 use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::roster::Edit;
-use crate::{NodeId, Roster};
 
-/// In place of a proposer, it says that a ballot's `challenge` is its roster's digest. No slot has it.
-const NAMES_ROSTER: NodeId = NodeId::MAX;
+/// In place of a proposer, it says that a ballot's `challenge` is its roster's digest.
+const NAMES_ROSTER: u16 = u16::MAX;
 
 /// What a voter signs (R7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub struct Ballot {
     /// saved proofs sign others.
     pub challenge: Digest,
     pub term: u64,
-    pub proposer: NodeId,
+    pub proposer: u16,
     /// The digest of the next roster, if the ballot hands the view over to it (H2).
     pub successor: Option<Digest>,
 }

@@ -5,7 +5,8 @@ use bytes::Bytes;
 
 use super::{Body, Seq};
 use crate::crypto::{Digest, Signature, Statement};
-use crate::roster::{SLOTS_MAX, number_at};
+use crate::ids;
+use crate::roster::number_at;
 use crate::{NodeId, Roster};
 
 /// The largest value that a slot holds.
@@ -14,18 +15,18 @@ pub const VALUE_BYTES_MAX: usize = 65_536;
 /// A slot has a cell for its value, one for its claims and one for its take.
 pub const CELLS_A_SLOT: usize = 3;
 
-const FIRST_ANNEX: NodeId = SLOTS_MAX as NodeId;
+const FIRST_ANNEX: NodeId = ids::RANGE;
 const FIRST_TAKE: NodeId = 2 * FIRST_ANNEX;
 
 /// C1: a slot's **annex** is a second cell of the view, for the entries that have claims and no
 /// value. So a claim never takes the place of a value that its process does not know of.
 pub fn annex_of(slot: NodeId) -> NodeId {
-    slot_of(slot) | FIRST_ANNEX
+    slot_of(slot).saturating_add(FIRST_ANNEX)
 }
 
 /// R23: the slot's third cell, which says what process holds the slot.
 pub fn take_of(slot: NodeId) -> NodeId {
-    slot_of(slot) | FIRST_TAKE
+    slot_of(slot).saturating_add(FIRST_TAKE)
 }
 
 /// In rising order.
@@ -35,7 +36,7 @@ pub fn cells_of(slot: NodeId) -> [NodeId; CELLS_A_SLOT] {
 
 /// The cell's place in [`cells_of`] its slot, and that slot.
 pub(crate) fn place_of(cell: NodeId) -> (usize, usize) {
-    (usize::from(cell / FIRST_ANNEX), usize::from(cell % FIRST_ANNEX))
+    ((cell / FIRST_ANNEX) as usize, (cell % FIRST_ANNEX) as usize)
 }
 
 /// Whether it is either of the cells that go with a slot, and not the slot itself.
@@ -57,6 +58,7 @@ pub fn slot_of(cell: NodeId) -> NodeId {
 )]
 pub struct Entry {
     /// Its owner's slot, where it is signed or cut. A view lists it under its [cell](Self::cell).
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub seq: Seq,
     pub digest: Digest,
@@ -104,6 +106,7 @@ impl SignedEntry {
 /// A signed entry as it travels: with the value in place of its digest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Published {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub seq: Seq,
     pub signature: Signature,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::format2;
 use super::settled::Settled;
 use crate::crypto::{Digest, Signature, encode};
+use crate::ids;
 use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Places, Seal, SignedEntry};
 use crate::salvage::Packed;
 use crate::{Contents, Filled, Held, Kernel, NodeId, Roster, Sealed, Shard};
@@ -19,8 +20,8 @@ pub(super) enum Record {
     /// The key was just generated, so the member has never signed anything (R12).
     Born,
     Format2Values(Vec<Bytes>),
-    Format2Shard(Coding, NodeId, Shard),
-    Format2Checkpoint(Box<format2::State>, Vec<(Coding, NodeId, Shard)>),
+    Format2Shard(Coding, u16, Shard),
+    Format2Checkpoint(Box<format2::State>, Vec<(Coding, u16, Shard)>),
     Format2State(Box<format2::State>),
     /// This member's shard of a batch that it vouched for (R15).
     Shard(Coding, Shard),
@@ -77,6 +78,7 @@ pub(crate) struct StoredSeal {
     /// `None` if it rests on shards.
     pub entries: Option<Vec<Entry>>,
     /// Those of the owners that did not vouch (R4).
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub signatures: Vec<(NodeId, Signature)>,
 }
 

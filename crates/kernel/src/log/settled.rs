@@ -15,8 +15,8 @@ const ZSTD_LEVEL: i32 = 1;
 /// A few bytes can unpack to any size, so a reader needs a limit. A state with more is stored plain.
 const PLAIN_BYTES_MAX: usize = 64 << 20;
 
-/// Like things lie together, since they then pack better. Cells have 32 bits, to leave room for more slots.
-type Columns = (Vec<u32>, Vec<Seq>, Vec<Bytes>);
+/// Like things lie together, since they then pack better. So each cell takes four bytes, narrow or not.
+type Columns = (Vec<NodeId>, Vec<Seq>, Vec<Bytes>);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Settled(Vec<u8>);
@@ -24,7 +24,7 @@ pub(super) struct Settled(Vec<u8>);
 impl Settled {
     /// `entries` are of `snapshot`, and none is void. `None` if there are none, or their values are too large.
     pub fn pack(snapshot: &Snapshot, entries: &[Entry]) -> Option<Self> {
-        let cell = |it: &Entry| (u32::from(it.slot), it.seq, snapshot.body(it.slot).clone());
+        let cell = |it: &Entry| (it.slot, it.seq, snapshot.body(it.slot).clone());
         let plain = encode(&entries.iter().map(cell).collect::<Columns>());
         (!entries.is_empty() && plain.len() <= PLAIN_BYTES_MAX).then_some(())?;
         let mut packed = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));
@@ -38,8 +38,6 @@ impl Settled {
         let mut plain = Vec::with_capacity(Some(length).filter(|it| *it <= PLAIN_BYTES_MAX)?);
         zstd_safe::decompress(&mut plain, &self.0).ok()?;
         let (cells, seqs, bodies): Columns = borsh::from_slice(&plain).ok()?;
-        let cells: Vec<_> =
-            cells.into_iter().map(NodeId::try_from).collect::<Result<_, _>>().ok()?;
         let entry = |((slot, seq), body): (_, Bytes)| {
             (Entry { slot, seq, digest: Digest::of(&body) }, body)
         };

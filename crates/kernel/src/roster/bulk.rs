@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::labels::{LABELS_MAX, LabelTable, Labels, is_label};
 use super::pools::{PoolEdit, PoolError, Terms};
 use super::{Edit, Edition, FIRST_WIRE_VERSION, NodeId, Roster, RosterError};
+use crate::ids::NARROW_SLOTS;
 
 /// The longest change. Any message has room for one, with what frames it.
 pub const CHANGE_BYTES_MAX: usize = (1 << 20) - (4 << 10);
@@ -25,11 +26,19 @@ impl Edition {
         Ok(self.pools.edit(number, &PoolEdit::Set(Terms { ratings, ..terms.clone() }))?)
     }
 
+    /// H16: wire version 8 has no number for a wide slot. Slots are never taken back, so neither is the version.
+    pub(super) fn check_slots(&self) -> Result<(), RosterError> {
+        let fits =
+            self.listing.members.len() <= NARROW_SLOTS || self.wire_version > FIRST_WIRE_VERSION;
+        fits.then_some(()).ok_or(RosterError::TooOldForSlots)
+    }
+
     /// H13: once a history has a change that only version 9 can have, that version stays in force.
     pub(super) fn check_bulk(&mut self, edits: &[Edit], bytes: usize) -> Result<(), RosterError> {
         let is_new = self.wire_version > FIRST_WIRE_VERSION;
         self.has_bulk |= is_new && bytes > SMALL_CHANGE_BYTES_MAX
             || edits.iter().any(|it| matches!(it, Edit::Labels(_) | Edit::Amend(_)));
+        self.check_slots()?;
         if self.has_bulk && !is_new { Err(RosterError::TooOldForBulk) } else { Ok(()) }
     }
 }
@@ -119,7 +128,7 @@ mod tests {
 
     fn any_edit(rng: &mut Rng, roster: &Roster, slot: &mut NodeId) -> Edit {
         if rng.u8(..8) > 0 {
-            *slot = if rng.u8(..8) > 0 { (*slot + 1) % 40 } else { rng.u16(..40) };
+            *slot = if rng.u8(..8) > 0 { (*slot + 1) % 40 } else { rng.u32(..40) };
             let label = |_| (format!("h{}", rng.u8(..20)), format!("é {}", rng.u8(..)));
             return Edit::Label(
                 *slot,
@@ -130,7 +139,7 @@ mod tests {
         let old = roster.pools().named(name).map(|it| it.terms.ratings.clone());
         let mut terms = Terms::new(name, rng.u64(1..9), rng.u64(..3));
         terms.ratings = old.filter(|_| rng.u8(..4) > 0).unwrap_or_default();
-        Arc::make_mut(&mut terms.ratings).insert(rng.u16(..40), rng.u64(..4));
+        Arc::make_mut(&mut terms.ratings).insert(rng.u32(..40), rng.u64(..4));
         terms.into()
     }
 
@@ -147,7 +156,7 @@ mod tests {
             let mut labels = Vec::from_iter((0..40).map(|slot| roster.labels(slot)));
             for edit in &edits {
                 if let Edit::Label(slot, new) = edit {
-                    labels[usize::from(*slot)].clone_from(new);
+                    labels[*slot as usize].clone_from(new);
                 }
             }
             let plain = after(&roster, edits).unwrap();

@@ -60,7 +60,7 @@ impl Roster {
 
     /// Where the slot's voter or follower listens, if anywhere.
     pub fn address(&self, slot: NodeId) -> Option<&str> {
-        let member = self.keys(slot).map(|_| &self.listing().members[usize::from(slot)].address);
+        let member = self.keys(slot).map(|_| &self.listing().members[slot as usize].address);
         let follower = || self.location(slot).map(|it| &it.address).filter(|it| !it.is_empty());
         member.or_else(follower).map(String::as_str)
     }

@@ -29,7 +29,9 @@ impl Roster {
 impl Edition {
     /// A first roster with no founding keeps the digest that it has had in every release.
     pub(super) fn founded(mut self, founding: Option<Founding>) -> Result<Self, RosterError> {
-        let Some(Founding { edits, signature }) = &founding else { return Ok(self) };
+        let Some(Founding { edits, signature }) = &founding else {
+            return self.check_slots().map(|()| self);
+        };
         let topic = topic(self.listing.cluster, edits);
         if !self.operator.is_some_and(|key| is_signed(key, topic, *signature)) {
             return Err(RosterError::NotSigned(0));
@@ -42,6 +44,7 @@ impl Edition {
                 _ => return Err(RosterError::NotSigned(0)),
             }
         }
+        self.check_slots()?;
         let founding = founding.map(std::sync::Arc::new);
         Ok(Self { digest: hash_of("founded roster", &(self.digest, topic)), founding, ..self })
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{NodeId, Roster, number_at};
+use crate::ids;
 use crate::lattice::Seq;
 use crate::members::Members;
 
@@ -31,6 +32,7 @@ pub struct Terms {
     /// The most that one site is, unless `ratings` has it. A site with a rating of 0 is not in the pool.
     pub rating: Amount,
     /// The rosters and doubts that have the same ones share them.
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub ratings: Arc<BTreeMap<NodeId, Amount>>,
     /// How many periods a site lists.
     pub periods: u16,

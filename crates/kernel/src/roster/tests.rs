@@ -178,7 +178,8 @@ fn a_full_roster_changes_as_often_as_a_small_one() {
     let (first, operator) = (Roster::stand_in(4, 1).0, SecretKeys::from_seed(&[0; 32]));
     let mut previous = first.digest();
     let sign = |number| {
-        let edits = Vec::from_iter((number == 1).then(|| Edit::Guests(admit.clone())));
+        let growth = || vec![Edit::Version(9), Edit::Guests(admit.clone())];
+        let edits = if number == 1 { growth() } else { Vec::new() };
         let change = Change { number, previous, faults: 1, edits: edits.into() };
         previous = change.digest();
         change.sign(&operator)

@@ -1,6 +1,7 @@
 //! C1: what owners, hand-overs and paths make of a slot that has an annex.
 
 use stillframe_kernel::crypto::{Digest, encode};
+use stillframe_kernel::ids::Id;
 use stillframe_kernel::lattice::{
     Batch, Body, CLAIMS_BYTES_MAX, Entry, Seal, Seq, View, ViewTree, Warrant, annex_of, seq_of,
 };
@@ -98,8 +99,10 @@ fn a_view_with_annexes_has_one_encoding() {
     let view = view_of(&[entry(1, 14, 1), claims(LIAR, 16), claims(1, 18)]);
     assert_eq!(borsh::from_slice(&encode(&view)).ok(), Some(view.clone()));
     let slots = &encode(&view)[..4 + 4 * 40];
-    let decodes =
-        |annexes: &[_]| borsh::from_slice::<View>(&[slots, &encode(annexes)].concat()).is_ok();
+    let decodes = |annexes: &[(_, _)]| {
+        let annexes = Vec::from_iter(annexes.iter().map(|&(cell, it)| (Id(cell), it)));
+        borsh::from_slice::<View>(&[slots, &encode(&annexes)].concat()).is_ok()
+    };
     let [first, second] = Vec::from_iter(view.annexes()).try_into().unwrap();
     assert!(decodes(&[second]));
     let others = [(1, first.1), (annex_of(4), first.1), (first.0, Default::default())];

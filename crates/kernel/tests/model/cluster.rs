@@ -243,8 +243,8 @@ impl Cluster {
             for shares in [&state.votes, &state.vouches] {
                 shares.iter().for_each(|(_, signers)| own.write_u8(signers >> who & 1));
             }
-            let is_owner = who == usize::from(OWNER) && self.bounds.budget.updates > 0;
-            let is_scanned = state.scan.is_some_and(|it| usize::from(it.2.0) == who);
+            let is_owner = who == OWNER as usize && self.bounds.budget.updates > 0;
+            let is_scanned = state.scan.is_some_and(|it| it.2.0 as usize == who);
             let disks =
                 [state.members[who], state.copies[who]].map(|it| self.table.members[it].likeness);
             (disks, is_owner, is_scanned, state.lost == Some(who), state.committed >> who & 1)

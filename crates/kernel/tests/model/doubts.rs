@@ -34,7 +34,7 @@ fn may_be_in_force(later: &Roster, said: [Option<Progress>; MEMBERS]) -> bool {
     faulty.any(|faulty| {
         let has_quorum = |roster: &Roster, reached| {
             let may_have = |id: &NodeId| {
-                faulty >> id & 1 == 1 || said[usize::from(*id)].is_none_or(|it| it >= reached)
+                faulty >> id & 1 == 1 || said[*id as usize].is_none_or(|it| it >= reached)
             };
             roster.voters().iter().filter(may_have).count() >= roster.quorum()
         };
@@ -120,7 +120,7 @@ fn may_be_in_force_after(
     let mut faulty = (0..1u8 << MEMBERS).filter(|it| it.count_ones() as usize == later.faults());
     faulty.any(|faulty| {
         let has_quorum = |roster: &Roster, may_have: &dyn Fn(usize) -> bool| {
-            let counts = |id: &NodeId| faulty >> id & 1 == 1 || may_have((*id).into());
+            let counts = |id: &NodeId| faulty >> id & 1 == 1 || may_have((*id) as usize);
             roster.voters().iter().filter(counts).count() >= roster.quorum()
         };
         let may_reach = |id: usize, step| said[id].is_none_or(|it| it >= step);

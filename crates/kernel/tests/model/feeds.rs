@@ -138,8 +138,7 @@ impl State {
     fn answer(&mut self, poll: usize, voter: NodeId, voted: LastVote) -> Option<Taken> {
         spend(&mut self.record.left.answers)?;
         self.record.answers.insert((poll, voter, voted)).then_some(())?;
-        let (witness, nonce) =
-            (self.voters[usize::from(voter)].witness(), self.record.polls[poll].0);
+        let (witness, nonce) = (self.voters[voter as usize].witness(), self.record.polls[poll].0);
         self.guest.take_tags_on(nonce, voted, &[voter], &[witness.forge_tag(LIGHT, nonce, voted)]);
         Some(self.guest.release())
     }
@@ -150,10 +149,10 @@ impl State {
         match step {
             Step::Vote(voter, seal) => {
                 spend(&mut record.left.votes)?;
-                let mut kernel = voters[usize::from(voter)].fork();
+                let mut kernel = voters[voter as usize].fork();
                 let (ballot, _) = vote(&mut kernel, &stage.seals[seal])?;
                 record.votes[stage.views.iter().position(|it| it.0 == ballot)?].insert(voter);
-                voters[usize::from(voter)] = kernel.into();
+                voters[voter as usize] = kernel.into();
             }
             Step::Scan => {
                 spend(&mut record.left.scans)?;
@@ -162,7 +161,7 @@ impl State {
                 record.polls.push((guest.add_poll(record.now, &mut world::rng()), record.now));
             }
             Step::Answer(voter, poll) => {
-                let voted = voters[usize::from(voter)].witness().stated()?;
+                let voted = voters[voter as usize].witness().stated()?;
                 return self.answer(poll, voter, voted).map(Some);
             }
             Step::Lie(poll, view) => {

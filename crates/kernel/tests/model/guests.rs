@@ -103,7 +103,7 @@ impl State {
             Step::Answer(voter) => {
                 // The stale voter answers first, since the other order only makes scans wait longer.
                 let answered = record.answers.iter().filter(|it| it.0 == record.left.polls).count();
-                guest.poll().filter(|_| answered == usize::from(voter))?;
+                guest.poll().filter(|_| answered == voter as usize)?;
                 [voter, LIAR].into_iter().for_each(|voter| hosts.answer(voter, guest));
                 record.answers.insert((record.left.polls, voter, hosts.chain.len()));
                 let taken = guest.release();
@@ -160,7 +160,7 @@ impl State {
         while let Some(effect) = self.guest.poll_effect() {
             match effect {
                 Effect::Updated { request, snapshot, .. } => {
-                    let saved = snapshot.values[usize::from(LIGHT)].first().copied().unwrap_or(0);
+                    let saved = snapshot.values[LIGHT as usize].first().copied().unwrap_or(0);
                     ensure(u64::from(saved) >= request, "P1: its view lacks an update")?;
                     let at = record.signed[usize::from(saved) - 1].1.max(record.polled_at);
                     ensure(is_dated_by(snapshot.height(), at), "R17: an update was not dated")?;

@@ -94,8 +94,8 @@ impl Hosts {
         let mut hosts = Self { kernels: (0..4).map(start).collect(), chain: Vec::new() };
         hosts.kernels.iter_mut().for_each(sync);
         for (to, from) in (0..4).flat_map(|to| (0..4).map(move |from| (to, from))) {
-            let answer = hosts.kernels[usize::from(from)].answer(to, Nonce::default()).unwrap();
-            hosts.kernels[usize::from(to)].handle_answer(from, answer);
+            let answer = hosts.kernels[from as usize].answer(to, Nonce::default()).unwrap();
+            hosts.kernels[to as usize].handle_answer(from, answer);
         }
         hosts.kernels.iter_mut().for_each(|kernel| _ = kernel.muster());
         hosts.kernels.iter_mut().for_each(sync);
@@ -121,14 +121,14 @@ impl Hosts {
         let seal = Quorate::check(&ROSTER, &Seal { warrant: Warrant::Cut(cut), vouchers })?;
         let mut ballot = None;
         for id in &voters {
-            let kernel = &mut kernels[usize::from(*id)];
+            let kernel = &mut kernels[*id as usize];
             kernel.vouch(&cut, &filled).ok()?;
             kernel.join(seal.fill(&ROSTER, filled.clone())?);
             ballot = Some(kernel.vote().ok()?);
             sync(kernel);
         }
         let certificate = certificate(&ROSTER, ballot?, &voters);
-        let contents = kernels[usize::from(voters[0])].contents_of(&certificate.ballot)?;
+        let contents = kernels[voters[0] as usize].contents_of(&certificate.ballot)?;
         for kernel in &mut kernels {
             let certified = kernel.check_certificate(NOW, &certificate)?;
             kernel.adopt(NOW, &certified, &contents);
@@ -140,7 +140,7 @@ impl Hosts {
 
     /// Gives `guest` the voter's answer to its open poll. The liar says that it has never voted.
     pub fn answer(&self, voter: NodeId, guest: &mut GuestKernel) {
-        let (witness, nonce) = (self.kernels[usize::from(voter)].witness(), guest.poll().unwrap());
+        let (witness, nonce) = (self.kernels[voter as usize].witness(), guest.poll().unwrap());
         let lie = (Default::default(), vec![witness.forge_tag(LIGHT, nonce, LastVote::default())]);
         let (voted, tags) =
             if voter == LIAR { lie } else { witness.answer(&[(LIGHT, nonce)]).unwrap() };

@@ -28,7 +28,7 @@ fn batch_of(kernel: &Kernel, entry: Published) -> (Cut, Arc<Filled>) {
 }
 
 fn vouches(hosts: &Hosts, voter: NodeId, entry: Published) -> bool {
-    let mut kernel = hosts.kernels[usize::from(voter)].fork();
+    let mut kernel = hosts.kernels[voter as usize].fork();
     let (cut, filled) = batch_of(&kernel, entry);
     kernel.vouch(&cut, &filled).is_ok()
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stillframe_kernel::NodeId;
 use stillframe_kernel::crypto::Statement;
 use stillframe_kernel::lattice::{Certificate, Height, Seal, Warrant};
 use stillframe_kernel::{
@@ -64,7 +65,7 @@ fn an_answer_counts_only_as_its_voter_gave_it() {
     let answer_of = |slot| {
         Member::voting(slot, 4).kernel.answer(OWNER, Member::born(0, OWNER).nonce()).unwrap()
     };
-    let is_counted = |number, answer: &dyn Fn(u16) -> Answer| {
+    let is_counted = |number, answer: &dyn Fn(NodeId) -> Answer| {
         let mut kernel = world::start(number, OWNER, Vec::new(), 0);
         (1..4).for_each(|slot| kernel.handle_answer(slot, answer(slot)));
         kernel.horizon_from().is_some() || kernel.floor().is_some()

@@ -115,7 +115,7 @@ impl Cluster {
             let is_early = round <= self.start_of(0) + self.bounds.cut_rounds[0];
             let may_sign =
                 state.left.updates > 0 && !(self.bounds.signs_late && hand_overs.is_empty());
-            if who == usize::from(OWNER) && may_sign {
+            if who == OWNER as usize && may_sign {
                 let count = if self.bounds.chooses { is_early.into() } else { bases.len() };
                 for &is_claim in &[false, true][..=usize::from(self.bounds.claims)] {
                     steps.extend(bases[..count].iter().map(|&base| Step::Sign { base, is_claim }));
@@ -264,7 +264,7 @@ impl Cluster {
         let may_use_floor = self.bounds.rounds[0] > 4
             || state.lost == Some(who)
             || self.bounds.rounds[1] > 0 && self.bounds.budget.has_restarts()
-            || who == usize::from(OWNER) && state.left.updates > 0;
+            || who == OWNER as usize && state.left.updates > 0;
         for from in subsets(peers).filter(|it| it.count_ones() <= 2) {
             if may_use_floor && kernel.floor().is_none() && kernel.horizon_from().is_none() {
                 steps.push(Step::Inquire { who, from, musters: false });
@@ -293,7 +293,7 @@ impl Cluster {
             let rivals = &[false, true][..self.bounds.successors];
             steps.extend(rivals.iter().map(|&rival| Step::Close { who, rival }));
         }
-        if self.bounds.rounds[1] > 0 && who != usize::from(REPLACED) {
+        if self.bounds.rounds[1] > 0 && who != REPLACED as usize {
             let first_round = world::roster(1).first_round();
             let later =
                 certificates.iter().filter(|it| self.table.height(**it).round > first_round);
@@ -324,7 +324,7 @@ impl Cluster {
                 return self.vouch(state, who, round, input, is_slow);
             }
             Step::Sign { base, is_claim } => {
-                let (who, signed) = (usize::from(OWNER), state.signed.len());
+                let (who, signed) = (OWNER as usize, state.signed.len());
                 self.adopt(state, who, base)?;
                 let update = if is_claim { Input::Claim } else { Input::Sign };
                 self.give(state, who, update(signed as u8 + 1))?;

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::{Ballot, Body, Certificate, Published, Round, Seq, View};
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_kernel::roster::{Edit, GuestEdit};
@@ -16,7 +17,7 @@ use crate::hosts::{self, KEYS, LIGHT, ROSTER};
 use crate::member::{Violation, ensure};
 use crate::world::{self, LIAR, NOW};
 
-const QUORUM: [u16; 3] = [0, 1, LIAR];
+const QUORUM: [NodeId; 3] = [0, 1, LIAR];
 
 /// Two rosters in which the site is in a pool, each with the kernels that make a quorum's tags.
 static ROSTERS: LazyLock<[(Arc<Roster>, [Kernel; 3]); 2]> = LazyLock::new(|| {
@@ -61,7 +62,7 @@ struct State {
     roster: usize,
     round: Round,
     view: View,
-    items: BTreeMap<u16, Arc<Held>>,
+    items: BTreeMap<NodeId, Arc<Held>>,
     steps: Vec<Step>,
     /// The last value and the last claims that were acknowledged, or 0.
     saved: [u8; 2],

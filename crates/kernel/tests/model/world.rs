@@ -28,7 +28,7 @@ pub const NOW: Time = Time::ZERO;
 
 static ROSTERS: LazyLock<[Arc<Roster>; 2]> = LazyLock::new(|| {
     let first = Roster::stand_in(4, 1).0;
-    let old = first.listing().members[usize::from(REPLACED)].clone();
+    let old = first.listing().members[REPLACED as usize].clone();
     let new = Member { keys: keys(REPLACED, 1).public(), ..old };
     let next = changed(&first, vec![Edit::Replace(REPLACED, new)]);
     [first.into(), next]
@@ -83,7 +83,7 @@ pub fn roster_at(round: Round) -> &'static Arc<Roster> {
 }
 
 pub fn keys(slot: NodeId, number: u32) -> &'static SecretKeys {
-    &KEYS[if (slot, number) == (REPLACED, 1) { 4 } else { usize::from(slot) }]
+    &KEYS[if (slot, number) == (REPLACED, 1) { 4 } else { slot as usize }]
 }
 
 /// It only codes values and forges tags.

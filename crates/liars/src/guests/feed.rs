@@ -169,7 +169,7 @@ impl LyingFeeder {
         let fed = self.dupes.iter().filter(|(_, it)| it.busy_until > Time::ZERO).map(|it| *it.0);
         let next = fed.min_by_key(|id| id.wrapping_sub(guest + 1));
         let any =
-            self.rng.u16(self.roster.voters().len() as NodeId..=self.roster.slots() as NodeId);
+            self.rng.u32(self.roster.voters().len() as NodeId..=self.roster.slots() as NodeId);
         next.filter(|it| *it != guest && self.rng.bool()).unwrap_or(any)
     }
 }

@@ -112,7 +112,7 @@ impl HostileFollower {
             _ => (1, INFORMANTS.min(roster.voters().len())),
         };
         let all = Vec::from_iter(roster.voters().iter());
-        let order = all.iter().cycle().skip(usize::from(self.me) % all.len());
+        let order = all.iter().cycle().skip(self.me as usize % all.len());
         let mut sent = Vec::new();
         for (rank, voter) in order.take(voters).enumerate() {
             for connection in (0..seats).map(|seat| (*voter, seat)) {

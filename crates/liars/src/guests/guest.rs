@@ -61,7 +61,7 @@ impl GuestLie {
                 *it = sign(it.entry.slot - 1, it.entry.seq, vec![0])
             }
             (Self::Overreach, errand @ Errand::Publish(_)) => *errand = Errand::Reach(u64::MAX),
-            (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u16(..), rng.u16(..))])),
+            (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u32(..), rng.u32(..))])),
             (Self::Hurry, errand) => {
                 let slot = roster.guest_id(&keys.public().signing).unwrap_or_default();
                 let held = ask.held.list(roster.slots()).into_iter().flatten();

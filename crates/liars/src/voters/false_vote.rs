@@ -16,7 +16,7 @@ impl Lie for FalseVote {
             return Some(message);
         };
         // No two liars state the same vote, so that no one can add their tags up.
-        let round = [0, cx.round() + 1, cx.round() + 1000][usize::from(cx.me % 3)];
+        let round = [0, cx.round() + 1, cx.round() + 1000][(cx.me % 3) as usize];
         let (voted, witness) =
             (Height { round, weight: cx.me.into() }, cx.kernel().witness().clone());
         let scanners = scanners.into_iter().filter(|(id, _)| cx.roster.peers().contains(*id));

@@ -7,6 +7,7 @@ use ed25519_zebra::VerificationKey;
 use snow::{Builder, HandshakeState};
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, PublicKeys, SecretKeys, Signature, encode, hash_of};
+use stillframe_core::ids::Id;
 
 use super::wire::{DATAGRAM_BYTES_MAX, PairKey};
 
@@ -30,8 +31,8 @@ impl Noise {
     }
 
     pub fn start(&self, peer: NodeId, keys: &PublicKeys, initiates: bool) -> Handshake {
-        let ends = if initiates { (self.me, peer) } else { (peer, self.me) };
-        let prologue = encode(&("stillframe datagrams", self.cluster, ends));
+        let ends = if initiates { [self.me, peer] } else { [peer, self.me] };
+        let prologue = encode(&("stillframe datagrams", self.cluster, ends.map(Id)));
         let secret = self.derive("stillframe datagram handshake key", keys);
         let build = || {
             let builder = Builder::new(PROTOCOL.parse()?).prologue(&prologue)?.psk(0, &secret)?;

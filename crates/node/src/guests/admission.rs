@@ -214,7 +214,7 @@ fn a_site_starts_on_a_hand_over_or_on_the_word_of_more_than_f() {
     let genesis = Snapshot::genesis(&first).certificate;
     let ballot = Ballot { successor: Some(next.digest()), ..genesis.ballot };
     let topic = Statement::Vote(&ballot).topic(&first);
-    let starts = |signers, words: &[(u16, &Roster)]| {
+    let starts = |signers, words: &[(u32, &Roster)]| {
         let shares = Vec::from_iter((0..signers).zip(&keys).map(|(id, it)| it.share(id, topic)));
         let shown = words.iter().map(|(id, it)| (next.keys(*id).unwrap().signing, it.digest()));
         let offered = Certificate { ballot, votes: first.add_up(shares.iter()) };

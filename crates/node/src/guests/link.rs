@@ -49,7 +49,7 @@ impl Callee {
             Some((location, guest)) => {
                 Self { address: location.address.clone(), key: guest.keys.signing }
             }
-            None => roster.listing().members[usize::from(id)].clone().into(),
+            None => roster.listing().members[id as usize].clone().into(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What a receipt can say that a site did. Saved receipts have these encodings.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::ids;
 use stillframe_kernel::members::Members;
 use stillframe_kernel::{NodeId, Roster};
 
@@ -23,6 +24,7 @@ pub trait Act: BorshSerialize {
 /// A reservation was granted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub pool: String,
     pub period: Period,
@@ -62,6 +64,7 @@ pub struct NamedLeg {
 /// A bid was granted, or was given back.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Deal {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
     pub slot: NodeId,
     pub id: String,
     pub is_give_back: bool,
@@ -101,7 +104,7 @@ impl Act for Deal {
                 .sites(roster.slots())
                 .for_each(|it| sites.insert(it));
         }
-        (usize::from(self.slot) < roster.slots()).then_some(sites)
+        ((self.slot as usize) < roster.slots()).then_some(sites)
     }
 
     fn check(&self, seen: &Seen) -> Result<(), Flaw> {

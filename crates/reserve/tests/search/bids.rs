@@ -43,7 +43,8 @@ fn of_rivals_with_room_for_one_just_one_wins() {
     };
     search(World::with_bids(3, terms()), &[&[own()], &rival()], one_wins);
     // Each pair meets in another place.
-    let ring = [0, 1, 2].map(|site| [bid(site, 1, &[(site, 1, &[6]), ((site + 1) % 3, 1, &[6])])]);
+    let ring =
+        [0, 1, 2].map(|site| [bid(site.into(), 1, &[(site, 1, &[6]), ((site + 1) % 3, 1, &[6])])]);
     search(start(), &ring.each_ref().map(|it| &it[..]), one_wins);
 }
 
@@ -189,8 +190,8 @@ fn an_id_names_one_bid_however_its_legs_are_cut() {
 fn many_rivals_for_ranges_all_end_and_no_refused_bid_fits() {
     let mut rng = fastrand::Rng::with_seed(60);
     for _ in 0..200 {
-        let sites = rng.u16(2..30);
-        let mut fleet = Fleet::of(World::with_bids(sites.into(), terms()));
+        let sites = rng.u32(2..30);
+        let mut fleet = Fleet::of(World::with_bids(sites as usize, terms()));
         for site in 0..sites {
             let amounts = Vec::from_iter((0..rng.u8(1..9)).map(|_| rng.u64(1..=6)));
             let from = rng.u64(..12);

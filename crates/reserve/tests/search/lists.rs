@@ -259,7 +259,7 @@ fn bursts_that_are_cut_short_at_a_full_list_free_no_sale() {
     let periods = listed.start..listed.end + 100;
     for id in 10..50 {
         for _ in 0..rng.u8(..60) {
-            fleet.take(reserve(rng.u16(..2), rng.u64(periods.clone()), id, rng.u64(1..600)));
+            fleet.take(reserve(rng.u32(..2), rng.u64(periods.clone()), id, rng.u64(1..600)));
         }
         (0..rng.u8(..3)).for_each(|_| fleet.wave());
         let fault = rng.choice([Step::Cancel(0), Crash(0), Step::Surface(0)]);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use stillframe_kernel::NodeId;
 use stillframe_kernel::crypto::{Digest, SecretKeys, Statement, encode};
 use stillframe_kernel::lattice::{Ballot, Body, Certificate, Draft, Entry, Version, View};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
@@ -30,14 +31,14 @@ fn roster() -> Roster {
 }
 
 /// The body of a site that has asked for `amount`, and seen no rival.
-fn asking(site: u16, amount: u64) -> Bytes {
+fn asking(site: NodeId, amount: u64) -> Bytes {
     let mut world = World::new(3, terms());
     for step in
         [Step::Telemetry(site), reserve(site, 1, 0, amount), Step::Sign(site), Step::Certify(site)]
     {
         world.take(0, &step).unwrap();
     }
-    world.view.slots[usize::from(site)].1.clone().unwrap()
+    world.view.slots[site as usize].1.clone().unwrap()
 }
 
 fn view_of(values: &[Bytes]) -> View {

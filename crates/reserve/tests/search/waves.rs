@@ -73,7 +73,7 @@ impl Fleet {
     }
 
     pub fn body(&self, site: NodeId) -> Option<Bytes> {
-        self.world.view.slots[usize::from(site)].1.clone()
+        self.world.view.slots[site as usize].1.clone()
     }
 
     pub fn free(&self, period: u64) -> u64 {
@@ -94,11 +94,11 @@ fn an_uncontested_call_takes_one_acknowledgment() {
 fn all_at_once_end_within_five_acknowledgments_and_no_refused_amount_fits() {
     let mut rng = fastrand::Rng::with_seed(38);
     for _ in 0..300 {
-        let sites = rng.u16(2..40);
-        let mut fleet = Fleet::new(sites.into(), Terms::new("line", 1000, 600));
+        let sites = rng.u32(2..40);
+        let mut fleet = Fleet::new(sites as usize, Terms::new("line", 1000, 600));
         let (period, most) = (rng.u64(..), rng.u64(50..=600));
         // Calls that are made at once can fall on both sides of a wave.
-        let late = rng.u16(..sites);
+        let late = rng.u32(..sites);
         for site in 0..sites {
             (site == late).then(|| fleet.wave());
             fleet.take(reserve(site, period, 0, rng.u64(1..=most)));
@@ -119,9 +119,7 @@ fn every_site_wins_its_share_of_contests() {
     for period in 0..200 {
         (0..4).for_each(|site| _ = fleet.take(reserve(site, period, 0, 6)));
         fleet.finish();
-        (0..4).for_each(|it| {
-            wins[usize::from(it)] += fleet.world.sold(period, |site| site == it) / 6
-        });
+        (0..4).for_each(|it| wins[it as usize] += fleet.world.sold(period, |site| site == it) / 6);
     }
     assert!(wins.iter().sum::<u64>() == 200 && wins.iter().all(|it| *it >= 25), "{wins:?}");
 }

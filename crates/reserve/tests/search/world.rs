@@ -277,7 +277,7 @@ impl World {
 
     /// What the store can do next for this site, besides show it a view.
     pub fn due(&self, id: NodeId) -> Option<Step> {
-        match self.sites[usize::from(id)].process.as_ref()? {
+        match self.sites[id as usize].process.as_ref()? {
             Process { certified: Some(_), .. } => Some(Step::Hear(id)),
             Process { signed: Some(_), .. } => Some(Step::Certify(id)),
             process => process.has_unsigned.then_some(Step::Sign(id)),
@@ -289,7 +289,7 @@ impl World {
     }
 
     pub fn allows(&self, step: &Step) -> bool {
-        let site = |id: &NodeId| &self.sites[usize::from(*id)];
+        let site = |id: &NodeId| &self.sites[*id as usize];
         match step {
             Step::Call(Call { site: id, .. })
             | Step::Telemetry(id)
@@ -359,11 +359,11 @@ impl World {
                 return self.take(number, &crate::reserve(id, 9, 0, 1));
             }
             Step::Swap(id) => {
-                let (desk, written) = self.sites[usize::from(id)].paused.take().unzip();
+                let (desk, written) = self.sites[id as usize].paused.take().unzip();
                 let woken =
                     Process { desk, written: written.unwrap_or(0), ..Process::start(&self.view) };
                 let Process { desk, written, .. } = std::mem::replace(self.process(id), woken);
-                self.sites[usize::from(id)].paused = desk.map(|desk| (desk, written));
+                self.sites[id as usize].paused = desk.map(|desk| (desk, written));
             }
             Step::Die(id) => _ = self.stop(id),
             Step::Steal(id, body) => {
@@ -385,7 +385,7 @@ impl World {
                 if process.view.roster.number() < newest.roster.number() {
                     process.view = newest;
                 }
-                let (seq, shown) = process.view.slots[usize::from(id)].clone();
+                let (seq, shown) = process.view.slots[id as usize].clone();
                 let body =
                     process.draft.body(&process.view.roster, id, seq, &shown.unwrap_or_default());
                 (process.signed, process.has_unsigned) = (Some((body, process.written)), false);
@@ -395,7 +395,7 @@ impl World {
                 self.show(id, Some(body));
                 self.process(id).certified = Some((edition, Some(self.view.clone())));
             }
-            Step::Surface(id) => self.show(id, self.sites[usize::from(id)].orphan.clone()),
+            Step::Surface(id) => self.show(id, self.sites[id as usize].orphan.clone()),
             Step::Hear(id) => {
                 let process = self.process(id);
                 let (edition, view) = process.certified.take().unwrap();
@@ -413,16 +413,16 @@ impl World {
     }
 
     pub fn desk(&self, id: NodeId) -> &Desk {
-        self.sites[usize::from(id)].process.as_ref().unwrap().desk.as_ref().unwrap()
+        self.sites[id as usize].process.as_ref().unwrap().desk.as_ref().unwrap()
     }
 
     fn process(&mut self, id: NodeId) -> &mut Process {
-        self.sites[usize::from(id)].process.as_mut().unwrap()
+        self.sites[id as usize].process.as_mut().unwrap()
     }
 
     fn stop(&mut self, id: NodeId) -> &mut Site {
         self.calls.retain(|_, (call, outcome)| call.site != id || outcome.is_some());
-        let site = &mut self.sites[usize::from(id)];
+        let site = &mut self.sites[id as usize];
         let signed = site.process.take().and_then(|process| process.signed);
         site.orphan = signed.map(|(body, _)| body).or(site.orphan.take());
         site
@@ -431,8 +431,8 @@ impl World {
     fn show(&mut self, id: NodeId, body: Option<Bytes>) {
         assert!(body.iter().all(|body| Body::fits(body, "telemetry".len())));
         let seq = self.view.roster.first_round() + if body.is_some() { 4 } else { 5 };
-        Arc::make_mut(&mut self.view).slots[usize::from(id)] = (seq, body);
-        self.sites[usize::from(id)].orphan = None;
+        Arc::make_mut(&mut self.view).slots[id as usize] = (seq, body);
+        self.sites[id as usize].orphan = None;
     }
 
     fn advance(&mut self, id: NodeId) -> Result<(), String> {
@@ -538,7 +538,7 @@ fn follow(roster: &Roster, change: Change, free_from: Option<Period>) -> Arc<Ros
         let since = if change == Change::Settle { 0 } else { number };
         let edit = match change {
             Change::Rekey(id) => {
-                let member = roster.listing().members[usize::from(id)].clone();
+                let member = roster.listing().members[id as usize].clone();
                 Some(Edit::Replace(
                     id,
                     Member { keys: SecretKeys::stand_in(id, number).public(), ..member },

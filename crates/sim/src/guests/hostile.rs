@@ -28,7 +28,7 @@ impl World {
         for (id, lie) in &cast.feeders {
             let at = guests.visitors.iter().position(|it| it.id == *id);
             at.inspect(|at| guests.visitors[*at].feed_lie = Some(*lie));
-            let port = at.map_or(Port::Feeder((*id).into()), Port::Follower);
+            let port = at.map_or(Port::Feeder((*id) as usize), Port::Follower);
             let liar = Some(LyingGateway::new(*lie, self.roster.clone()));
             guests.servers.entry(port).and_modify(|server| server.1 = liar);
         }

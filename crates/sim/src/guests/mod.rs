@@ -108,12 +108,12 @@ impl Guests {
         let Visitor { roster, id, machine, one_way, .. } = &self.visitors[visitor];
         let (port, further) = match self.visitors.iter().position(|it| it.id == to) {
             Some(at) => (Port::Follower(at), self.visitors[at].one_way),
-            None if machine.is_fed() => (Port::Feeder(to.into()), Duration::ZERO),
-            None => (Port::Gateway(to.into()), Duration::ZERO),
+            None if machine.is_fed() => (Port::Feeder(to as usize), Duration::ZERO),
+            None => (Port::Gateway(to as usize), Duration::ZERO),
         };
         let region = |id: NodeId| match roster.location(id) {
             Some(location) => &location.region,
-            None => &roster.listing().members[usize::from(id)].region,
+            None => &roster.listing().members[id as usize].region,
         };
         let is_far = roster.is_follower(*id) && region(*id) != region(to);
         let one_way = *one_way + further + world.setup.geography.round_trip_far * is_far.into() / 2;

@@ -66,10 +66,10 @@ impl Plan {
         } else {
             Self::new(seed, Some(members))
         };
-        let (light, hostile) = (rng.u16(1..=6), if rng.bool() { rng.usize(1..=4) } else { 0 });
+        let (light, hostile) = (rng.u32(1..=6), if rng.bool() { rng.usize(1..=4) } else { 0 });
         let guests = Crowd {
             light: light + hostile as NodeId,
-            observers: rng.u16(..3),
+            observers: rng.u32(..3),
             per_second: any_magnitude(rng, 0.3, 10.0),
             value_bytes: rng.usize(..=256),
             faults_per_second: any_magnitude(rng, 0.05, 2.0),
@@ -86,7 +86,7 @@ impl Plan {
             (&mut Rng::with_seed(seed ^ 0x666f_6c6c_6f77), Self::with_guests(seed));
         let values =
             [ValueKind::Tiny, ValueKind::Telemetry, ValueKind::Random(rng.usize(..20_000))];
-        let followers = rng.u16(1..=16);
+        let followers = rng.u32(1..=16);
         plan.setup.tuning.feed_bytes_per_second = any_magnitude(rng, 1e3, 1e7) as u64;
         plan.guests = plan.guests.map(|crowd| Crowd {
             followers,
@@ -96,7 +96,7 @@ impl Plan {
                 values: values[rng.usize(..values.len())],
                 ..Load::default()
             },
-            feed_lies: (0..rng.u16(..=followers / 2))
+            feed_lies: (0..rng.u32(..=followers / 2))
                 .flat_map(|_| rng.choice(GatewayLie::ALL))
                 .collect(),
             are_observers_fed: true,
@@ -124,7 +124,7 @@ impl Plan {
         let FeedChoice { by_feeders, by_followers } = FeedChoice::mixed();
         plan.guests = guests.map(|crowd| {
             let first = plan.setup.members as NodeId + crowd.light;
-            let hostile = 0..rng.u16(..=crowd.followers.min(6) / 2);
+            let hostile = 0..rng.u32(..=crowd.followers.min(6) / 2);
             Crowd {
                 hostile: hostile.flat_map(|_| rng.choice(&by_followers)).copied().collect(),
                 feed_lies: crowd
@@ -155,7 +155,7 @@ impl World {
             GuestEdit::Admit(observers.clone().map(keys).collect(), None),
         ];
         let follower = |id: NodeId| {
-            let region = format!("region-{}", usize::from(id) % regions);
+            let region = format!("region-{}", id as usize % regions);
             Follower {
                 keys: keys(id),
                 location: Location { address: format!("member-{id}:1"), region },
@@ -179,7 +179,7 @@ impl World {
         let visitor = |(at, id)| {
             let mut visitor =
                 Visitor::new(self.roster.clone(), id, crowd.guest_lies.get(at).copied(), &mut rng);
-            let rank = followers.contains(&id).then(|| usize::from(id - followers.start));
+            let rank = followers.contains(&id).then(|| (id - followers.start) as usize);
             visitor.feed_lie = rank.and_then(|it| crowd.feed_lies.get(it)).copied();
             visitor.fed_if(crowd.are_observers_fed && id >= FIRST_OBSERVER)
         };

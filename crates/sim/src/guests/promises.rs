@@ -26,7 +26,7 @@ impl Visitor {
         match output {
             GuestOutput::Scanned { request, snapshot } => self.answer(world, *request, snapshot),
             GuestOutput::Updated { request, seq, superseded, snapshot } => {
-                let value = snapshot.values[usize::from(self.id)].first_chunk();
+                let value = snapshot.values[self.id as usize].first_chunk();
                 let saved = value.map_or(0, |bytes| RequestId::from_le_bytes(*bytes));
                 let is_its = if *superseded { saved > *request } else { saved == *request };
                 ensure(

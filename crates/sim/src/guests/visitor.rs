@@ -236,7 +236,7 @@ impl Guests {
             let chosen =
                 if is_follower && !is_wild { None } else { self.choose(world, at as NodeId, wish) };
             let rest = match wish {
-                Wish::Update if is_follower => self.values.next(id.into(), 0, load.values),
+                Wish::Update if is_follower => self.values.next(id as usize, 0, load.values),
                 _ => vec![0; self.crowd.value_bytes.saturating_sub(size_of::<RequestId>())].into(),
             };
             self.visitors[at].ask(world, (wish, chosen), self.confirmed.1, &rest);
@@ -255,7 +255,7 @@ impl Guests {
             Some(_) if wish == Wish::Update => Some(Default::default()),
             Some(count) if self.crowd.are_scattered => {
                 let step = self.crowd.light / count;
-                Some((slots - self.crowd.light + at % step..slots).step_by(step.into()).collect())
+                Some((slots - self.crowd.light + at % step..slots).step_by(step as usize).collect())
             }
             Some(count) => {
                 let first = slots - self.crowd.light + at / count * count;
@@ -298,7 +298,7 @@ impl Guests {
         if let ToGateway::Ask(ask) = &message {
             for (lie, voter) in visitor.lie.into_iter().cycle().zip(roster.voters().iter()) {
                 let twisted = lie.twist(ask, &roster, &self.visitors[at].keys, &mut self.rng);
-                let ends = (at, None, Port::Gateway(voter.into()));
+                let ends = (at, None, Port::Gateway(voter as usize));
                 let open = self.wires.iter().find(|(_, it)| (it.visitor, it.link, it.port) == ends);
                 let seat = match open.map(|(seat, _)| *seat).filter(|_| self.rng.u8(..8) > 0) {
                     Some(seat) => seat,

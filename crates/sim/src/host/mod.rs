@@ -169,7 +169,7 @@ impl Host {
 
     /// `then`, once a message to or from `peer` has passed the tunnel, if it has to.
     fn tunnel(&self, role: Role, peer: NodeId, bytes: usize, then: Then) -> Then {
-        match self.hardware.tunnel_packet_bytes.filter(|_| !self.pids.contains(&peer.into())) {
+        match self.hardware.tunnel_packet_bytes.filter(|_| !self.pids.contains(&(peer as usize))) {
             Some(most) => then.after(role, costs::TUNNEL.of_pieces(bytes.div_ceil(most), bytes)),
             None => then,
         }

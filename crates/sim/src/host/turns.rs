@@ -141,7 +141,7 @@ impl Host {
             Output::Send { to, message } => {
                 let (me, bytes) = (process.id, message.encode().len());
                 let parcel = Arc::new(Parcel::new(me, message, bytes));
-                let is_peer = |to: &&NodeId| **to != me && usize::from(**to) < process.links.len();
+                let is_peer = |to: &&NodeId| **to != me && (**to as usize) < process.links.len();
                 to.iter().filter(is_peer).for_each(|to| self.send(node, *to, &parcel));
                 return self.effects.push((node, Effect::Sent(to, parcel)));
             }

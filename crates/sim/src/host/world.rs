@@ -97,15 +97,15 @@ impl World {
             Effect::Sent(to, parcel) => self.record_sent(pid, &to, &parcel),
             Effect::Leaves(to, parcel) => self.carry(pid, to, &parcel),
             // TCP takes a round trip, and then TLS takes one.
-            Effect::Dials((peer, lane)) if self.processes[usize::from(peer)].is_up() => {
+            Effect::Dials((peer, lane)) if self.processes[peer as usize].is_up() => {
                 let takes = self.network.round_trip(id, peer) + self.network.one_way(id, peer);
-                self.schedule(self.now + takes, peer.into(), Event::Handshake((id, lane)));
+                self.schedule(self.now + takes, peer as usize, Event::Handshake((id, lane)));
             }
             // What waits for the connection then goes the way of any message to a dead member.
             Effect::Dials(connection) => self.admit_handshake(pid, connection),
             Effect::Accepts((peer, lane)) => {
                 let at = self.now + self.network.one_way(id, peer);
-                self.schedule(at, peer.into(), Event::Handshake((id, lane)));
+                self.schedule(at, peer as usize, Event::Handshake((id, lane)));
             }
             Effect::Output(output) => {
                 self.carry_out(pid, output);

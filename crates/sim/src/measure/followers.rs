@@ -22,13 +22,13 @@ impl Options {
             voters_line: fibre,
             ..crowd
         });
-        let sites = self.n + usize::from(self.followers);
+        let sites = self.n + self.followers as usize;
         let slow =
             [(self.cellular, CELLULAR), (self.thin, THIN)].map(|(portion, (lag, loss, mbit))| {
                 std::iter::repeat_n((lag, Line::new(mbit, loss)), portion.of(sites))
             });
         let mut lines = Vec::from_iter(slow.into_iter().flatten());
-        lines.resize(self.followers.into(), (Time::ZERO, fibre));
+        lines.resize(self.followers as usize, (Time::ZERO, fibre));
         world.rng.shuffle(&mut lines);
         for (visitor, (lag, line)) in
             world.guests.iter_mut().flat_map(|it| &mut it.visitors).zip(lines)

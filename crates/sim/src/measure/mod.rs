@@ -350,14 +350,14 @@ impl Options {
         let count = self.liars.unwrap_or(roster.faults());
         let plot = Plot { honest_for, ..Plot::new(roster, tuning, choice, count, self.seed) };
         for &id in plot.cast.keys() {
-            let (keys, told) = (world.keys[usize::from(id)].clone(), world.told.clone());
-            world.turn_liar(id.into(), |node| Box::new(Liar::new(node, id, keys, &plot, told)));
+            let (keys, told) = (world.keys[id as usize].clone(), world.told.clone());
+            world.turn_liar(id as usize, |node| Box::new(Liar::new(node, id, keys, &plot, told)));
         }
         plot.cast
     }
 
     fn strike(&self, world: &mut World, witness: usize) -> Vec<usize> {
-        let lead = world.status(witness).map(|status| usize::from(status.lead));
+        let lead = world.status(witness).map(|status| status.lead as usize);
         let victims = match self.kill_region {
             Some(region) => self.members_of(region).collect(),
             None if self.kill.is_empty() => Vec::from_iter(lead),

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use humantime::parse_duration;
+use stillframe_core::NodeId;
 use stillframe_liars::Choice;
 use stillframe_liars::guests::FeedChoice;
 
@@ -136,11 +137,11 @@ pub struct Options {
     pub(super) real_work: bool,
     /// Light sites, each of which publishes 256 bytes and scans 20 slots every 5 s. Their gateways' work is free
     #[arg(long, default_value_t = 0, conflicts_with = "real_work")]
-    pub(super) light: u16,
+    pub(super) light: NodeId,
     /// Followers, which have the members' load. Their own work, and their feeders', is free. --cellular and --thin
     /// then pick among them, with shares counted of all sites
     #[arg(long, default_value_t = 0, conflicts_with_all = ["real_work", "light"])]
-    pub(super) followers: u16,
+    pub(super) followers: NodeId,
     /// What a site sends its followers before it refers some to others, in bytes a second [default: the node's]
     #[arg(long)]
     pub(super) feed_budget: Option<u64>,

@@ -85,7 +85,7 @@ pub(super) fn light_latencies(guests: &Guests, span: std::ops::Range<Time>) -> T
 /// The stages that a node's metrics have, under the same names.
 pub(super) fn stages(meter: &Meter, pids: &[Pid]) -> String {
     fn own<'a, T>(all: &'a [(NodeId, T)], pids: &[Pid]) -> Vec<&'a T> {
-        all.iter().filter(|(id, _)| pids.contains(&(*id).into())).map(|(_, it)| it).collect()
+        all.iter().filter(|(id, _)| pids.contains(&(*id as usize))).map(|(_, it)| it).collect()
     }
     let (rounds, scans) = (own(&meter.rounds, pids), own(&meter.scans, pids));
     let mut table = table(&["stage in a node, ms", "count", "mean", "p50", "p99"]);

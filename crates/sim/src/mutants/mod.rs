@@ -124,8 +124,8 @@ fn next_roster(
     world.install(&next);
     if let Step::Rekey(id) = step {
         // Its desk takes over the claims that the liar has left.
-        world.clients.loads[usize::from(id)].updates_per_second = 0.0;
-        market.sellers.push(id.into());
+        world.clients.loads[id as usize].updates_per_second = 0.0;
+        market.sellers.push(id as usize);
     }
     Some(next)
 }

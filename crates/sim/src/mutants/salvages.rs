@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stillframe_core::crypto::{Digest, Signature, encode, preimages_in};
+use stillframe_core::ids::Id;
 use stillframe_core::lattice::{Certificate, Coding, Entry, Places, Seal, View, slot_of};
 use stillframe_core::message::Shard;
-use stillframe_core::{NodeId, Roster, Salvage, Snapshot};
+use stillframe_core::{Roster, Salvage, Snapshot};
 use stillframe_liars::Mutator;
 
 use crate::World;
 
 /// The encoding of a saved salvage, which is part of the disk format.
 type Beyond = (Vec<(Certificate, View)>, Vec<(u32, StoredSeal)>, Vec<Coded>, Vec<Bytes>);
-type StoredSeal = (Seal, Places, Option<Vec<Entry>>, Vec<(NodeId, Signature)>);
+type StoredSeal = (Seal, Places, Option<Vec<Entry>>, Vec<(Id, Signature)>);
 type Coded = (Vec<StoredSeal>, Vec<(Coding, Shard)>);
 
 const TRIES: usize = 24;

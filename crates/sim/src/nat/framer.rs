@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stillframe_core::crypto::{Digest, SecretKeys, encode};
+use stillframe_core::ids::Id;
 use stillframe_core::nat::{Echo, Label, Letter, Nat, Probe};
 use stillframe_core::{Message, NodeId, Roster, Time};
 
@@ -73,6 +74,6 @@ pub fn label(
 ) -> Label {
     let material = encode(&(roster.listing().cluster, keys.shared_with(roster.keys(to).unwrap())));
     let key = blake3::derive_key("stillframe forwarding key", &material);
-    let tag = blake3::keyed_hash(&key, &encode(&(from, to, place, letter.digest())));
+    let tag = blake3::keyed_hash(&key, &encode(&(Id(from), Id(to), place, letter.digest())));
     Label { place, tag: Digest(tag.into()) }
 }

@@ -234,7 +234,7 @@ impl Machine for Routed {
                 Errand::Send(to, message) => self.pass(now, to, message),
                 Errand::Dial(..) | Errand::Indirect(_) => {}
                 Errand::Hidden(hidden) => {
-                    self.net.0.lock().unwrap().found.insert(self.me.into(), hidden.clone());
+                    self.net.0.lock().unwrap().found.insert(self.me as usize, hidden.clone());
                     self.site.handle_message(now, self.me, Nat::Hidden(hidden).into())
                 }
             }
@@ -278,7 +278,7 @@ impl World {
     pub(crate) fn behind_router(&self, pid: Pid, site: Running) -> Running {
         let Some(net) = self.net.clone() else { return site };
         let (me, roster) = (self.processes[pid].id, self.processes[pid].roster.clone());
-        let (keys, tuning) = (self.keys[usize::from(me)].clone(), self.setup.tuning.clone());
+        let (keys, tuning) = (self.keys[me as usize].clone(), self.setup.tuning.clone());
         let entropy = Digest::of(format!("{me} {}", self.processes[pid].life).as_bytes());
         let router = Router::new(roster.clone(), me, keys.clone(), tuning, entropy.0);
         let (sent_at, met, kept, outputs) = Default::default();

@@ -54,10 +54,10 @@ fn a_plea_that_only_one_voter_holds_does_not_keep_a_round_open() {
     fleet.write_until(0, run - 20);
     let is_spared = |id: &NodeId| (run - 20..run).all(|it| !fleet.order(it)[..3].contains(id));
     let voter = fleet.order(run).into_iter().rfind(|id| *id > 14 && is_spared(id)).unwrap();
-    let (keys, seq) = (&fleet.keys[usize::from(liar)], seq_of(fleet.round()));
+    let (keys, seq) = (&fleet.keys[liar as usize], seq_of(fleet.round()));
     let entry = Published::sign(&fleet.roster, keys, liar, seq, Bytes::from_static(b"plea"));
     fleet.take_over(&[liar]);
-    fleet.send(liar.into(), &[voter], Message::Plea(Box::new(entry)));
+    fleet.send(liar as usize, &[voter], Message::Plea(Box::new(entry)));
     fleet.write_until(0, run);
     fleet.take_over(&Vec::from_iter(3..=14));
     let began_at = fleet.now();
@@ -74,14 +74,14 @@ fn a_voter_that_is_full_of_shards_still_ends_the_round() {
     let is_muster = |it: &Message| matches!(it, Message::Inquiry(_) | Message::Answer(_));
     fleet
         .lose(move |parcel, to| [parcel.from, to].contains(&absent) && !is_muster(&parcel.message));
-    fleet.clients.loads[usize::from(writer)].values = ValueKind::Random(VALUE_BYTES_MAX);
-    fleet.update(writer.into());
+    fleet.clients.loads[writer as usize].values = ValueKind::Random(VALUE_BYTES_MAX);
+    fleet.update(writer as usize);
     let (round, code) = (fleet.round(), Code::new(&fleet.roster).unwrap());
-    let stored = |fleet: &Fleet| fleet.processes[usize::from(voter)].disk.durable.last().cloned();
+    let stored = |fleet: &Fleet| fleet.processes[voter as usize].disk.durable.last().cloned();
     for attempt in 0_u32.. {
         if attempt % 10 == 9 {
-            fleet.crash(voter.into());
-            fleet.start(voter.into());
+            fleet.crash(voter as usize);
+            fleet.start(voter as usize);
             fleet.wait(ms(5000));
         }
         let value = Bytes::from(attempt.to_le_bytes().repeat(VALUE_BYTES_MAX / 4));
@@ -118,7 +118,7 @@ fn a_round_ends_soon_after_a_long_outage_in_which_liars_held_the_places() {
     fleet.lose(move |parcel, _| !liars.contains(&parcel.from));
     let (round, correct) = (fleet.round(), fleet.correct());
     // So that no two cut the same batch.
-    correct.iter().for_each(|id| _ = fleet.update((*id).into()));
+    correct.iter().for_each(|id| _ = fleet.update((*id) as usize));
     fleet.wait(ms(100));
     for liar in liars {
         fleet.offer(liar, &correct, round, Digest::of(&[liar as u8]));

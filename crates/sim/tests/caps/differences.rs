@@ -25,7 +25,7 @@ fn unpacking_is_rationed() {
     let bomb = Pushed { slot: LIAR, seq, signature: [0; 64], base, bytes: frame.concat().into() };
     let work = Work::of(|| {
         for _ in 0..1000 {
-            fleet.send(LIAR.into(), &[VICTIM], Message::Bundle(vec![bomb.clone()]));
+            fleet.send(LIAR as usize, &[VICTIM], Message::Bundle(vec![bomb.clone()]));
             fleet.wait(ms(1));
         }
     });

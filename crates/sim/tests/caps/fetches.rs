@@ -69,7 +69,7 @@ fn a_peer_whose_pins_are_all_taken_still_shows_its_newest_view() {
     let liars = [1, 2, 3, 4, 5];
     let mut fleet = fleet_with(&liars);
     fleet.lose(|_, _| false);
-    fleet.clients.loads[usize::from(WRITER)].values = ValueKind::Random(60_000);
+    fleet.clients.loads[WRITER as usize].values = ValueKind::Random(60_000);
     for liar in liars {
         let round = fleet.round();
         fleet.write_until(WRITER, round + 1);

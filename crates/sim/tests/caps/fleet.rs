@@ -83,7 +83,7 @@ impl Fleet {
     /// Has `writer` write until `round` is open.
     pub fn write_until(&mut self, writer: NodeId, round: Round) {
         while self.round() < round {
-            let update = self.update(writer.into());
+            let update = self.update(writer as usize);
             self.finish(&[update], |_| {});
         }
         self.wait(ms(50));
@@ -93,7 +93,7 @@ impl Fleet {
     pub fn take_over(&mut self, liars: &[NodeId]) {
         for &liar in liars {
             self.watch.dishonest.insert(liar);
-            self.crash(liar.into());
+            self.crash(liar as usize);
         }
     }
 
@@ -113,14 +113,14 @@ impl Fleet {
             light_places: Default::default(),
             wave_in_micros: 0,
         };
-        self.send(liar.into(), to, Message::Cut(Box::new(proposal)));
+        self.send(liar as usize, to, Message::Cut(Box::new(proposal)));
     }
 
     /// Answers the requests that liars have been sent since the last call.
     pub fn supply(&mut self, goods: impl Fn(&Want) -> Goods) {
         for (from, to, job, want) in Vec::from_iter(self.wants.try_iter()) {
             if self.watch.dishonest.contains(to) {
-                self.send(to.into(), &[from], Message::Supply { job, goods: goods(&want) });
+                self.send(to as usize, &[from], Message::Supply { job, goods: goods(&want) });
             }
         }
     }
@@ -133,7 +133,7 @@ impl Fleet {
             _ => None,
         };
         self.transport.log = Some(Vec::new());
-        self.send(asker.into(), &[peer], Message::Want { job, want });
+        self.send(asker as usize, &[peer], Message::Want { job, want });
         self.wait(ms(20));
         self.transport.log.take().unwrap().iter().find_map(goods).expect("it answers")
     }
@@ -152,7 +152,7 @@ impl Fleet {
     /// An update and a scan at `id` finish in time, and the history keeps the promises.
     #[track_caller]
     pub fn judge(&mut self, id: NodeId, lie: impl FnMut(&mut Self)) {
-        let requests = [self.update(id.into()), self.scan(id.into())];
+        let requests = [self.update(id as usize), self.scan(id as usize)];
         self.finish(&requests, lie);
         self.check_history().unwrap();
     }

@@ -26,7 +26,7 @@ fn flood(fleet: &mut Fleet, messages: [Message; 1000]) -> Work {
         for message in messages {
             let (kind, lane) = (String::new(), message.lane());
             let parcel = Parcel { from: LIAR, kind, lane, bytes: 0, message };
-            fleet.deliver(VICTIM.into(), &Arc::new(parcel));
+            fleet.deliver(VICTIM as usize, &Arc::new(parcel));
             fleet.wait(ms(1));
         }
     })
@@ -66,14 +66,14 @@ fn many_liars_have_a_cut_sent_again_hardly_more_often_than_one() {
                 .extend((parcel.from == cutter && to == voter).then_some(proposal.cut));
             true
         });
-        fleet.update(cutter.into());
+        fleet.update(cutter as usize);
         assert!(fleet.run_until(ms(1000), |_| !cuts.borrow().is_empty()).unwrap());
         fleet.take_over(liars);
         for _ in 0..100 {
             let (cut, voters) =
                 (*cuts.borrow().last().unwrap(), fleet.roster.voters().to_members());
             let plaint = Message::Unvouched { cut, voters };
-            liars.iter().for_each(|liar| fleet.send((*liar).into(), &[cutter], plaint.clone()));
+            liars.iter().for_each(|liar| fleet.send((*liar) as usize, &[cutter], plaint.clone()));
             fleet.wait(ms(10));
         }
         cuts.take().len()
@@ -86,7 +86,7 @@ fn many_liars_have_a_cut_sent_again_hardly_more_often_than_one() {
 fn pleas_are_rationed() {
     let mut fleet = Fleet::new(4);
     fleet.lose(|_, _| true);
-    let (keys, seq) = (&fleet.keys[usize::from(LIAR)], seq_of(fleet.round()));
+    let (keys, seq) = (&fleet.keys[LIAR as usize], seq_of(fleet.round()));
     let sign = |at: usize| Published::sign(&fleet.roster, keys, LIAR, seq, at.to_string().into());
     let pleas = std::array::from_fn(|at| Message::Plea(Box::new(sign(at))));
     let checks = flood(&mut fleet, pleas).signatures;
@@ -122,7 +122,7 @@ fn polls_for_past_turns_do_not_spend_a_hubs_ration() {
             let message = Message::from(Read::Poll(poll));
             let (kind, lane) = (String::new(), message.lane());
             let parcel = Parcel { from: LIAR, kind, lane, bytes: 0, message };
-            fleet.deliver(VICTIM.into(), &Arc::new(parcel));
+            fleet.deliver(VICTIM as usize, &Arc::new(parcel));
             step += 1;
         }
         fleet.wait(Duration::from_micros(100));
@@ -155,7 +155,10 @@ fn replies_to_all(
         for &from in liars {
             let message = Message::from(message(from));
             let (kind, lane) = (String::new(), message.lane());
-            fleet.deliver(VICTIM.into(), &Arc::new(Parcel { from, kind, lane, bytes: 0, message }));
+            fleet.deliver(
+                VICTIM as usize,
+                &Arc::new(Parcel { from, kind, lane, bytes: 0, message }),
+            );
         }
         fleet.wait(ms(5));
     }
@@ -207,11 +210,11 @@ fn a_certificate_that_is_not_kept_is_seldom_checked_again() {
 #[test]
 fn a_proof_is_given_out_to_be_stored_in_the_turn_that_checks_it() {
     let mut fleet = Fleet::new(4);
-    let keys = &fleet.keys[usize::from(LIAR)];
+    let keys = &fleet.keys[LIAR as usize];
     let sign = |value: &'static str| Published::sign(&fleet.roster, keys, LIAR, 6, value.into());
     let proof = Equivocation(sign("a").signed_entry(), sign("b").signed_entry());
-    let now = fleet.processes[usize::from(VICTIM)].clock.read(fleet.now());
-    fleet.turn_liar(VICTIM.into(), |mut node| {
+    let now = fleet.processes[VICTIM as usize].clock.read(fleet.now());
+    fleet.turn_liar(VICTIM as usize, |mut node| {
         node.handle_message(now, WRITER, Message::Proofs(vec![Proof::Equivocation(proof)]));
         node.advance(now);
         let given = std::iter::from_fn(|| node.poll_output())
@@ -234,7 +237,7 @@ fn asking_for_empty_rounds_makes_no_more_than_writing_does() {
         fleet.judge(VICTIM, act);
         rounds
     };
-    let written = rounds_in_a_second(&mut |fleet| _ = fleet.update(LIAR.into()));
+    let written = rounds_in_a_second(&mut |fleet| _ = fleet.update(LIAR as usize));
     let mut urged = 0;
     let empty = rounds_in_a_second(&mut |fleet| {
         let (height, wanted_round) = (fleet.watch.height(), fleet.round());
@@ -243,7 +246,7 @@ fn asking_for_empty_rounds_makes_no_more_than_writing_does() {
             Recap { height, seals, convicted, wanted_round, collects: false, is_reply: true };
         if std::mem::replace(&mut urged, wanted_round) < wanted_round {
             let others = Vec::from_iter((0..16).filter(|id| *id != LIAR));
-            fleet.send(LIAR.into(), &others, Message::Recap(Box::new(recap)));
+            fleet.send(LIAR as usize, &others, Message::Recap(Box::new(recap)));
         }
     });
     println!("{empty} empty rounds, {written} written");

@@ -18,13 +18,13 @@ const LIAR: NodeId = 1;
 const WRITER: NodeId = 2;
 
 fn number_at(world: &World, id: NodeId) -> u32 {
-    world.processes[usize::from(id)].roster.number()
+    world.processes[id as usize].roster.number()
 }
 
 /// Has the writer put a change of `steps` through, without the victim.
 fn change(fleet: &mut Fleet, steps: &[Step]) -> Arc<Roster> {
-    let next = fleet.sign(&fleet.processes[usize::from(WRITER)].roster, steps).unwrap();
-    fleet.submit(WRITER.into(), &next);
+    let next = fleet.sign(&fleet.processes[WRITER as usize].roster, steps).unwrap();
+    fleet.submit(WRITER as usize, &next);
     let has_entered = |world: &World| number_at(world, WRITER) == next.number();
     assert!(fleet.run_until(ms(5000), has_entered).unwrap());
     fleet.wait(ms(500));
@@ -42,7 +42,7 @@ fn with_history(changes: u32) -> Fleet {
 #[test]
 fn a_history_longer_than_any_message_reaches_a_member_that_missed_it() {
     let mut fleet = with_history(7);
-    let roster = &fleet.processes[usize::from(WRITER)].roster;
+    let roster = &fleet.processes[WRITER as usize].roster;
     assert!(stillframe_core::crypto::encode(&roster.changes()).len() > Message::bytes_max(roster));
     fleet.lose(|_, _| false);
     assert!(fleet.run_until(ms(30_000), |world| number_at(world, VICTIM) == 7).unwrap());
@@ -56,7 +56,7 @@ fn a_member_that_keeps_asking_for_the_history_gets_a_trickle() {
     fleet.lose(|_, _| false);
     fleet.transport.log = Some(Vec::new());
     for _ in 0..500 {
-        fleet.send(VICTIM.into(), &[WRITER], Note::Behind(0).into());
+        fleet.send(VICTIM as usize, &[WRITER], Note::Behind(0).into());
         fleet.wait(ms(20));
     }
     let sent = fleet.transport.log.iter().flatten().filter(|parcel| parcel.from == WRITER);
@@ -70,7 +70,7 @@ fn chunks_of_rubbish_do_not_hold_up_the_fetch_of_a_hand_over() {
     // The next roster makes no certificate, so only the hand-over can bring the victim across.
     let is_later = |message: &Message| matches!(message, Message::Under(..));
     fleet.lose(move |parcel, to| to == VICTIM || is_later(&parcel.message));
-    let update = fleet.update(WRITER.into());
+    let update = fleet.update(WRITER as usize);
     fleet.finish(&[update], |_| {});
     fleet.transport.log = Some(Vec::new());
     change(&mut fleet, &[]);
@@ -86,14 +86,14 @@ fn chunks_of_rubbish_do_not_hold_up_the_fetch_of_a_hand_over() {
 
     fleet.take_over(&[LIAR]);
     fleet.lose(move |parcel, to| to == VICTIM && parcel.from != LIAR || is_later(&parcel.message));
-    fleet.send(LIAR.into(), &[VICTIM], offer.clone());
+    fleet.send(LIAR as usize, &[VICTIM], offer.clone());
     fleet.wait(ms(50));
     fleet.lose(move |parcel, _| is_later(&parcel.message));
-    fleet.send(WRITER.into(), &[VICTIM], offer);
+    fleet.send(WRITER as usize, &[VICTIM], offer);
     let (began, rubbish) = (fleet.now(), Bytes::from(vec![7; 65_536]));
     for first in (0..96).step_by(12) {
         let slots = (first..first + 12).map(|slot| (slot, rubbish.clone())).collect();
-        fleet.send(LIAR.into(), &[VICTIM], Note::Values { view: versions.clone(), slots }.into());
+        fleet.send(LIAR as usize, &[VICTIM], Note::Values { view: versions.clone(), slots }.into());
         if fleet.run_until(ms(150), |world| number_at(world, VICTIM) == 1).unwrap() {
             break;
         }

@@ -171,7 +171,7 @@ fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
         script.forget();
         script.filter(move |parcel, _| match parcel.message.bare() {
             // The voters could still seal such a cut when the entry reaches them.
-            Message::Cut(_) if usize::from(parcel.from) == owner => Verdict::Drop,
+            Message::Cut(_) if parcel.from as usize == owner => Verdict::Drop,
             message if carries_entry_of(message, owner) => Verdict::Hold,
             _ => Verdict::Pass,
         });
@@ -320,7 +320,7 @@ fn a_slow_voter_among_a_few_is_soon_sent_a_cut_that_it_missed() {
         script.filter(move |parcel, to| {
             let is_lost = matches!(parcel.message, Message::Cut(_))
                 && (*cutter.get_or_insert(parcel.from) != parcel.from
-                    || usize::from(to) == slow && !std::mem::replace(&mut has_missed, true));
+                    || to as usize == slow && !std::mem::replace(&mut has_missed, true));
             if is_lost { Verdict::Drop } else { Verdict::Pass }
         });
         // It would otherwise make the same cut itself.

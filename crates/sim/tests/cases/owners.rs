@@ -15,8 +15,7 @@ fn owner_behind_a_twin(mut setup: Setup) {
         script.transport.lost =
             Some(Box::new(move |it| it.from != cutter && matches!(it.message, Message::Cut(_))));
     }
-    let others =
-        Vec::from_iter((0..script.setup.members).filter(|pid| *pid != usize::from(cutter)));
+    let others = Vec::from_iter((0..script.setup.members).filter(|pid| *pid != cutter as usize));
     let owner = others[script.setup.seed as usize % others.len()];
     // The cutter has no updates, so neither process finds out about the other.
     script.load(&others, busy(18.0));
@@ -25,8 +24,8 @@ fn owner_behind_a_twin(mut setup: Setup) {
         (script.add_twin(cutter, [owner as NodeId].into_iter().collect()), script.round());
 
     script.assert_serves_in_time(&others, ms(15_000));
-    assert!([cutter.into(), twin].iter().all(|pid| script.processes[*pid].is_up()));
-    let status = script.status(cutter.into()).unwrap();
+    assert!([cutter as usize, twin].iter().all(|pid| script.processes[*pid].is_up()));
+    let status = script.status(cutter as usize).unwrap();
     assert!(status.lead == cutter && status.round > round + 16, "the cutter did not stand");
 }
 

@@ -28,7 +28,7 @@ fn dead_source_is_left(times: usize, others: &[usize]) {
     // Each source that is left earns a strike.
     let mut only_present = |is_present: &dyn Fn(NodeId) -> bool| {
         for &id in &sources {
-            script.send(id.into(), &[MEMBER], Message::Away(!is_present(id)));
+            script.send(id as usize, &[MEMBER], Message::Away(!is_present(id)));
         }
         script.wait(ms(30));
     };
@@ -39,7 +39,7 @@ fn dead_source_is_left(times: usize, others: &[usize]) {
     script.wait(ms(4000));
     assert_eq!(chosen.get(), doomed);
 
-    script.crash(doomed.into());
+    script.crash(doomed as usize);
     script.wait(ms(4000));
     assert_ne!(chosen.get(), doomed, "it stays with the dead one");
 }
@@ -62,14 +62,14 @@ fn a_row_mate_that_returns_is_asked_again_for_its_values() {
     let mate = *grid.row_members(grid.row_of(MEMBER)).iter().find(|id| **id != MEMBER).unwrap();
     let is_asked = Rc::new(Cell::new(false));
     let seen = is_asked.clone();
-    script.send(mate.into(), &[MEMBER], Message::Away(true));
+    script.send(mate as usize, &[MEMBER], Message::Away(true));
     script.wait(ms(30));
     script.filter(move |parcel, to| {
         let subscribes = matches!(parcel.message, Message::Subscribe { on: true });
         seen.set(seen.get() || subscribes && (parcel.from, to) == (MEMBER, mate));
         Verdict::Pass
     });
-    script.send(mate.into(), &[MEMBER], Message::Away(false));
+    script.send(mate as usize, &[MEMBER], Message::Away(false));
     script.wait(ms(30));
     assert!(is_asked.get(), "it was not asked");
 }

@@ -1,6 +1,7 @@
 //! A cut has an entry that some members lack. A distant one falls rounds behind with each that it must fetch.
 
 use stillframe_core::Message;
+use stillframe_core::NodeId;
 use stillframe_core::message::{Goods, Want, Wanted};
 use stillframe_sim::{Verdict, World, ms};
 
@@ -14,11 +15,11 @@ fn a_relay_that_waits_for_one_mate_passes_on_what_has_been_cut_at_once() {
     // Slow disks make the relays' waits long.
     all.iter().for_each(|pid| script.set_disk(*pid, ms(120), false));
     (0..9).for_each(|_| script.finish(&all));
-    let (grid, cutter) = (script.grid(), script.order()[0] as u16);
+    let (grid, cutter) = (script.grid(), script.order()[0] as NodeId);
     let row = (grid.row_of(cutter) + 1) % grid.rows();
     let source = grid.sources(cutter, row).next().unwrap();
     let others = grid.row_members(row).iter().filter(|id| **id != source);
-    let [relay, late, lost, _] = Vec::from_iter(others.map(|id| usize::from(*id)))[..] else {
+    let [relay, late, lost, _] = Vec::from_iter(others.map(|id| *id as usize))[..] else {
         panic!("a row has five")
     };
     script.forget();
@@ -35,7 +36,7 @@ fn a_relay_that_waits_for_one_mate_passes_on_what_has_been_cut_at_once() {
     };
     assert!(!is_passed_on(&script));
     let entry = entries_of(&script, late).pop().unwrap();
-    let is_entry = |it: &&Message| carries_entry_of(it, entry.slot.into());
+    let is_entry = |it: &&Message| carries_entry_of(it, entry.slot as usize);
     let bundle = sent_by(&script, late).find(is_entry).unwrap().clone();
     script.send(late, &ids(&[relay]), bundle);
     assert!(script.run_until(ms(15), is_passed_on).unwrap(), "it waits for the other mate");

@@ -26,7 +26,7 @@ fn two_seals_after(prepare: impl FnOnce(&mut Fleet)) -> (Fleet, [Arc<Parcel>; 2]
     fleet.drop_if(|_, _, message| matches!(message, Message::Seal(_)));
     let mut batches = Vec::new();
     let seals = [line[40], line[41]].map(|owner| {
-        fleet.world.update(owner.into());
+        fleet.world.update(owner as usize);
         let mut log = (0..2000).flat_map(|_| fleet.watch(1));
         let is_new = |parcel: &Arc<Parcel>| match &parcel.message {
             Message::Seal(seal) if !batches.contains(&seal.warrant.batch()) => {
@@ -93,12 +93,12 @@ fn voters(log: &[Arc<Parcel>], round: Round) -> Members {
 
 impl Fleet {
     fn show(&mut self, seal: &Arc<Parcel>, to: &[NodeId]) {
-        to.iter().for_each(|id| self.world.deliver((*id).into(), seal));
+        to.iter().for_each(|id| self.world.deliver((*id) as usize, seal));
     }
 
     fn tell_all(&mut self, from: NodeId, message: Message) {
         let others = Vec::from_iter((0..MEMBERS as NodeId).filter(|id| *id != from));
-        self.world.send(from.into(), &others, message);
+        self.world.send(from as usize, &others, message);
     }
 
     /// The members, with those first that collect nothing in the open round, and so hold no seal yet.
@@ -160,7 +160,7 @@ fn only_a_collector_is_believed_about_a_split() {
         fleet.watch(10);
         fleet.show(&second, &all[1..11]);
         let caller = if is_collector { collector } else { all[0] };
-        fleet.world.send(caller.into(), &all[1..11], Message::Split(round));
+        fleet.world.send(caller as usize, &all[1..11], Message::Split(round));
         let again = voters(&fleet.watch(25), round);
         all[1..11].iter().filter(|id| again.contains(**id)).count()
     });

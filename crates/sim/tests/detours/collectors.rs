@@ -54,7 +54,7 @@ fn a_replayed_cut_is_not_answered() {
     let old = fleet.watch(200).into_iter().find(|it| it.kind == "Cut" && it.from != X).unwrap();
     let cut = cuts(std::slice::from_ref(&old)).next().unwrap().1.cut;
     fleet.watch(400);
-    fleet.world.deliver(X.into(), &old);
+    fleet.world.deliver(X as usize, &old);
     let is_answer = |it: &Arc<Parcel>| {
         wire::share(&it.message).is_some_and(|it| it.subject == Subject::Cut(cut))
     };
@@ -92,7 +92,7 @@ fn bad_shares_are_found_at_once_and_then_cost_nothing() {
     fleet.watch(200);
     assert!(fleet.round() > round);
     for id in plot.dupes() {
-        let shunned = fleet.world.status(id.into()).unwrap().shunned;
+        let shunned = fleet.world.status(id as usize).unwrap().shunned;
         assert!(!shunned.is_empty() && shunned.iter().all(|id| plot.liars().contains(*id)));
     }
     fleet.watch(6000);

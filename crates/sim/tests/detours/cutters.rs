@@ -19,7 +19,7 @@ fn a_censored_owner_gets_in_though_voters_hear_its_pleas_at_different_times() {
         Message::Plea(_) if parcel.from == victim && to % 2 == 0 => Verdict::Hold,
         _ => Verdict::Pass,
     });
-    let request = fleet.world.update(victim.into());
+    let request = fleet.world.update(victim as usize);
     while count(&fleet.watch(10), Some(victim), "Plea") == 0 {}
     fleet.watch(500);
     fleet.drop_if(move |from, to, message| {
@@ -94,9 +94,9 @@ fn a_member_that_alone_has_caught_the_cutter_lying_is_not_cut_off() {
     let forged = fleet.forged_certificate();
     let cutter = fleet.line().into_iter().find(|id| *id != X).unwrap();
     fleet.world.watch.dishonest.insert(cutter);
-    fleet.world.send(cutter.into(), &[X], forged);
+    fleet.world.send(cutter as usize, &[X], forged);
     fleet.watch(100);
-    assert_eq!(fleet.world.status(X.into()).unwrap().shunned, [cutter]);
+    assert_eq!(fleet.world.status(X as usize).unwrap().shunned, [cutter]);
     fleet.watch(3000);
     let log = fleet.watch(1000);
     assert!(count(&log, Some(X), "Share") > 0 && views_wanted(&log, X) == 0);

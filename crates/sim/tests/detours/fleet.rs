@@ -86,7 +86,7 @@ impl Fleet {
     pub fn hang(&mut self, ids: &[NodeId]) {
         for &id in ids {
             self.world.watch.dishonest.insert(id);
-            self.world.set_paused(id.into(), true);
+            self.world.set_paused(id as usize, true);
         }
     }
 
@@ -111,10 +111,10 @@ impl Fleet {
     fn enact(&mut self, plot: &Plot) {
         self.has_liars = true;
         for &id in plot.cast.keys() {
-            let keys = self.world.keys[usize::from(id)].clone();
+            let keys = self.world.keys[id as usize].clone();
             let told = self.world.told.clone();
             let wrap = |node| Box::new(Liar::new(node, id, keys, plot, told)) as _;
-            self.world.turn_liar(id.into(), wrap);
+            self.world.turn_liar(id as usize, wrap);
         }
     }
 
@@ -139,7 +139,7 @@ impl Fleet {
     }
 
     pub fn round_at(&self, id: NodeId) -> Round {
-        self.world.status(id.into()).map_or(0, |status| status.round)
+        self.world.status(id as usize).map_or(0, |status| status.round)
     }
 
     /// The last round that any member has seen certified.
@@ -199,7 +199,7 @@ impl Fleet {
 
     /// Whether an update at each of `ids` finishes in time.
     pub fn serves(&mut self, ids: &[NodeId], millis: u64) -> bool {
-        let requests = Vec::from_iter(ids.iter().map(|id| self.world.update((*id).into())));
+        let requests = Vec::from_iter(ids.iter().map(|id| self.world.update((*id) as usize)));
         let is_served =
             |world: &World| requests.iter().all(|it| world.clients.answer(*it).is_some());
         self.world.run_until(ms(millis), is_served).unwrap()

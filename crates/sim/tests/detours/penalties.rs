@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stillframe_core::Message;
+use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::Height;
 use stillframe_core::message::Want;
@@ -16,7 +17,7 @@ fn false_accusers_are_named_and_slow_no_one() {
     let calm = fleet.median_update(1000);
     let plot = fleet.corrupt("slander");
     fleet.watch(2000);
-    let status = fleet.world.status(plot.dupes()[0].into()).unwrap();
+    let status = fleet.world.status(plot.dupes()[0] as usize).unwrap();
     assert!(!status.shunned.is_empty() && status.equivocations.is_empty(), "{status:?}");
     let log = fleet.watch(1000);
     assert!(plot.dupes().into_iter().all(|id| count(&log, Some(id), "Plea") == 0));
@@ -29,7 +30,7 @@ fn a_member_that_all_shun_is_still_served_and_troubles_no_one() {
     let mut fleet = Fleet::busy();
     let forged = fleet.forged_certificate();
     fleet.world.watch.dishonest.insert(X);
-    fleet.world.send(X.into(), &Vec::from_iter(0..X), forged);
+    fleet.world.send(X as usize, &Vec::from_iter(0..X), forged);
     fleet.watch(1000);
     assert_eq!(fleet.world.status(0).unwrap().unread, [X]);
     assert_eq!(count(&fleet.watch(2000), Some(X), "Plea"), 0);
@@ -44,7 +45,7 @@ fn owners_that_equivocate_are_named_by_all_and_left_out_of_cuts() {
     let plot = fleet.corrupt("equivocate");
     fleet.watch(2000);
     let (liars, log) = (plot.liars(), fleet.watch(500));
-    let proofs = |id: u16| fleet.world.status(id.into()).unwrap().equivocations.len();
+    let proofs = |id: NodeId| fleet.world.status(id as usize).unwrap().equivocations.len();
     assert!(plot.dupes().into_iter().all(|id| proofs(id) == liars.len()));
     for (_, proposal) in cuts(&log).filter(|(from, _)| !liars.contains(*from)) {
         let places = proposal.places.list(fleet.world.setup.members).unwrap();
@@ -98,7 +99,7 @@ fn a_member_that_keeps_asking_for_the_view_is_supplied_ever_less() {
         fleet.world.transport.log = Some(Vec::new());
         for _ in 0..asks {
             fleet.world.send(
-                X.into(),
+                X as usize,
                 &[0],
                 Message::Want { job: Digest([0; 32]), want: want.clone() },
             );

@@ -99,7 +99,7 @@ fn hubs_that_lose_a_quarter_of_their_reports_cost_each_scanner_one_slow_scan() {
 fn hubs_that_are_slow_but_never_late_are_left() {
     let (mut fleet, calm) = scanning(2);
     let hubs = fleet.hubs();
-    hubs.iter().for_each(|id| fleet.world.network.lag[usize::from(id)] = ms(8));
+    hubs.iter().for_each(|id| fleet.world.network.lag[id as usize] = ms(8));
     // Their own scans cross their own slow links.
     fleet.world.watch.dishonest.extend(hubs.iter());
     fleet.watch(4000);
@@ -116,7 +116,7 @@ fn one_slow_hub_in_each_block_leaves_nine_scans_in_ten_as_quick() {
     let (mut fleet, calm) = scanning(2);
     fleet.watch(1000);
     for block in 0..fleet.grid.blocks() {
-        fleet.world.network.lag[usize::from(fleet.grid.block_members(block)[0])] = ms(8);
+        fleet.world.network.lag[fleet.grid.block_members(block)[0] as usize] = ms(8);
     }
     fleet.watch(4000);
     let waits = fleet.scans(3000);
@@ -195,8 +195,8 @@ fn a_seal_and_a_certificate_that_many_show_are_each_checked_once() {
         log.extend(fleet.watch(1));
     }
     let shown = ["Seal", "Certificate"].map(|kind| log.iter().rfind(|it| it.kind == kind).unwrap());
-    let now = fleet.world.processes[usize::from(X)].clock.read(fleet.world.now());
-    fleet.world.turn_liar(X.into(), |mut node| {
+    let now = fleet.world.processes[X as usize].clock.read(fleet.world.now());
+    fleet.world.turn_liar(X as usize, |mut node| {
         let show = |from| {
             shown.iter().for_each(|it| node.handle_message(now, from, it.message.clone()));
             node.advance(now);
@@ -214,7 +214,7 @@ fn a_correct_cutters_cuts_prove_nothing_when_another_repeats_them() {
     let (mut cuts, round) = (Vec::new(), fleet.round());
     for _ in 0..100 {
         cuts.extend(fleet.watch(10).into_iter().filter(|it| it.kind == "Cut" && it.from != X));
-        cuts.iter().for_each(|cut| fleet.world.send(X.into(), &others, cut.message.clone()));
+        cuts.iter().for_each(|cut| fleet.world.send(X as usize, &others, cut.message.clone()));
     }
     assert!(cuts.len() > 3 && fleet.round() > round + 3);
     assert!(fleet.median_update(1000) < calm * 5 / 4);
@@ -234,9 +234,9 @@ fn cutters_that_stifle_their_rounds_make_no_update_overdue() {
 /// X's longest scan while the nearest collectors keep certificates from it, and the longest before.
 fn without_near_certificates() -> (Duration, Duration) {
     let (mut fleet, calm) = scanning(2);
-    let is_near = |id: NodeId| usize::from(id) > MEMBERS / 2;
+    let is_near = |id: NodeId| id as usize > MEMBERS / 2;
     fleet.drop_if(move |from, to, it| to == X && is_near(from) && it.kind() == "certificate");
-    fleet.world.clients.loads[usize::from(X)].scans_per_second = 200.0;
+    fleet.world.clients.loads[X as usize].scans_per_second = 200.0;
     let first = fleet.world.clients.operations.len();
     fleet.scans(5000);
     let scans = fleet.world.clients.operations[first..].iter();
@@ -345,7 +345,7 @@ fn voters_that_wake_to_old_questions_cause_few_reports() {
         _ => None,
     }));
     fleet.watch(800);
-    sleepers.iter().for_each(|id| fleet.world.set_paused((*id).into(), false));
+    sleepers.iter().for_each(|id| fleet.world.set_paused((*id) as usize, false));
     let is_old = |it: &Arc<Parcel>| {
         matches!(&it.message, Message::Read(Read::Report(it)) if nonces.contains(&it.nonce))
             && !sleepers.contains(&it.from)

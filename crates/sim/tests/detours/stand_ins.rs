@@ -36,7 +36,7 @@ fn a_voter_that_was_away_soon_serves_a_stand_in_far_down_the_line() {
         let line = fleet.line();
         // What is left is a quorum only with the late one.
         let (hung, live) = line.split_at(fleet.world.faults_max);
-        let late = usize::from(live[0]);
+        let late = live[0] as usize;
         fleet.hang(hung);
         if is_restarted {
             fleet.world.crash(late)
@@ -57,7 +57,7 @@ fn stand_ins_cut_again_for_a_voter_whose_clock_is_slow() {
     let line = fleet.line();
     let (live, hung) = line[4..].split_at(fleet.world.roster.quorum());
     let slow = live[20];
-    fleet.world.set_clock(slow.into(), ms(0), 10);
+    fleet.world.set_clock(slow as usize, ms(0), 10);
     fleet.hang(&line[..4]);
     fleet.hang(hung);
     // Until the first turns are over, it hears no cutter, and no one hears its own cut.
@@ -92,7 +92,11 @@ fn a_certificate_that_is_shown_to_one_voter_becomes_known_to_all() {
     let rest = Vec::from_iter(line.into_iter().filter(|id| *id != collector));
     assert!(rest.iter().all(|id| fleet.round_at(*id) == round));
 
-    fleet.world.send(collector.into(), &rest[20..21], Message::Certificate(Box::new(won.unwrap())));
+    fleet.world.send(
+        collector as usize,
+        &rest[20..21],
+        Message::Certificate(Box::new(won.unwrap())),
+    );
     fleet.watch(2000);
     assert!(rest.iter().all(|id| fleet.round_at(*id) > round));
     fleet.drop_if(|_, _, _| false);
@@ -131,7 +135,7 @@ fn a_censored_owner_gets_in_though_that_takes_a_far_voter() {
     fleet.watch(5000);
     let plot = fleet.corrupt("censor-slot");
     let (liar, victim) = (plot.liars().iter().next().unwrap(), plot.dupes()[0]);
-    fleet.world.network.lag[usize::from(victim)] = ms(200);
+    fleet.world.network.lag[victim as usize] = ms(200);
     fleet.drop_if(move |from, _, message| from == liar && wire::share(message).is_some());
     for _ in 0..60 {
         fleet.watch(1000);
@@ -168,9 +172,9 @@ fn cutters_that_were_passed_over_long_ago_do_not_slow_a_stand_in() {
     let mut fleet = Fleet::idle();
     for _ in 0..6 {
         let line = fleet.line();
-        line[..2].iter().for_each(|id| fleet.world.set_paused((*id).into(), true));
+        line[..2].iter().for_each(|id| fleet.world.set_paused((*id) as usize, true));
         assert!(fleet.serves(&line[2..], 5000));
-        line[..2].iter().for_each(|id| fleet.world.set_paused((*id).into(), false));
+        line[..2].iter().for_each(|id| fleet.world.set_paused((*id) as usize, false));
         fleet.watch(6000);
     }
     fleet.watch(30_000);
@@ -184,18 +188,18 @@ fn a_dead_owners_entry_from_before_many_restarts_costs_one_cut_at_most() {
     let mut fleet = Fleet::idle();
     let line: Vec<NodeId> = fleet.line();
     let owner = line[48];
-    for pid in line[..48].iter().map(|id| usize::from(*id)) {
+    for pid in line[..48].iter().map(|id| *id as usize) {
         fleet.world.clients.loads[pid] = Load { updates_per_second: 4.0, ..Load::default() };
         fleet.world.begin_load(pid);
     }
     fleet.watch(500);
     fleet.world.filter(move |it, _| if it.from == owner { Verdict::Hold } else { Verdict::Pass });
-    fleet.world.update(owner.into());
+    fleet.world.update(owner as usize);
     fleet.watch(100);
     fleet.world.watch.dishonest.insert(owner);
-    fleet.world.crash(owner.into());
+    fleet.world.crash(owner as usize);
     // The entry is now below the floors of f+1 members.
-    for pid in line[30..47].iter().map(|id| usize::from(*id)) {
+    for pid in line[30..47].iter().map(|id| *id as usize) {
         fleet.world.crash(pid);
         fleet.world.start(pid);
         while fleet.world.status(pid).unwrap().standing != Standing::Voting {
@@ -229,7 +233,7 @@ fn stand_ins_leap_over_a_long_run_of_cutters_that_fail() {
     let line = fleet.line();
     let failing = line[..32].to_vec();
     fleet.drop_if(move |from, _, it| failing.contains(&from) && matches!(it, Message::Cut(_)));
-    let request = fleet.world.update(line[48].into());
+    let request = fleet.world.update(line[48] as usize);
     let mut cutters = Vec::new();
     while fleet.world.clients.answer(request).is_none() {
         cutters.extend(cuts(&fleet.watch(5)).map(|(from, _)| from));

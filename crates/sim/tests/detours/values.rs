@@ -86,7 +86,7 @@ fn a_new_subscriber_is_sent_the_wave_that_it_has_missed_but_only_once() {
     fleet.hang(&[X]);
     fleet.watch(150);
     let mut subscribe = |on| {
-        fleet.world.send(X.into(), &[source], Message::Subscribe { on });
+        fleet.world.send(X as usize, &[source], Message::Subscribe { on });
         count(&fleet.watch(5), Some(source), "Bundle")
     };
     assert_eq!([true, false, true].map(&mut subscribe), [1, 0, 0]);
@@ -119,17 +119,17 @@ fn the_values_of_proven_equivocators_are_left_out_though_they_were_pushed() {
     // Only the cutter is pushed their values, just before it sees the proofs.
     for &slot in &liars {
         for value in [vec![2; 16 << 10], vec![1]] {
-            let (world, keys) = (&fleet.world, &fleet.world.keys[usize::from(slot)]);
+            let (world, keys) = (&fleet.world, &fleet.world.keys[slot as usize]);
             let signed = Published::sign(&world.roster, keys, slot, seq, value.into());
             let pushed =
                 Pushed { slot, seq, signature: signed.signature, base: 0, bytes: signed.value };
-            fleet.world.send(slot.into(), &[cutter], Message::Bundle(vec![pushed]));
+            fleet.world.send(slot as usize, &[cutter], Message::Bundle(vec![pushed]));
         }
     }
     let log = fleet.watch(500);
     let places = cuts(&log).flat_map(|(_, it)| it.places.list(MEMBERS).unwrap());
     assert_eq!(places.filter(|(slot, at)| liars.contains(slot) && *at == seq).count(), 0);
-    assert_eq!(fleet.world.status(cutter.into()).unwrap().equivocations.len(), liars.len());
+    assert_eq!(fleet.world.status(cutter as usize).unwrap().equivocations.len(), liars.len());
 }
 
 #[test]
@@ -193,7 +193,7 @@ fn a_relay_that_liars_have_filled_still_takes_those_it_owes() {
     let mut fleet = Fleet::busy();
     let (relays, default) = (fleet.grid.row_members(0).to_vec(), fleet.source(0));
     for stranger in (0..X).filter(|id| !relays.contains(id)) {
-        fleet.world.send(stranger.into(), &relays, Message::Subscribe { on: true });
+        fleet.world.send(stranger as usize, &relays, Message::Subscribe { on: true });
     }
     fleet.drop_if(move |from, to, message| match message {
         Message::Subscribe { on: false } => from != X,

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use stillframe_core::NodeId;
 use stillframe_core::nat::Nat;
 use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
@@ -78,7 +79,7 @@ fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
 }
 
 /// The blackout strikes as the bid spreads. With one site down, the rest are too few to deny the larger roster's quorum.
-fn changes_after_a_blackout(public: u16) -> bool {
+fn changes_after_a_blackout(public: NodeId) -> bool {
     let (mut world, _) = fleet(Setup { spare: 6, ..Setup::new(19) }, &(public..13).collect());
     assert!(serves(&mut world, 0..13, ms(5000)));
     let next = world.sign(&world.roster, &[Step::Add; 6]).unwrap();

@@ -33,7 +33,7 @@ impl Routers {
 
     fn router(&mut self, id: NodeId) -> Router {
         self.starts += 1;
-        let keys = self.world.keys[usize::from(id)].clone();
+        let keys = self.world.keys[id as usize].clone();
         Router::new(self.world.roster.clone(), id, keys, Default::default(), [self.starts; 32])
     }
 
@@ -49,7 +49,7 @@ impl Routers {
     }
 
     fn write(&mut self, from: NodeId, message: &Message) {
-        let (router, mut to) = (&mut self.routers[usize::from(from)], vec![2]);
+        let (router, mut to) = (&mut self.routers[from as usize], vec![2]);
         router.route(self.now, &mut to, message);
         to.into_iter().for_each(|to| router.handle_unvouched(self.now, to, message.lane()));
     }
@@ -64,7 +64,7 @@ impl Routers {
             for to in to.into_iter().filter(|to| ![from, *to].contains(&2) || from + to == 3) {
                 let nat = Nat::of(message.clone()).unwrap();
                 self.relayed.extend((to == 2).then(|| nat.clone()));
-                let taken = self.routers[usize::from(to)].handle_message(self.now, from, nat);
+                let taken = self.routers[to as usize].handle_message(self.now, from, nat);
                 self.taken.extend(taken.map(|(writer, _)| writer));
             }
         }
@@ -94,7 +94,7 @@ fn a_relay_cannot_repeat_a_letter_even_after_either_end_has_restarted() {
         assert!((0..2000).all(|_| it.passes(0, &SMALL)));
         assert!(!it.takes_any_again());
         let withheld = it.withhold();
-        it.routers[usize::from(restarted)] = it.router(restarted);
+        it.routers[restarted as usize] = it.router(restarted);
         assert!(!it.takes_any_again());
         it.find_way(0);
         assert!(!it.takes_any_again() && !it.takes(2, withheld));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use stillframe_core::NodeId;
 use stillframe_core::members::Members;
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -29,10 +30,10 @@ fn times(world: &mut World, members: Range<usize>) -> Vec<Duration> {
     times
 }
 
-fn times_with_one_correct_relay(count: u16, liars: u16, lie: Lie) -> Vec<Duration> {
-    let (mut world, net) = fleet(Setup::new(count.into()), &(liars + 1..count).collect());
+fn times_with_one_correct_relay(count: NodeId, liars: NodeId, lie: Lie) -> Vec<Duration> {
+    let (mut world, net) = fleet(Setup::new(count as usize), &(liars + 1..count).collect());
     (0..liars).for_each(|id| net.lie(id, lie));
-    times(&mut world, liars.into()..count.into())
+    times(&mut world, liars as usize..count as usize)
 }
 
 #[test]
@@ -46,7 +47,7 @@ fn relays_that_pass_probes_and_sit_on_letters_are_left() {
 }
 
 /// Of sixty rounds of operations at four sites, how many take over a second, and the longest time.
-fn rounds_with_a_lure(round_trip: u64, seed: u64, framed: Option<u16>) -> (usize, Duration) {
+fn rounds_with_a_lure(round_trip: u64, seed: u64, framed: Option<NodeId>) -> (usize, Duration) {
     let geography = Geography { round_trip_near: ms(round_trip), ..Geography::default() };
     let (mut world, net) = fleet(Setup { geography, seed, ..Setup::new(4) }, &(2..4).collect());
     net.lie(0, Lie::Lures(framed));

@@ -32,17 +32,17 @@ fn run(seed: u64) {
                     letter.message = mutator.mutate(inner).encode().into();
                 }
                 for (to, it) in to.iter_mut().filter(|it| correct.contains(&it.0)) {
-                    let keys = &world.keys[usize::from(liar)];
+                    let keys = &world.keys[liar as usize];
                     *it = label(&world.roster, keys, (liar, *to), it.place, letter);
                 }
             }
-            world.send(liar.into(), &correct, lie.into());
+            world.send(liar as usize, &correct, lie.into());
         }
-        world.update(correct[step % 4].into());
+        world.update(correct[step % 4] as usize);
         world.run_for(ms(10)).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
     assert!(last_of_kind.len() > 8, "seed {seed} told few kinds of lie");
-    assert!(serves(&mut world, correct.into_iter().map(usize::from), ms(5000)), "seed {seed}");
+    assert!(serves(&mut world, correct.into_iter().map(|id| id as usize), ms(5000)), "seed {seed}");
     world.check_history().unwrap();
 }
 

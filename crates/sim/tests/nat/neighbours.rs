@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stillframe_core::NodeId;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::nat::{Errand, Nat, Router};
 use stillframe_core::{Roster, Time, Tuning};
@@ -13,11 +14,11 @@ fn hides(neighbours_dial: bool) -> bool {
 }
 
 /// The same, if the first so many of seven sites are on its `network`. It meets those and site 6, which all promise to dial it.
-fn hides_among(network: u8, dials: impl Fn(u16) -> bool) -> bool {
+fn hides_among(network: u8, dials: impl Fn(NodeId) -> bool) -> bool {
     hides_within(60, network, |peer, _| dials(peer))
 }
 
-fn hides_within(seconds: u64, network: u8, dials: impl Fn(u16, Time) -> bool) -> bool {
+fn hides_within(seconds: u64, network: u8, dials: impl Fn(NodeId, Time) -> bool) -> bool {
     let keys = |id: u8| SecretKeys::from_seed(&[id + 1; 32]);
     let mut listing = Roster::stand_in(7, 1).0.listing().clone();
     for id in 0..7 {

@@ -35,9 +35,9 @@ struct Routers {
 impl Routers {
     /// Every third member is dead, up to `dead` of them.
     fn new(dead: usize) -> Self {
-        let world = World::new(Setup::new(MEMBERS.into()));
+        let world = World::new(Setup::new(MEMBERS as usize));
         let router = |id: NodeId| {
-            let keys = world.keys[usize::from(id)].clone();
+            let keys = world.keys[id as usize].clone();
             Router::new(world.roster.clone(), id, keys, Default::default(), [id as u8; 32])
         };
         let dead = (1..MEMBERS).step_by(3).take(dead).collect();
@@ -66,13 +66,13 @@ impl Routers {
         let mut woken = vec![0];
         if self.does_reader_search {
             for peer in Vec::from_iter((0..CUT).filter(|peer| !self.is_open(CUT, *peer))) {
-                self.routers[usize::from(CUT)].handle_unvouched(self.now, peer, Lane::Control);
+                self.routers[CUT as usize].handle_unvouched(self.now, peer, Lane::Control);
             }
-            self.routers[usize::from(CUT)].advance(self.now);
+            self.routers[CUT as usize].advance(self.now);
             woken.push(CUT);
         }
         while let Some(from) = woken.pop() {
-            while let Some(errand) = self.routers[usize::from(from)].poll_errand() {
+            while let Some(errand) = self.routers[from as usize].poll_errand() {
                 let (to, message) = match errand {
                     Errand::Send(to, message) => (to, message),
                     Errand::Indirect(indirect) if from == CUT => {
@@ -92,7 +92,7 @@ impl Routers {
                         self.late.push_back((self.now + ms(2000), from, nat));
                         continue;
                     }
-                    self.routers[usize::from(to)].handle_message(self.now, from, nat);
+                    self.routers[to as usize].handle_message(self.now, from, nat);
                     woken.push(to);
                 }
             }

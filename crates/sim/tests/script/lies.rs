@@ -43,7 +43,7 @@ impl Script {
     }
 
     pub fn was_asked_by(&self, pid: Pid) -> bool {
-        self.plot().requests.iter().any(|(asker, _)| usize::from(*asker) == pid)
+        self.plot().requests.iter().any(|(asker, _)| *asker as usize == pid)
     }
 
     /// The liars supply nothing more.
@@ -134,7 +134,7 @@ impl Script {
         self.until(&format!("{vouchers:?} answer {cut:?}"), |world| {
             let sent = || world.transport.log.iter().flat_map(|log| &log[before..]);
             let is_spent = |pid: Pid| {
-                let mut own = sent().filter(|parcel| usize::from(parcel.from) == pid);
+                let mut own = sent().filter(|parcel| parcel.from as usize == pid);
                 own.any(|parcel| matches!(parcel.message, Message::Spent(of) if of == cut.round))
             };
             vouchers.iter().all(|pid| has_signed(world, &[*pid], subject) || is_spent(*pid))

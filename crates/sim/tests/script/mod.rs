@@ -83,7 +83,7 @@ impl Script {
     /// The order of the current round.
     pub fn order(&self) -> Vec<Pid> {
         let order = Order::new(&self.roster, &self.grid(), &self.setup.tuning, self.round() + 1);
-        order.members().iter().map(|id| usize::from(*id)).collect()
+        order.members().iter().map(|id| *id as usize).collect()
     }
 
     /// The highest that a correct member holds.
@@ -136,7 +136,7 @@ impl Script {
         picks: impl Fn(Pid, Pid, &Message) -> bool + 'static,
     ) {
         self.filter(move |parcel, to| {
-            if picks(parcel.from.into(), to.into(), &parcel.message) {
+            if picks(parcel.from as usize, to as usize, &parcel.message) {
                 verdict
             } else {
                 Verdict::Pass
@@ -198,7 +198,7 @@ pub fn is(world: &World, pid: Pid, standing: Standing) -> bool {
 /// All that `pid` has sent, whether it arrived or not.
 pub fn sent_by(world: &World, pid: Pid) -> impl Iterator<Item = &Message> {
     let log = world.transport.log.iter().flatten();
-    log.filter(move |parcel| usize::from(parcel.from) == pid).map(|parcel| &parcel.message)
+    log.filter(move |parcel| parcel.from as usize == pid).map(|parcel| &parcel.message)
 }
 
 pub fn is_of_a_round(message: &Message) -> bool {
@@ -235,7 +235,7 @@ pub fn has_signed(world: &World, pids: &[Pid], subject: Subject) -> bool {
 
 /// The entries that `pid` has signed and sent whole, by seq.
 pub fn entries_of(world: &World, pid: Pid) -> Vec<Published> {
-    let own = sent_by(world, pid).flat_map(wire::carried).filter(|it| usize::from(it.slot) == pid);
+    let own = sent_by(world, pid).flat_map(wire::carried).filter(|it| it.slot as usize == pid);
     let whole = own.filter_map(|wire::Carried { slot, seq, signature, value }| {
         Some(Published { slot, seq, signature, value: value?.to_vec().into() })
     });
@@ -246,5 +246,5 @@ pub fn entries_of(world: &World, pid: Pid) -> Vec<Published> {
 }
 
 pub fn carries_entry_of(message: &Message, owner: Pid) -> bool {
-    wire::carried(message).any(|entry| usize::from(entry.slot) == owner)
+    wire::carried(message).any(|entry| entry.slot as usize == owner)
 }

@@ -11,7 +11,7 @@ use crate::judge::{FAR, fleet, write};
 pub fn tell(world: &mut World, lie: &str) -> (Pid, Vec<Pid>) {
     let (roster, tuning) = (world.roster.clone(), world.setup.tuning.clone());
     let plot = Plot::new(roster, tuning, &lie.parse().unwrap(), 1, 0);
-    let liar = Pid::from(plot.liars().iter().next().unwrap());
+    let liar = plot.liars().iter().next().unwrap() as Pid;
     let (keys, told) = (world.keys[liar].clone(), world.told.clone());
     world.turn_liar(liar, |node| Box::new(Liar::new(node, liar as NodeId, keys, &plot, told)));
     (liar, (0..world.setup.members).filter(|pid| *pid != liar).collect())

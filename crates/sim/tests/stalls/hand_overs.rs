@@ -24,7 +24,7 @@ fn is_offer(message: &Message) -> bool {
 }
 
 fn has_crossed(world: &World) -> bool {
-    world.processes[usize::from(LATE)].roster.number() == 1
+    world.processes[LATE as usize].roster.number() == 1
 }
 
 /// Besides, the next roster makes no certificate, so only the hand-over can bring the late member across.
@@ -57,7 +57,7 @@ fn left_behind_by(members: usize, writers: usize) -> (World, Message) {
     assert!(world.run_until(ms(10_000), have_crossed).unwrap());
     world.transport.log = Some(Vec::new());
     lose(&mut world, |_, to, _| to == LATE);
-    world.send(LATE.into(), &[1], Note::Behind(0).into());
+    world.send(LATE as usize, &[1], Note::Behind(0).into());
     world.run_for(ms(100)).unwrap();
     let sent = world.transport.log.replace(Vec::new()).unwrap();
     (world, sent.iter().find(|it| is_offer(&it.message)).unwrap().message.clone())
@@ -69,7 +69,7 @@ fn wait_after_outage(members: usize, liars: NodeId, outage: Duration) -> Duratio
     lose(&mut world, move |from, to, message| {
         from == LATE || (to == LATE && (from <= liars || !is_offer(message)))
     });
-    (usize::from(liars) + 1..members).for_each(|pid| world.send(pid, &[LATE], offer.clone()));
+    (liars as usize + 1..members).for_each(|pid| world.send(pid, &[LATE], offer.clone()));
     world.run_for(ms(100)).unwrap();
     lose(&mut world, |from, to, _| from == LATE || to == LATE);
     world.run_for(outage).unwrap();
@@ -78,7 +78,7 @@ fn wait_after_outage(members: usize, liars: NodeId, outage: Duration) -> Duratio
     assert!(has_asked && !has_crossed(&world));
 
     lose(&mut world, move |from, to, message| to == LATE && from <= liars && !is_offer(message));
-    (1..=liars).for_each(|liar| world.send(liar.into(), &[LATE], offer.clone()));
+    (1..=liars).for_each(|liar| world.send(liar as usize, &[LATE], offer.clone()));
     let healed_at = world.now();
     world.run_until(ms(600_000), has_crossed).unwrap();
     world.now() - healed_at
@@ -104,7 +104,7 @@ fn liars_that_first_offer_a_hand_over_after_an_outage_hardly_hold_it_up() {
 fn a_hand_over_crosses_a_thin_link_and_little_of_it_twice() {
     for (members, bits_per_second) in [(4, 64_000), (25, 256_000), (25, 2_000_000)] {
         let (mut world, offer) = left_behind(members);
-        world.set_link_rate(LATE.into(), Some(bits_per_second));
+        world.set_link_rate(LATE as usize, Some(bits_per_second));
         lose(&mut world, |_, _, _| false);
         (1..members).for_each(|pid| world.send(pid, &[LATE], offer.clone()));
         let began = world.now();
@@ -126,8 +126,8 @@ fn wait_among_withholders(members: usize, correct: NodeId, are_silent: bool) -> 
         let is_feint = !are_silent && matches!(message, Message::Echo(0));
         to == LATE && (from > offerers || (from <= liars && !is_offer(message) && !is_feint))
     });
-    (1..=offerers).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
-    (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Message::Echo(0)));
+    (1..=offerers).for_each(|id| world.send(id as usize, &[LATE], offer.clone()));
+    (1..=liars).for_each(|id| world.send(id as usize, &[LATE], Message::Echo(0)));
     let began = world.now();
     assert!(world.run_until(ms(60_000), has_crossed).unwrap());
     world.now() - began
@@ -178,11 +178,11 @@ fn wait_for_one_value(members: usize, honest: NodeId) -> Duration {
         let is_bait = from <= liars && (is_offer(message) || matches!(message, Message::Echo(0)));
         to == LATE && from != honest && !is_bait
     });
-    (2..=liars).chain([honest]).for_each(|id| world.send(id.into(), &[LATE], offer.clone()));
+    (2..=liars).chain([honest]).for_each(|id| world.send(id as usize, &[LATE], offer.clone()));
     let began = world.now();
     while !has_crossed(&world) {
         assert!(world.now() < began + ms(60_000), "the fetch never ended");
-        (1..=liars).for_each(|id| world.send(id.into(), &[LATE], Message::Echo(0)));
+        (1..=liars).for_each(|id| world.send(id as usize, &[LATE], Message::Echo(0)));
         world.run_for(ms(100)).unwrap();
     }
     world.now() - began

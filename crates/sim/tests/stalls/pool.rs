@@ -17,7 +17,7 @@ fn evicted(pushes: bool) -> Duration {
     let (grid, first) = (script.grid(), script.order()[0]);
     let row = |past: usize| {
         let members = grid.row_members((grid.row_of(first as _) + past) % grid.rows());
-        Vec::from_iter(members.iter().map(|id| Pid::from(*id)))
+        Vec::from_iter(members.iter().map(|id| *id as Pid))
     };
     let (v, mates) = (row(1)[0], row(1).split_off(1));
     let owners = [row(0), row(2), mates.clone()].concat();

@@ -24,7 +24,7 @@ fn besiege(mut script: Script, lie: &str) -> (Script, Vec<Pid>) {
     let plot = Plot { waits_for_load: true, ..plot };
     let (keys, told) = (script.keys[LIAR].clone(), script.told.clone());
     script.turn_liar(LIAR, |node| Box::new(Liar::new(node, LIAR as NodeId, keys, &plot, told)));
-    let correct = Vec::from_iter(plot.dupes().into_iter().map(Pid::from));
+    let correct = Vec::from_iter(plot.dupes().into_iter().map(|id| id as Pid));
     correct.repeat(6).into_iter().for_each(|pid| write(&mut script, pid));
     script.wait(ms(1000));
     script.forget();

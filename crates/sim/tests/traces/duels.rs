@@ -30,13 +30,13 @@ fn leapfrog(
     let slow = |script: &mut Script, verdict| {
         let (pledges, liars) = (pledges.clone(), liars.to_vec());
         script.filter(move |parcel, to| match &parcel.message {
-            Message::Handover(note) if liars.contains(&to.into()) => {
+            Message::Handover(note) if liars.contains(&(to as usize)) => {
                 if let Note::Pledge(it) = &**note {
-                    pledges.borrow_mut().insert((parcel.from.into(), it.rank.level), it.clone());
+                    pledges.borrow_mut().insert((parcel.from as usize, it.rank.level), it.clone());
                 }
                 Verdict::Drop
             }
-            Message::Handover(_) if !liars.contains(&parcel.from.into()) => verdict,
+            Message::Handover(_) if !liars.contains(&(parcel.from as usize)) => verdict,
             _ => Verdict::Pass,
         });
         script.release();

@@ -115,7 +115,7 @@ fn updates_and_scans_end_though_every_view_is_late() {
     for turn in 0..5 {
         for (polls, span) in [(Verdict::Drop, 500), (Verdict::Pass, 6500)] {
             script.filter(move |parcel, to| match parcel.message {
-                _ if usize::from(to) != y => Verdict::Pass,
+                _ if to as usize != y => Verdict::Pass,
                 Message::Read(_) => polls,
                 _ => Verdict::Hold,
             });

@@ -1,6 +1,7 @@
 //! A founder that was its roster's whole quorum is restored, serves that roster, and then meets the fleet (H12).
 
 use stillframe_core::Message;
+use stillframe_core::NodeId;
 use stillframe_core::handover::Note;
 use stillframe_core::roster::number_at;
 use stillframe_sim::changes::Step;
@@ -89,7 +90,7 @@ fn so_does_one_whose_loss_only_the_hand_overs_view_shows() {
     (3..10).for_each(|pid| script.set_paused(pid, true));
     script.block(Verdict::Drop, |from, to, _| (from < 3) != (to < 3));
     for (pid, backup) in backups.into_iter().enumerate() {
-        script.watch.dishonest.insert(pid as u16);
+        script.watch.dishonest.insert(pid as NodeId);
         script.swap_disk(pid, backup);
     }
     script.wait(ms(1000));

@@ -48,7 +48,7 @@ fn old_replies_for_a_new_scan() {
     script.until("X polls", |world| sent_by(world, x).any(|it| asked(it).is_some()));
     let number = sent_by(&script, x).find_map(asked).unwrap();
     let mut renumbered = 0;
-    for parcel in old.iter().filter(|it| usize::from(it.from) != x) {
+    for parcel in old.iter().filter(|it| it.from as usize != x) {
         script.deliver(x, parcel);
         // The hub's number is not signed, so a relay could put it right.
         if let Message::Read(Read::Stated { voted, tags, abstains, .. }) = parcel.message.clone() {
@@ -90,7 +90,7 @@ fn a_view_that_is_below_a_quorums_answers() {
 fn is_fooled(forge: impl Fn(&World, Pid, Nonce, &[NodeId]) -> Vec<Tags>) -> bool {
     let mut script = Script::settled(Setup::new(16));
     let (grid, x) = (script.grid(), 1);
-    let hubs = Vec::from_iter((0..grid.blocks()).map(|at| grid.block_members(at)[0].into()));
+    let hubs = Vec::from_iter((0..grid.blocks()).map(|at| grid.block_members(at)[0] as usize));
     assert!(!hubs.contains(&x));
     script.cast(&hubs, Mode::Silent);
     let liars = hubs.clone();
@@ -147,7 +147,7 @@ fn true_tags(
     voted: Height,
     singly: bool,
 ) -> Vec<u64> {
-    let tags = block.iter().map(|id| tag(world, (*id).into(), nonce, voted));
+    let tags = block.iter().map(|id| tag(world, (*id) as usize, nonce, voted));
     if singly { tags.collect() } else { vec![tags.fold(0, |sum, tag| sum ^ tag)] }
 }
 
@@ -193,7 +193,7 @@ fn the_scanners_own_tags_handed_back_to_it() {
 #[test]
 fn one_voter_that_states_several_heights() {
     assert!(!is_fooled(|world, hub, nonce, block| {
-        let place = block.iter().position(|id| usize::from(*id) == hub).unwrap() as NodeId;
+        let place = block.iter().position(|id| *id as usize == hub).unwrap() as NodeId;
         let part = |voted: Height| Tags {
             voted: voted.into(),
             voters: [place].into_iter().collect(),

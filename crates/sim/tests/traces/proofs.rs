@@ -48,8 +48,7 @@ fn a_cutter_that_lacks_the_proof_is_sent_it_and_cuts_again() {
     let mut has_cut = false;
     script.filter(move |parcel, _| {
         has_cut |= matches!(parcel.message, Message::Cut(_));
-        let is_proof =
-            matches!(parcel.message, Message::Proofs(_)) && usize::from(parcel.from) != b;
+        let is_proof = matches!(parcel.message, Message::Proofs(_)) && parcel.from as usize != b;
         let is_lost = (is_proof && !has_cut) || matches!(parcel.message, Message::Recap(_));
         if is_lost { Verdict::Drop } else { Verdict::Pass }
     });

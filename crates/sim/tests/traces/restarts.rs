@@ -146,7 +146,7 @@ fn answers_from_before_a_start_give_no_floor_and_no_muster() {
     script.until("X votes again", |world| is(world, x, Standing::Voting));
     let mut old = script.transport.log.clone().unwrap();
     old.retain(|parcel| matches!(parcel.message, Message::Answer(_)));
-    assert!([b, y, z].iter().all(|pid| old.iter().any(|it| usize::from(it.from) == *pid)));
+    assert!([b, y, z].iter().all(|pid| old.iter().any(|it| it.from as usize == *pid)));
 
     script.block(Verdict::Drop, |_, _, message| matches!(message, Message::Answer(_)));
     script.restart(x);
@@ -254,10 +254,10 @@ fn restarted_nodes_that_two_others_ignore_muster_with_each_other() {
     world.clients.loads.fill(Load { updates_per_second: 50.0, ..Load::default() });
     world.start_all();
     world.run_for(ms(2000)).unwrap();
-    let b = usize::from(world.status(0).unwrap().lead);
+    let b = world.status(0).unwrap().lead as usize;
     let [accomplice, x, y] = [1, 2, 3].map(|offset| (b + offset) % 7);
     world.filter(move |parcel, to| {
-        let ends = [parcel.from, to].map(usize::from);
+        let ends = [parcel.from, to].map(|id| id as usize);
         let touches = |one, other| ends.contains(&one) || ends.contains(&other);
         if touches(b, accomplice) && touches(x, y) { Verdict::Drop } else { Verdict::Pass }
     });

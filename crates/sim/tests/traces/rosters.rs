@@ -251,7 +251,7 @@ fn shown_in_force(script: &Script, roster: &Roster, named: Option<&Roster>) -> N
     let bare = Ballot::new(roster.first_round() + 1, view, weight, None);
     let ballot = named.map_or(bare, |named| bare.under(named));
     let topic = Statement::Vote(&ballot).topic(roster);
-    let shares = [0, 1, 2].map(|id: NodeId| script.keys[usize::from(id)].share(id, topic));
+    let shares = [0, 1, 2].map(|id: NodeId| script.keys[id as usize].share(id, topic));
     let proof = Certificate { ballot, votes: roster.add_up(shares.iter()) };
     Note::InForce { changes: roster.changes().to_vec(), proof }
 }
@@ -317,7 +317,7 @@ fn the_word_of_a_new_member_counts_for_such_a_certificate_and_a_strangers_does_n
     let Note::InForce { changes, mut proof } = shown_in_force(&script, &next, None) else {
         unreachable!()
     };
-    let staying = Vec::from_iter(next.staying().iter().map(usize::from));
+    let staying = Vec::from_iter(next.staying().iter().map(|id| id as usize));
     let topic = Statement::Vote(&proof.ballot).topic(&next);
     let shares =
         Vec::from_iter(staying.iter().map(|id| script.keys[*id].share(*id as NodeId, topic)));
@@ -593,7 +593,7 @@ fn no_wait_exceeds_a_second_while_a_hundred_sites_change_under_load() {
         world.run_for(ms(700)).unwrap();
     }
     world.clients.loads.fill(Load::default());
-    world.serve(&Vec::from_iter(roster.voters().iter().map(usize::from))).unwrap();
+    world.serve(&Vec::from_iter(roster.voters().iter().map(|id| id as usize))).unwrap();
     world.check_history().unwrap();
     let operations = world.clients.operations.iter().filter(|op| !(10..=20).contains(&op.pid));
     let longest = operations.map(|op| op.answer.as_ref().unwrap().at - op.start).max().unwrap();

@@ -3,6 +3,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use socket2::SockRef;
+use stillframe_core::NodeId;
 
 use super::net::{End, HOP, Net, socket};
 use crate::datagram::Endpoint;
@@ -100,7 +101,7 @@ fn each_address_of_a_name_is_tried() {
     let dead = net.stranger().local_addr().unwrap();
     for id in [0, 1] {
         let addresses = vec![dead, net.listed[1 - id]];
-        net.ends[id].endpoint.set_addresses(1 - id as u16, addresses);
+        net.ends[id].endpoint.set_addresses(1 - id as NodeId, addresses);
     }
     net.run(400);
     assert!(net.passes(0, 1) && net.passes(1, 0));
