@@ -30,7 +30,7 @@ APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mo
 
 def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts = Counter(it["what"] for it in events["fault"] if not it["what"].startswith("calm"))
-    for kind in "update", "scan", "watch", "give-back", "free", "reserve", *bids.KINDS:
+    for kind in "update", "scan", "watch", "give-back", "free", "reserve", "total", "kept", *bids.KINDS:
         for call in events[kind]:
             if call["status"] == 200:
                 counts.update([kind, f"by {call['client']}", f"at {call['role']}"])
@@ -40,6 +40,8 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
                 counts["failed"] += 1
     counts.update(f"bid {it.get('reason', 'granted')}" for it in events["bid"] if it["status"] == 200)
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
+    counts["in a gap"] = sum(it["is_in_gap"] for it in events["kept"])
+    counts["ledger rows"] = sum(len(it["rows"]) for it in events["ledger"])
     for log in fleet.folder.glob("node-*.log"):
         text = log.read_text(errors="replace")
         counts.update(away=text.count("stops voting"), lies=lies_told(log), panics=text.count("panicked"))
@@ -47,7 +49,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
 
 
 def run(name: str, options: argparse.Namespace) -> int:
-    scripted = Plan("", voters=4, light=1, needs="expected")
+    scripted = Plan("", voters=4, followers=int(name == "watches"), light=1, needs="expected")
     plan = replace(HOUR if name == "hour" else PLANS.get(name, scripted), **ast.literal_eval(options.set))
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
     fleet = Fleet(plan, options.seed, options.program, options.next, folder)

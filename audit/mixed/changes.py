@@ -7,7 +7,8 @@ import time
 from collections.abc import Sequence
 
 from ..market import LIMIT, RATING
-from .faults import Faults
+from .archivist import read_ledgers
+from .faults import SETTLE_SECONDS, Faults
 from .record import OPEN_PERIODS, now, period
 from .sites import Done, Mood, Site, must
 
@@ -27,6 +28,11 @@ class Changes(Faults):
                 getattr(self, deck.pop())()
                 self.wait(self.rng.choice([0.02, 0.1, 0.3, 0.6, 1.2, 2]))
             self.calm(has_victims=left > 0)
+        if self.archives():
+            self.fleet.mood.value = Mood.AT_REST
+            self.wait(SETTLE_SECONDS)
+            for site in self.archives():
+                read_ledgers(site)
 
     def roster(self, *words: object, but: Sequence[Site] = ()) -> Done:
         site = self.rng.choice([site for site in self.correct("voter") if site not in but])

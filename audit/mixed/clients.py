@@ -10,13 +10,13 @@ import queue
 import select
 import subprocess
 import threading
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Any, Protocol
 
 import stillframe
 
-from .record import NO_ANSWER, NOT_SENT
+from .record import NO_ANSWER, NOT_SENT, Event, name_of
 
 Reply = tuple[int, Any]  # After a failure, the second is a message.
 Views = Generator[Any, None, None]
@@ -38,6 +38,14 @@ def whole(answer: Any, held: Any) -> Any:
     return answer | {"slots": [changed.get(row["slot"], row) for row in held["slots"]]}
 
 
+def fields_of(view: Any) -> Event:
+    rows = view["slots"]
+    values = [None if row["value"] is None else base64.b64decode(row["value"]) for row in rows]
+    slots = [(row["slot"], row["seq"], name_of(value)) for row, value in zip(rows, values, strict=True)]
+    marked = [row["slot"] for row in rows if row.get("void") or row.get("equivocated")]
+    return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked}
+
+
 class Http(threading.local):
     """Bare requests, with no floor. Each thread has its own connection."""
 
@@ -45,7 +53,9 @@ class Http(threading.local):
         self.connection = http.client.HTTPConnection("127.0.0.1", 7400, timeout=8)
         self.held: dict[str | None, Any] = {}
 
-    def request(self, method: str, path: str, body: bytes | None = None) -> Reply:
+    def request(
+        self, method: str, path: str, body: bytes | None = None, read: Callable[[bytes], Any] = json.loads
+    ) -> Reply:
         connection, status = self.connection, NOT_SENT
         try:
             if not connection.sock or select.select([connection.sock], [], [], 0)[0]:
@@ -55,7 +65,7 @@ class Http(threading.local):
             connection.request(method, path, body)
             answer = connection.getresponse()
             text = answer.read()
-            return answer.status, json.loads(text) if answer.status == 200 else text.decode()
+            return answer.status, read(text) if answer.status == 200 else text.decode()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return status, repr(error)

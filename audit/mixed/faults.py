@@ -32,6 +32,7 @@ class Faults:
             load.kill()
         for site in self.fleet.sites:
             site.kill()
+            site.kill_archive()
 
     def note(self, what: str, *sites: Site) -> None:
         self.record.add("fault", what=what, sites=[site.name for site in sites])
@@ -66,6 +67,11 @@ class Faults:
             last_words, site.process = site.log.read_text(errors="replace")[-350:], None
             if not site.lie and not any(why in last_words for why in RIGHTFUL_ENDS):
                 self.record.complain("crash", f"{site.name}: {last_words}")
+        if site.archive and site.archive.poll() is not None:
+            site.archive = None
+            self.record.complain(
+                "crash", f"{site.name}'s archive: {site.log.read_text(errors='replace')[-350:]}"
+            )
         if site.is_faulty and site.process and not site.is_paused and now() > site.started_at + 6:
             site.is_faulty = not site.answers("/readyz")
 
@@ -76,6 +82,7 @@ class Faults:
     def mend(self, sites: list[Site] | None = None) -> None:
         for site in sites or self.some():
             site.pause(False)
+            site.pause_archive(False)
             site.start()
 
     def heal(self) -> None:
@@ -166,6 +173,21 @@ class Faults:
             site.give(site.first_file)
             site.start()
 
+    def archives(self) -> list[Site]:
+        return [site for site in self.live() if site.has_archive]
+
+    def kill_archive(self) -> Site:
+        self.note("kill_archive", site := self.rng.choice(self.archives()))
+        site.kill_archive()
+        return site
+
+    def pause_archive(self) -> None:
+        self.note("pause_archive", site := self.rng.choice(self.archives()))
+        site.pause_archive()
+
+    def drop_index(self) -> None:
+        (self.kill_archive().folder / "history/index.redb").unlink(missing_ok=True)
+
     def blackout(self, sites: list[Site] | None = None) -> None:
         sites = sites or self.live()
         if self.rng.random() < 0.25:
@@ -173,6 +195,7 @@ class Faults:
             time.sleep(0.4)
         for site in sites:
             site.pause()
+            site.pause_archive()
         self.note("power" if self.plan.own_disks else "blackout", *sites)
         for site in sites:
             site.cut_power()

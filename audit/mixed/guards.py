@@ -118,6 +118,25 @@ def light_sites(faults: Changes) -> None:
     expect(light, "no-halt", set(ends) == {4, None}, ends)
 
 
+def watches(faults: Changes) -> None:
+    """At each kind of site that is cut off, every watch ends as an error, and no total or scan succeeds."""
+    serve(faults)
+    sites = [faults.live(role)[0] for role in ("voter", "follower", "light", "observer") if faults.live(role)]
+    paths = ["watch", "watch?slots=0&changes=true", "watch?interval_ms=600000", "total/watch?field=/kw"]
+    commands = [["curl", "-sfN", "-o/dev/null", f"http://127.0.0.1:7400/v1/{it}"] for it in paths]
+    early = [(site, site.spawn(command)) for site in sites for command in commands]
+    faults.wait(3)
+    assert all(it.poll() is None for _, it in early), "a watch has ended before the cut"
+    faults.split(sites)
+    running = early + [(site, site.spawn(command)) for site in sites for command in commands]
+    faults.until(lambda: all(it.poll() is not None for _, it in running), 20)
+    for site, watch in running:
+        expect(site, "watch-ends", watch.poll(), (watch.args, watch.poll()))
+    for site in sites:
+        for path in "scan?slots=0", "total?field=/kw", "pools/line?from=0&count=1":
+            expect(site, "no-quorum", call(site, f"GET /v1/{path}&timeout_ms=500")[0] in (503, 504), path)
+
+
 def thin_guest(faults: Changes) -> None:
     """A guest's scan of values that fill its link for 10 s ends within a minute, and it then updates."""
     serve(faults)
@@ -275,6 +294,7 @@ GUARDS: dict[str, Callable[[Changes], None]] = {
         tokens,
         signatures,
         light_sites,
+        watches,
         thin_guest,
         margin,
         crowd,

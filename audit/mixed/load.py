@@ -1,6 +1,5 @@
 """One site's clients. They run in a process of their own, and record every call."""
 
-import base64
 import itertools
 import json
 import os
@@ -13,8 +12,10 @@ from collections.abc import Callable
 from typing import Any
 
 from ..market import RATING
+from . import totals
+from .archivist import Archivist
 from .bidder import Bidder
-from .clients import WATCH_MS, Client, Commands, Http, Python, Reply, Rust
+from .clients import WATCH_MS, Client, Commands, Http, Python, Reply, Rust, fields_of
 from .record import OPEN_PERIODS, Event, name_of, now, period
 from .sites import Fleet, Mood, Site
 
@@ -22,14 +23,6 @@ PATIENT_MS = 5000
 # A repeated call at a node of 0.4.0 can get a receipt that shows no room, which `verify` rightly refuses.
 BARE_REPEAT = "check the receipt of the first call"
 MARKET_FIELDS = "granted", "reason", "kept", "free", "limit", "lost", "sites"
-
-
-def fields_of(view: Any) -> Event:
-    rows = view["slots"]
-    values = [None if row["value"] is None else base64.b64decode(row["value"]) for row in rows]
-    slots = [(row["slot"], row["seq"], name_of(value)) for row, value in zip(rows, values, strict=True)]
-    marked = [row["slot"] for row in rows if row.get("void") or row.get("equivocated")]
-    return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked}
 
 
 class Load:
@@ -42,13 +35,14 @@ class Load:
             "rust": Rust(fleet.program),
             "commands": Commands(fleet.program),
         }
-        slots = range(self.plan.voters + self.plan.followers + self.plan.light)
-        self.choices = [None] * 4 + [sorted(self.rng.sample(slots, count)) for count in (1, 2, 4)]
+        self.owners = range(self.plan.voters + self.plan.followers + self.plan.light)
+        self.choices = [None] * 4 + [sorted(self.rng.sample(self.owners, count)) for count in (1, 2, 4)]
         self.claims: list[Event] = []
 
     def run(self) -> None:
         acts = [self.stamped, self.fenced] * 2 if self.plan.ranked else [self.update, self.late_update]
         acts += [self.scan, self.scan] + [Bidder(self).act] * self.plan.bidders
+        acts += [lambda: totals.ask(self)] * self.plan.totals + [Archivist(self).act] * self.site.has_archive
         acts += [self.market] * self.plan.traders + [self.ages] * self.plan.asks_ages + [self.watch]
         threads = [threading.Thread(target=self.repeat, args=[act], daemon=True) for act in acts]
         for thread in threads:
@@ -96,7 +90,8 @@ class Load:
         sizes = [8, 256] if is_light else [8, 2000, 2000, 2000] + [65536, 20000, 20000] * self.plan.large
         if self.plan.equal and self.rng.random() < 0.6:
             return self.rng.choice([b"", b"=" * sizes[-1]])
-        return os.urandom(self.rng.choice(sizes))
+        size = self.rng.choice(sizes)
+        return totals.value(self, size) if self.plan.totals else os.urandom(size)
 
     def ticket(self) -> str:
         status, answer = self.http.request("POST", "/v1/ticket")

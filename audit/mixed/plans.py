@@ -28,6 +28,8 @@ class Plan:
     from_release: bool = False  # The first program is the last release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     bidders: int = 0  # The same for bids, which have two pools of their own.
+    totals: bool = False  # Values are JSON, and each site asks for totals of them.
+    archives: int = 0  # So many correct sites have one, of each role in turn.
     asks_ages: bool = False  # Each site's status page is open.
     gap: float = 0.1  # A client's mean pause, in seconds.
     storms: int = 2
@@ -117,6 +119,27 @@ PLANS = {
         bidders=2,
         gap=0.2,
         needs="bid granted, bid limit, bid given_back, bid-list, bid-range, verified",
+    ),
+    "bids-among-liars": Plan(
+        "restart pause cut wipe_guest blackout move add rekey_light retire_light admit demote",
+        voters=8,
+        followers=2,
+        light=3,
+        liars=1,
+        bidders=2,
+        gap=0.25,
+        needs="bid granted, bid limit, bid given_back, lies, roster rekey",
+    ),
+    "history": Plan(
+        "power power restart pause cut wipe wipe_guest move kill_archive pause_archive drop_index",
+        voters=4,
+        followers=2,
+        own_disks=True,
+        bidders=1,
+        totals=True,
+        archives=3,
+        gap=0.15,
+        needs="kept, in a gap, ledger rows, total, verified",
     ),
     "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
     "followers": Plan(

@@ -146,6 +146,36 @@ def refuse_an_empty_period(events: Events) -> None:
     after_a_grant(events, "bid", id="other", legs=legs, granted=False, reason="limit", short=short)
 
 
+def kept(events: Events) -> list[Event]:
+    """Answers by time, with slot 0, that name no gap."""
+    answers = (it for it in events["kept"] if "asked_at" in it and not it["is_in_gap"])
+    return sorted((it for it in answers if it["slots"].get(0, [0])[0]), key=itemgetter("asked_at"))
+
+
+def forget_a_kept_view(events: Events) -> None:
+    view = kept(events)[-1]
+    events["not-kept"].append(view | {"start": view["end"] + 1, "status": 404, "error": "not_kept"})
+
+
+def set_rows(events: Events, **amounts: int) -> None:
+    for ledger in events["ledger"]:
+        ledger["rows"] = [row | amounts for row in ledger["rows"]]
+
+
+def totals(events: Events) -> list[Event]:
+    """Those of slots 0 and 1 whose values some view has shown."""
+    shown = {value for view in views(events) for _, value in view["slots"].values()}
+    numbers = {(it["slot"], it["number"]) for it in events["number"] if it["value"] in shown}
+    numbers -= {(it["slot"], it["number"]) for it in events["number"] if it["value"] not in shown}
+    found = (it for it in events["total"] if it["status"] == 200 and it["choice"][:2] == [0, 1])
+    return [it for it in found if all(tuple(part) in numbers for part in it["parts"] if part[0] < 2)]
+
+
+def add_an_old_value(events: Events) -> None:
+    first, *_, last = totals(events)
+    last["parts"] = [it for it in first["parts"] if it[0] == 0] + [it for it in last["parts"] if it[0]]
+
+
 Plants = dict[str, Callable[[Events], object]]
 BID_PLANTS: Plants = {
     "bid-oversold": oversell_one_period,
@@ -158,6 +188,18 @@ BID_PLANTS: Plants = {
     "bid-short": refuse_an_empty_period,
     "bid-free": lambda it: set_free(it, LIMIT),
     "bid-stranded": lambda it: set_free(it, 0),
+}
+HISTORY_PLANTS: Plants = {
+    "kept-other kept-gap": lambda it: kept(it)[0].update(asked_at=kept(it)[-1]["asked_at"]),
+    "kept-lost": forget_a_kept_view,
+    "forged": lambda it: kept(it)[-1]["slots"].update({0: (2**60, "other")}),
+    "round id": lambda it: kept(it)[-1]["slots"].update({0: kept(it)[0]["slots"][0]}),
+    "stale": lambda it: kept(it)[-1].update(seen_at=0),
+    "ledger-sum ledger-excess": lambda it: set_rows(it, kept=RATING),
+    "ledger-short": lambda it: set_rows(it, claimed=0, given_back=0, kept=0),
+    "ledger-undecided": lambda it: set_rows(it, undecided=1),
+    "total-sum": lambda it: totals(it)[-1].update(counted=0),
+    "total-stale total-mixed": add_an_old_value,
 }
 FOLLOWER_PLANTS: Plants = {
     "stale incomparable": lambda it: set_back(it, at_followers(views(it))[-1]),
@@ -208,7 +250,7 @@ PLANTS: Plants = {
 }
 
 
-BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS, "bids": BID_PLANTS}
+BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS, "bids": BID_PLANTS, "history": HISTORY_PLANTS}
 
 
 def missed(run: str, events: Events) -> list[str]:

@@ -14,7 +14,7 @@ Events = defaultdict[str, list[Event]]  # By kind.
 NOT_SENT, NO_ANSWER = -1, 0  # In place of an HTTP status.
 OPEN_PERIODS = 5  # So a period outlasts a fault, and a claim that the fault erased is sold again.
 PERIOD_SECONDS = 3
-BEGAN = time.monotonic()
+BEGAN, BEGAN_BY_THE_WALL = time.monotonic(), time.time()
 
 
 def now() -> float:

@@ -1,17 +1,19 @@
 """A rolling upgrade from `--program` to `--next`, a switch to its wire version, and the whole way back.
 
-A voter and a light site are then upgraded again. There is no other fault, and only calls at a restarting
-node may fail. The clients stay those of `--program`. So does one light site, until it is switched off: it
-misses both switches, with the power that it has sold.
+The fleet is then upgraded again, and uses what the old version cannot hold, so the way back must be refused.
+There is no other fault, and only calls at a restarting node may fail. The clients stay those of `--program`.
+So does one light site, until it is switched off: it misses both switches, with the power that it has sold.
 """
 
 import re
 from functools import partial
 
+from .cases import expect
 from .changes import Changes
 from .faults import JUDGED_SECONDS, SETTLE_SECONDS
-from .record import now
-from .sites import Site
+from .guards import call
+from .record import now, period
+from .sites import Site, must
 
 READY_SECONDS = 120  # As long as deploy/upgrade waits.
 
@@ -29,12 +31,39 @@ class Rolling(Changes):
         self.roll(others, is_next=True)
         refusal = self.roster("version", old + 1)
         assert refusal.returncode and "1 guest(s) would be left behind" in refusal.stderr, refusal
+        expect(
+            kept, "way-back", re.search(rf"cannot follow.*: {kept.slot}\b", refusal.stdout), refusal.stdout
+        )
         self.switch_without(kept, old + 1)
         self.switch_without(kept, old)
         self.roll([*others, kept], is_next=False)
-        self.roll([self.one("voter"), kept], is_next=True)
+        self.roll(first := [self.one("voter"), kept], is_next=True)
+        self.roll([site for site in others if site not in first], is_next=True)
+        self.insist("version", old + 1)
+        self.close_the_way_back(old, kept)
+        self.wait(JUDGED_SECONDS)
         for site in list(self.ready_since):
             self.end_calm(site)
+
+    def close_the_way_back(self, old: int, seller: Site) -> None:
+        def refuses(words: str, *flags: str) -> None:
+            done = self.roster("version", old, *flags)
+            expect(seller, "way-back", done.returncode and words in done.stderr, done)
+            expect(
+                seller, "way-back", f"Wire version: {old + 1}" in self.roster("show").stdout, "it was signed"
+            )
+
+        bid = {"id": "kept", "legs": [{"pool": "line", "from": period() + 100, "amounts": [1, 2]}]}
+        status, answer = call(seller, "POST /v1/bids?timeout_ms=20000", bid)
+        assert status == 200 and answer["granted"], answer
+        refuses(f"cannot list: {seller.slot}.")
+        assert call(seller, "POST /v1/bids/kept/give-back?timeout_ms=20000", {})[0] == 200
+        must(seller.program, "keygen", "--dir", new := self.fleet.folder / "follower")
+        self.sign(
+            "add", "--follower", "--region=r0", "--key", new / "public.key", "--address=192.0.2.20:11400"
+        )
+        self.insist("submit")
+        refuses("cannot go back", "--despite-bids")
 
     def roll(self, sites: list[Site], is_next: bool) -> None:
         for site in sites:

@@ -9,6 +9,7 @@ from itertools import groupby, pairwise
 from operator import itemgetter
 
 from ..market import LIMIT, RATING
+from . import history, totals
 from .bids import KINDS, Bids
 from .claims import Claims
 from .record import NO_ANSWER, NOT_SENT, Event, Events
@@ -28,6 +29,14 @@ def seqs_of(answer: Event) -> dict[int, int]:
     return {answer["slot"]: answer["ack"]["seq"]} | seqs if "ack" in answer else seqs
 
 
+def rows_of(answer: Event) -> list[tuple[int, int, str | None]]:
+    """The values that an answer gives to seqs."""
+    rows = [(slot, seq, value) for slot, (seq, value) in answer.get("slots", {}).items() if seq]
+    if "ack" in answer and not answer["ack"]["superseded"]:
+        rows.append((answer["slot"], answer["ack"]["seq"], answer["value"]))
+    return rows
+
+
 def placed_by(update: Event) -> float:
     """No update that begins after this time may be undone by this one."""
     return float(update["placed_by"] or (update["end"] if update["status"] != NO_ANSWER else math.inf))
@@ -38,12 +47,21 @@ class Rules:
         self.events, self.liars = events, set(events["cast"][0]["liars"])
         self.acks = [it for it in events["update"] if "ack" in it]
         self.fresh = self.acks + [it for it in events["scan"] if "slots" in it]
-        self.views = [it for it in self.fresh if "slots" in it] + events["watch"]
+        self.past = events["watch"] + history.as_of_their_times(events)
+        self.views = [it for it in self.fresh if "slots" in it] + self.past
         slots = range(1 + max((max(view["slots"]) for view in self.views), default=0))
         rows = ((seqs_of(view), view) for view in self.views if not view["choice"])
         whole = {tuple(seqs.get(slot, 0) for slot in slots): view for seqs, view in rows}
         self.chain = sorted(whole.items(), key=lambda it: sum(it[0]))
         self.columns = [[seqs[slot] for seqs, _ in self.chain] for slot in slots]
+        self.held: dict[int, dict[int, tuple[str | None, Event]]] = defaultdict(dict)
+        # By slot: when each higher seq was first shown with its value.
+        self.seqs_by: dict[int, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
+        for answer in sorted(self.fresh + self.past, key=END):
+            for slot, seq, value in rows_of(answer):
+                self.held[slot].setdefault(seq, (value, answer))
+                if seq > self.seqs_by[slot][-1][1]:
+                    self.seqs_by[slot].append((answer["end"], seq))
 
     def violations(self) -> Violations:
         for rule in self.answers, self.real_time, self.one_chain, self.values, self.market, self.progress:
@@ -52,6 +70,10 @@ class Rules:
         yield from self.ranks()
         yield from Claims(self.events).violations()
         yield from Bids(self.events).violations()
+        yield from totals.violations(self)
+        yield from history.questions(self.events)
+        yield from history.gaps(self.events, self.seqs_by)
+        yield from history.ledgers(self.events)
 
     def answers(self) -> Violations:
         """What can be judged from one answer alone."""
@@ -70,7 +92,7 @@ class Rules:
         for call in self.events["update"] + self.events["scan"]:
             if any(words in call.get("error", "") for words in ("has seen round", "has shown round")):
                 yield "floor", call
-        for kind in "update", "scan", "reserve", "give-back", "free", *KINDS:
+        for kind in "update", "scan", "reserve", "give-back", "free", "total", *KINDS:
             for call in self.events[kind]:
                 if call["status"] == 500 or any(it in call.get("error", "") for it in FALSE_ERRORS):
                     yield "false-error", call
@@ -97,7 +119,7 @@ class Rules:
 
     def real_time(self) -> Violations:
         """An answer covers all that had come before its call, and so does the first view with its update."""
-        answers, at = sorted(self.fresh + self.events["watch"], key=END), 0
+        answers, at = sorted(self.fresh + self.past, key=END), 0
         known: dict[int, tuple[int, Event]] = {}
         highest: Event = {"round": 0}
         for call in sorted(self.fresh, key=START):
@@ -149,13 +171,10 @@ class Rules:
                 yield "watch", (last, view)
 
     def values(self) -> Violations:
-        held: dict[int, dict[int, tuple[str | None, Event]]] = defaultdict(dict)
-        for answer in sorted(self.fresh + self.events["watch"], key=END):
-            rows = [(slot, seq, value) for slot, (seq, value) in answer.get("slots", {}).items() if seq]
-            if "ack" in answer and not answer["ack"]["superseded"]:
-                rows.append((answer["slot"], answer["ack"]["seq"], answer["value"]))
-            for slot, seq, value in rows:
-                if held[slot].setdefault(seq, (value, answer))[0] != value:
+        held = self.held
+        for answer in self.fresh + self.past:
+            for slot, seq, value in rows_of(answer):
+                if held[slot][seq][0] != value:
                     yield "two-values", (slot, held[slot][seq][1], answer)
         for slot in held.keys() - self.liars:
             updates = sorted((it for it in self.events["update"] if it["slot"] == slot), key=START)

@@ -61,6 +61,8 @@ class Site:
         # All sites have one client address, so each needs its own floors.
         self.environment = os.environ | {"XDG_STATE_HOME": str(fleet.folder / f"{self.name}.state")}
         self.process: subprocess.Popen[bytes] | None = None
+        self.has_archive = False
+        self.archive: subprocess.Popen[bytes] | None = None
         self.lie: list[str] = []  # The liar's arguments.
         self.started_at = 0.0
         self.is_hidden = self.is_paused = False
@@ -79,6 +81,8 @@ class Site:
         return not self.run("curl", "-sfm", 0.3, f"http://127.0.0.1:7400{path}").returncode
 
     def start(self) -> None:
+        if self.has_archive and not self.archive:
+            self.archive = self.spawn([str(self.program), "archive", f"--dir={self.folder}/history"])
         if self.process:
             return
         if not self.first_file.exists():
@@ -99,6 +103,16 @@ class Site:
             self.process.kill()
             self.process.wait()
         self.process, self.is_paused = None, False
+
+    def kill_archive(self) -> None:
+        if self.archive:
+            self.archive.kill()
+            self.archive.wait()
+        self.archive = None
+
+    def pause_archive(self, is_paused: bool = True) -> None:
+        if self.archive:
+            self.archive.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     def pause(self, is_paused: bool = True) -> None:
         if self.process:
@@ -148,12 +162,14 @@ class Site:
     def cut_power(self) -> None:
         """Its file system loses all that was not synced."""
         if not self.disk.exists():
+            self.kill_archive()
             return self.kill()
         folder = os.open(self.folder, os.O_RDONLY)
         assert self.folder.is_mount() and os.major(os.fstat(folder).st_dev) == LOOP_DEVICES
         fcntl.ioctl(folder, EXT4_SHUTDOWN, struct.pack("I", WITHOUT_FLUSH))
         os.close(folder)
         self.kill()
+        self.kill_archive()
         must("umount", self.folder)
         self.mount()
 
@@ -177,6 +193,8 @@ class Fleet:
             Site(self, slot, role)
         self.make_cluster()
         self.cast_liars()
+        for role in ["observer", "follower", "voter", "light"][: plan.archives]:
+            self.rng.choice(self.correct(role)).has_archive = True
         for site in self.rng.sample(self.live("voter"), plan.hidden) + self.live("follower")[2::3]:
             site.hide()
         for site in self.sites * bool(plan.tcp_only):
