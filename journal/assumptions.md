@@ -51,6 +51,9 @@ Another model tester later added two rows.
 | Two copies under wire version 8 | It takes an operator who runs one key twice at once, so that the site signs against itself. Version 8 cannot change, and version 9 ends it, so no fix is outstanding. But every upgraded fleet passes through version 8, and one with no operator's key stays there. So it needs a trigger and a remedy, and stays in the README |
 | A guest whose folder lacks a mark | A mark is what one node has learned, and no promise says that a liar is marked. The guest has also started on less than it knew |
 
+A third model tester read all 16 rows at eef1c366, and moved none back. Only two need neither an operator's deed, a stolen key nor over f voters. One is the update with no answer, whose history stays linearizable.
+The other is the guest's mark, which no promise covers: a correct site's grants count the same whether or not a liar is marked.
+
 ## What did not move
 
 Too early a `--free-from` is an operator's wrong word too. But a pool can be made to need no such word, so it stays a known issue.

@@ -1,4 +1,4 @@
-# Checks of 0.3.0 that had become weaker
+# Checks that had become weaker
 
 **Problem.** Many tests were ported while reservations and the new timetable were built. Models that read the ports named those that seemed looser, but ran nothing.
 
@@ -188,3 +188,34 @@ Four now have a simulated test that is expected to fail, in `known_issues.rs`. E
 | `thin_voters_time_out_when_a_load_begins` | 6.7 s | 3.8 s after a warm-up |
 
 No cheap run shows the 0.4% of thin voters' updates that fail later in a load.
+
+## The checks of 0.4.1
+
+A model tester who wrote none of the changes read every assertion of 0.4.1 that was changed or gone at eef1c366, which were 32, and every test whose name was gone.
+The search for assertions sees only `tests/` folders. The names found the unit tests of `room.rs` and `shelf.rs` too.
+
+| Checks | Verdict | Why |
+|---|---|---|
+| kernel/confirmations.rs, and in `sim`: cuts.rs (2), displaced.rs, cells.rs, cutters.rs, seals.rs, votes.rs | As strict | Only types changed |
+| sim/mended_links.rs | As strict | The helper moved to `stalls/links.rs`, with its assertion, seeds and times |
+| kernel/tags.rs (4) | Stricter, or gone with the tags | `light_entries.rs` tries the same entries with six signatures in place of three, and only the owner's convinces |
+| sim/guests.rs | Changed on purpose | Every voter now checks a light site's signature, so under 15 checks an entry cannot hold. 45 to 56 among 49 voters bounds both sides |
+| reserve/world.rs | Stricter | A write must fit the site's own room, which is less at a light site |
+| reserve/lists.rs, 400 reservations in place of 200 | Stricter | The same assertion follows more pressure |
+| reserve/lists.rs: cancelled claims push nothing off a full list, and `a_period_that_is_set_aside_counts_in_full_and_its_calls_wait` (3) | **Weaker** | The shelf is gone, so under wire version 8 a reservation that loses or is cancelled drops a period for good. The half of the test that showed it was deleted. It oversells nothing |
+| The three unit tests of the shelf, one of them in `room.rs` | **Weaker** | The same loss |
+| The other six unit tests of `room.rs` | As strict | The cases and assertions are the same. The room is 1,946 bytes in place of 2,048, which is what 0.4.1 filled with grants, and no case has the 200 periods at which `tidy` would differ. They cover only version 8's encoding, and `capacity.rs` covers version 9's |
+| test_light_reserve.py | Stricter | All 40 periods must be exact, where the first was dropped. No real light site now runs out of room under version 8 in a test |
+| test_mqtt.py (6) | As strict, for the new shape | Each compares whole topics, and says which field a message must be in. Two that listed only names or one field now compare more |
+| disasters.rs (2) | Stricter | The lost slot must be both listed and null, and `--earlier-values` must give the old value |
+| twins.rs | As strict | The 3 s are still asserted under version 8. Version 9 has no wait, and the rest of the test runs under both |
+| status.rs, versions.rs | As strict | The program now speaks two versions |
+| manual/local.sh | As strict | It follows the manual's new example, and checks two periods and two refused sales |
+
+Three more were changed after 0.4.1, and had no second reader.
+
+| Check | Verdict | Why |
+|---|---|---|
+| "F1 was hardly used" moved from 32 followers at voters to 96 far down the feeds | As strict in its limit, on another workload | The old count passed for a wrong reason: a view that the follower held already counted as confirmed. The old workload keeps its limits on the waits. Nothing now shows that F1 is used next to a voter, where the certificate comes almost with the view |
+| The audit's **rolling** | Stricter | It has both switches and the second upgrade |
+| The audit's **light-sites** | Stricter | One copy must go on and serve |
