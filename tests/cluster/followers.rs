@@ -128,6 +128,37 @@ async fn followers_feed_each_other_once_a_voter_has_spent_its_budget() {
 }
 
 #[tokio::test]
+async fn the_fleets_status_and_the_metrics_show_how_each_follower_is_fed() {
+    let mut cluster = running().await;
+    let followers = async |cluster: &Cluster| cluster.client(0).fleet().await.unwrap().followers;
+    until("every follower is shown with its upstream", async || {
+        let mut expected = Vec::new();
+        for node in 4..LIGHT {
+            let named = cluster.metric(node, "stillframe_feed_upstream").await;
+            expected.push((
+                node as _,
+                Some(upstream(&cluster, node).await as _),
+                Some(0),
+                2,
+                named,
+            ));
+        }
+        let shown = followers(&cluster).await.into_iter().map(|it| {
+            (it.slot, it.upstream, it.lag, it.gateways.len(), it.upstream.unwrap_or(99) as _)
+        });
+        shown.eq(expected)
+    })
+    .await;
+
+    cluster.kill(5);
+    until("a dead follower is missed", async || followers(&cluster).await[1].gateways.is_empty())
+        .await;
+    let table = cluster.operate(&format!("status --fleet --node={}", cluster.url(1))).unwrap();
+    let state_of = |slot: &str| table.lines().find(|line| line.starts_with(slot)).unwrap();
+    assert!(state_of("4 ").contains("following") && state_of("5 ").contains("unheard"), "{table}");
+}
+
+#[tokio::test]
 async fn an_observer_that_asks_for_the_feed_is_pushed_what_no_client_has_asked_for() {
     let mut cluster = running().await;
     cluster.kill(OBSERVER);

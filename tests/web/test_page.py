@@ -515,6 +515,28 @@ def test_the_table_of_sites_keeps_no_old_rows(cluster: Cluster, page: Page) -> N
     expect(rows).to_contain_text("could not survey")
 
 
+def test_the_table_of_sites_shows_followers_and_names_voters_that_should_be(
+    cluster: Cluster, page: Page
+) -> None:
+    fleet = json.loads(cluster.call(0, "/v1/fleet"))
+    fleet["sites"][2]["should_follow"] = True
+    fed = {"region": "west", "gateways": [0, 1], "upstream": 1, "lag": 7}
+    fleet["followers"] = [
+        {"slot": 4, "labels": {"name": "<b>Quay</b>"}, **fed},
+        {"slot": 5, "labels": {}, **fed, "gateways": [], "upstream": None, "lag": None},
+    ]
+    page.route("**/v1/fleet", lambda route: route.fulfill(json=fleet))
+    page.goto(cluster.url(0))
+    page.get_by_text("Which site is slow").click()
+    rows = page.locator("#follower-rows tr")
+    expect(rows).to_have_count(2)
+    expect(rows.first).to_have_class("troubled")
+    expect(rows.last.locator("td")).to_have_text(
+        ["4", "<b>Quay</b>", "west", "Following", "0, 1", "1", "7"]
+    )
+    expect(page.locator("#should-follow")).to_contain_text("pace: 2.")
+
+
 def test_a_dead_sites_age_reads_like_a_live_ones(cluster: Cluster, page: Page) -> None:
     overview = json.loads(cluster.call(0, "/v1/overview"))
     for slot in overview["slots"]:

@@ -327,7 +327,20 @@ async function refresh() {
 }
 
 /** Sites in trouble come first. */
-function drawFleet({ sites }) {
+function drawFollowers(followers, slow) {
+  const row = ({ slot, region, labels, gateways, upstream, lag }) => {
+    const state = upstream !== null ? "Following" : gateways.length ? "Not fed" : STATES.unheard;
+    const texts = [slot, labels.name, region, state, gateways.join(", ") || null, upstream, lag];
+    return element("tr", { className: upstream === null ? "troubled" : "" }, ...texts.map((text) => element("td", {}, text ?? "–")));
+  };
+  const behind = ({ upstream, lag }) => (upstream === null ? Number.MAX_VALUE : lag);
+  $("follower-rows").replaceChildren(...followers.toSorted((a, b) => behind(b) - behind(a)).map(row));
+  $("followers").hidden = !followers.length;
+  $("should-follow").textContent = `These voters cannot keep the rounds' pace: ${slow.join(", ")}. If that lasts, make them followers.`;
+  $("should-follow").hidden = !slow.length;
+}
+
+function drawFleet({ sites, followers = [] }) {
   const states = { voting: "Voting", not_voting: STATES.unable, ...STATES };
   const time = (ms) => (ms == null ? null : span(ms));
   const wire = (word) => word && [...new Set(word.wire_versions)].join(" to ");
@@ -338,13 +351,17 @@ function drawFleet({ sites }) {
   };
   const isWell = ({ state, cause }) => state === "voting" && !cause;
   $("fleet-rows").replaceChildren(...sites.toSorted((a, b) => isWell(a) - isWell(b)).map(row));
+  drawFollowers(followers, sites.filter((site) => site.should_follow).map((site) => site.slot));
 }
 
 /** Each survey sends a message to every voter, so there is none unless the table is open. */
 async function survey() {
   // Old rows would pass for live ones when the table is next seen.
-  if (!$("fleet").open || document.hidden) return $("fleet-rows").replaceChildren();
-  const fail = () => $("fleet-rows").replaceChildren(element("tr", {}, element("td", { colSpan: 12 }, "The node could not survey the sites.")));
+  if (!$("fleet").open || document.hidden) return drawFleet({ sites: [] });
+  const fail = () => {
+    drawFleet({ sites: [] });
+    $("fleet-rows").append(element("tr", {}, element("td", { colSpan: 12 }, "The node could not survey the sites.")));
+  };
   await ask("/v1/fleet").then((response) => response.json()).then(drawFleet).catch(fail);
 }
 

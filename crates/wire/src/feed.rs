@@ -11,7 +11,7 @@ use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Equivocation, Height, Published, Seq};
 use stillframe_kernel::{NodeId, Nonce};
 
-use crate::Tags;
+use crate::{Position, Tags};
 
 /// A follower sends these before its TLS handshake. The last byte is the version of what follows.
 pub const KNOCK: [u8; 2] = [b'F', 1];
@@ -24,6 +24,7 @@ pub enum Up {
     /// It comes first, and again under each new roster. What follows it is under the roster with this number.
     Ping {
         roster: u32,
+        position: Position,
     } = 0,
     /// Feed me views. I hold the one with the hash `base`.
     Subscribe {

@@ -36,5 +36,5 @@ pub use read::{Poll, Read, Report, Request, Tags, Tick};
 pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
 pub use stillframe_kernel::roster::Versions;
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
-pub use survey::{Health, OLD_GUESTS_MAX, Survey};
+pub use survey::{Health, OLD_GUESTS_MAX, POSITIONS_MAX, Position, Survey};
 pub use versions::{OWN_VERSIONS, WIRE_VERSION, check_version};

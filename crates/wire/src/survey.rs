@@ -3,9 +3,22 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_kernel::crypto::Signature;
 use stillframe_kernel::roster::{Challenge, Versions};
+use stillframe_kernel::{NodeId, ids};
 
 /// A voter names at most this many guests that cannot follow the newest wire version.
 pub const OLD_GUESTS_MAX: usize = 256;
+
+/// A voter passes on the positions of at most this many followers, which is more than it has seats for.
+pub const POSITIONS_MAX: usize = 512;
+
+/// A follower's own word on how it is fed. No rule rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    #[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")]
+    pub upstream: Option<NodeId>,
+    /// How many rounds it was behind both of its voters, at their last pongs.
+    pub lag: u32,
+}
 
 /// The asker's clock and round. The answer repeats them, so the asker need remember nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
-use stillframe_core::message::{Health, OLD_GUESTS_MAX};
+use stillframe_core::message::{Health, OLD_GUESTS_MAX, POSITIONS_MAX, Position};
 use stillframe_core::roster::{Challenge, Member};
 use stillframe_core::{NodeId, Roster, Time};
 
@@ -36,6 +36,8 @@ struct State {
     /// The last roster that each of these can vote under, and when it said so.
     confined: BTreeMap<NodeId, (u32, Time)>,
     old_guests: BTreeMap<NodeId, Vec<NodeId>>,
+    /// What each voter has last passed on from its followers.
+    positions: BTreeMap<NodeId, BTreeMap<NodeId, Position>>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
     /// The members that are to be asked to dial this node, and when one last did.
@@ -100,6 +102,12 @@ impl Inbox {
         self.surveys.state().old_guests.insert(from, guests);
     }
 
+    /// What that member's followers say of themselves.
+    pub fn note_positions(&self, from: NodeId, positions: Vec<(NodeId, Position)>) {
+        let positions = positions.into_iter().take(POSITIONS_MAX).collect();
+        self.surveys.state().positions.insert(from, positions);
+    }
+
     pub fn note_signature(&self, from: NodeId, challenge: Challenge, signature: Signature) {
         self.surveys.state().signatures.insert(from, (challenge, signature));
     }
@@ -147,6 +155,11 @@ impl Handle {
     /// As of the member's last answer to a challenge.
     pub(crate) fn old_guests_of(&self, member: NodeId) -> Vec<NodeId> {
         self.0.surveys.state().old_guests.get(&member).cloned().unwrap_or_default()
+    }
+
+    /// As of the member's last answer.
+    pub(crate) fn positions_from(&self, member: NodeId) -> BTreeMap<NodeId, Position> {
+        self.0.surveys.state().positions.get(&member).cloned().unwrap_or_default()
     }
 
     pub(crate) fn precedence(&self) -> Precedence {

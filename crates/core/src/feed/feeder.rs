@@ -17,6 +17,7 @@ use super::tray::{Offer, SharedTray};
 use super::window::Window;
 use crate::context::Budget;
 use crate::crypto::Digest;
+use crate::message::Position;
 use crate::message::feed::{Beat, Cell, Down, Up};
 use crate::message::guest::{ToGateway, ToGuest};
 use crate::read::Board;
@@ -52,6 +53,7 @@ struct Seat {
     /// The roster that its messages are under, and the newest that it has been shown.
     roster: Option<u32>,
     shown_roster: u32,
+    position: Option<Position>,
     messages: Budget,
     subscriptions: Budget,
     feed: Feed,
@@ -142,6 +144,11 @@ impl Feeder {
         self.seats.values().filter(|it| matches!(it.feed, Feed::Running(_))).count()
     }
 
+    /// What each connected guest has last said of itself. One with two seats has its newer last.
+    pub fn positions(&self) -> impl Iterator<Item = (NodeId, Position)> {
+        self.seats.values().filter_map(|it| Some((it.guest, it.position?)))
+    }
+
     /// Follows the site to its present roster, and takes what it offers there.
     fn look(&mut self) {
         while let Some(next) = self.gateway.as_ref().and_then(Gateway::successor) {
@@ -207,7 +214,8 @@ impl Feeder {
             return self.close(id);
         }
         match message {
-            Up::Ping { roster } => {
+            Up::Ping { roster, position } => {
+                seat.position = Some(position);
                 if seat.roster < Some(roster) {
                     seat.roster = Some(roster);
                     (seat.feed, seat.client, seat.waiting) = Default::default();

@@ -140,7 +140,7 @@ impl HostileFollower {
         }
         let is_due = peer.ping_at <= now;
         is_due.then(|| peer.ping_at = now + PING_EVERY);
-        let ping = Up::Ping { roster: roster.number() };
+        let ping = Up::Ping { roster: roster.number(), position: Default::default() };
         let pings = is_due || rank < INFORMANTS && self.lie.signs();
         let mut messages = Vec::from_iter(pings.then_some(ping));
         messages.extend(peer.receipts.drain(..).map(Up::Received));

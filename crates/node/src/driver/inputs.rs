@@ -94,6 +94,8 @@ impl<P: Machine> Driver<P> {
             self.handle_survey(now, from, survey);
         } else if let Message::OldGuests(guests) = message {
             self.requests.inbox.note_old_guests(from, guests);
+        } else if let Message::Positions(positions) = message {
+            self.requests.inbox.note_positions(from, positions);
         } else if let Message::Health(survey, health) = message {
             self.handle_health(now, from, survey, *health);
         } else if let Message::Confined { roster } = message {

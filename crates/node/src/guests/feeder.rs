@@ -22,9 +22,9 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::frames;
 use super::gateway::{Bell, Door, Porch, SILENCE_MAX};
 use super::mischief::{FeedMeddler, Meddling};
+use super::{Positions, frames};
 use crate::metrics::{PeerMetrics, add};
 use crate::transport::Tls;
 
@@ -59,6 +59,7 @@ pub struct FeederThread {
     /// How many it may hold. A fifth are for those that have yet to show a key.
     sockets: usize,
     meddler: Option<FeedMeddler>,
+    pub positions: Positions,
 }
 
 impl FeederThread {
@@ -76,7 +77,8 @@ impl FeederThread {
         ];
         let bell = Arc::<Bell>::default();
         let feeder = make(bell.clone().into()).with_seats(sockets - sockets / 5);
-        Self { feeder, bell, tls: tls.server.into(), metrics, gauges, sockets, meddler: None }
+        let (tls, meddler, positions) = (tls.server.into(), None, Positions::default());
+        Self { feeder, bell, tls, metrics, gauges, sockets, meddler, positions }
     }
 
     pub fn meddled(self, meddler: Option<FeedMeddler>) -> Self {
@@ -105,6 +107,7 @@ impl FeederThread {
             gauges: [connections, subscribers],
             sockets,
             meddler,
+            positions,
         } = self;
         let (events, mut arrivals) = mpsc::channel(EVENTS_MAX);
         let links = Rc::new(Links {
@@ -165,6 +168,7 @@ impl FeederThread {
             }
             connections.set(feeder.seats() as i64);
             subscribers.set(feeder.subscribers() as i64);
+            positions.copy_from(&feeder);
         }
     }
 }

@@ -17,6 +17,7 @@ mod link;
 mod marks;
 mod mischief;
 mod old;
+mod positions;
 mod routes;
 mod start;
 
@@ -26,3 +27,4 @@ pub use gateway::{Door, GatewayThread};
 pub use guest::{run_guest, run_guest_with};
 pub use mischief::{FeedMeddler, Intruder, Meddler, intrude};
 pub use old::OldGuests;
+pub use positions::Positions;

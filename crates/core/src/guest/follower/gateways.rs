@@ -9,6 +9,8 @@ use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
 use crate::context::{Budget, doubled};
+use crate::lattice::Round;
+use crate::message::Position;
 use crate::message::feed::Up;
 use crate::samples::Samples;
 use crate::{NodeId, Time};
@@ -50,6 +52,8 @@ struct Gateway {
     awaits_pong: bool,
     /// The first ping waits for the handshake, so it times nothing.
     has_answered: bool,
+    /// How many rounds its last pong was ahead of the follower.
+    lead: Option<Round>,
     was_ready: bool,
     strikes: u32,
     /// How many more of its entries were passed over than taken. Answers to polls do not make up for those.
@@ -121,8 +125,15 @@ impl Gateways {
         })
     }
 
-    pub fn handle_pong(&mut self, now: Time, link: LinkId) {
+    /// One voter alone cannot make the follower seem late.
+    pub fn position(&self, upstreams: &Upstreams) -> Position {
+        let lag = self.all.iter().filter_map(|it| it.lead).min().unwrap_or(0);
+        Position { upstream: upstreams.member(), lag: lag.try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, link: LinkId, lead: Round) {
         let Some(gateway) = self.find(link).filter(|it| it.awaits_pong) else { return };
+        gateway.lead = Some(lead);
         let trip = gateway.has_answered.then(|| now - gateway.pinged_at);
         (gateway.awaits_pong, gateway.has_answered) = (false, true);
         gateway.ping_at = if trip.is_some() { gateway.pinged_at + PING_EVERY } else { now };
@@ -204,7 +215,7 @@ impl Gateways {
         } else {
             self.go_home(cx);
         }
-        self.ping(cx);
+        self.ping(cx, upstreams);
     }
 
     /// One that feeds is left to the [`Upstreams`], since a view can take long on a thin link.
@@ -300,17 +311,18 @@ impl Gateways {
         }
     }
 
-    fn ping(&mut self, cx: &mut Context) {
+    fn ping(&mut self, cx: &mut Context, upstreams: &Upstreams) {
         self.forget_closed(cx);
         for link in Vec::from_iter(cx.links.ids()) {
             if let (None, Some(voter)) = (self.find(link), cx.links.voter(link)) {
                 self.all.push(Gateway { link, voter, ..Gateway::default() });
             }
         }
+        let position = self.position(upstreams);
         for gateway in &mut self.all {
             if !gateway.awaits_pong && cx.is_due(gateway.ping_at) {
                 (gateway.pinged_at, gateway.awaits_pong) = (cx.now, true);
-                cx.send(gateway.link, Up::Ping { roster: cx.kernel.roster().number() });
+                cx.send(gateway.link, Up::Ping { roster: cx.kernel.roster().number(), position });
                 cx.is_due(cx.now + SILENCE_MAX);
             }
         }

@@ -36,6 +36,7 @@ use super::links::Links;
 use super::{Guest, GuestOutput, IDLE_POLL_EVERY, LinkId};
 use crate::feed::{Feeder, Received, SharedTray, draft_of};
 use crate::lattice::Certificate;
+use crate::message::Position;
 use crate::message::feed::{Beat, Down, Up};
 use crate::message::guest::ToGateway;
 use crate::{NodeId, Roster, Time, Tuning};
@@ -126,6 +127,11 @@ impl Guest {
         self.follower.as_ref()?.upstreams.member()
     }
 
+    /// How it is fed, if it takes the feed.
+    pub fn position(&self) -> Option<Position> {
+        self.follower.as_ref().map(|it| it.gateways.position(&it.upstreams))
+    }
+
     /// What feeds other followers from this one, on any thread and on the same clock.
     pub fn feeder(&mut self, tuning: &Tuning, waker: Waker) -> Option<Feeder> {
         let (tray, mut entropy) = (self.follower.as_ref()?.tray.clone(), [0; 32]);
@@ -197,7 +203,8 @@ impl Follower {
             Down::Refer(other) => self.upstreams.handle_referral(cx, link, other),
             _ if !cx.links.is_open(link) => {}
             Down::Pong(height) => {
-                self.gateways.handle_pong(cx.now, link);
+                let lead = height.round.saturating_sub(cx.kernel.height().round);
+                self.gateways.handle_pong(cx.now, link, lead);
                 cx.links.note_listed();
                 self.upstreams.note_height(cx, link, height, None);
             }

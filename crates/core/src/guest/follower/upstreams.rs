@@ -261,7 +261,8 @@ impl Upstreams {
         {
             let link = cx.links.next_id();
             cx.links.outputs.push_back(GuestOutput::Dial { link, voter: other });
-            cx.send(link, Up::Ping { roster: cx.kernel.roster().number() });
+            let (roster, position) = (cx.kernel.roster().number(), Default::default());
+            cx.send(link, Up::Ping { roster, position });
             let (upstream, goal) = (self.subscribe(cx, link, other), cx.kernel.height());
             let (began_at, ends_at) = (cx.now, cx.now + WAIT_MAX * 2);
             self.rival = Some(Rival { upstream, goal, began_at, fair_at: ends_at, ends_at });
