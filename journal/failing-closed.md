@@ -34,9 +34,16 @@ If the further message is lost, or the node that takes the change runs 0.4.1, a 
 
 ## A guest that can save no mark
 
-Such a guest asked a quorum for their proofs at each start, but gave up once it had tried every voter ([the bug](bugs/guest-takes-mark-back.md)). It now goes on asking, and serves only after a quorum has answered.
+Such a guest first asked a quorum for their proofs at each start, and gave up once it had tried every voter ([the bug](bugs/guest-takes-mark-back.md)). Next it served only once a quorum had answered, and showed an unsaved mark only if a quorum held it.
+A model tester broke that by making the folder writable again. The guest then asked nobody, and a lying gateway withheld the mark. A run that saves nothing leaves no trace, so no rule for the next start can single it out.
 
-That alone left one case: a mark that only a liar had shown it. We first thought that this needed marks in the certified view, or a message by which a guest gives a proof to voters. Neither is needed, since correct voters pass every proof to all.
-The guest shows an unsaved mark only once a quorum holds it, and at a start it waits until each proof is held or lacked by a quorum (G8). Two quorums share a correct voter, so no mark goes from the first state to the second.
+| Option | Outcome |
+|---|---|
+| Every guest asks a quorum at its first start | 81 handshakes for each of 100,000 homes among 121 voters, and none serves where most voters are behind NAT |
+| Certify marks in the view, or have each answer to a poll name them | Either would also cover a lost folder. Not built: light sites' proofs would have to reach every voter, within a budget, for a mark on which no value or grant rests |
+| Refuse scans of a slot whose proof cannot be saved | Any hostile home could stop every such guest's scans |
+| **Show only a mark that is saved, as a voter does, and warn of the rest** | **Chosen** (G8) |
 
-**Cost.** Such a guest shows a new mark a canvass later, and never serves where most voters are behind NAT. A guest that loses its disk still starts with no marks, like a new one.
+That deleted the asking of a quorum, with 300 lines and its two pauses. Such a guest now serves behind NAT too, and shows the mark within a second of its folder's mending.
+
+**Cost.** A guest with no disk shows no marks, so its programs must read its status to learn of a liar. One that loses its disk still starts with no marks, like a new one.

@@ -1,6 +1,7 @@
 //! Proof that a site equivocated lasts until its key is replaced, and anyone can check it.
 
 use std::fs;
+use std::path::PathBuf;
 
 use base64_simd::STANDARD as BASE64;
 use stillframe_client::View;
@@ -235,35 +236,57 @@ async fn a_guest_keeps_a_mark_that_it_saved_as_a_voter() {
     guest_keeps_a_mark("true", "cd node-4; mkdir -p data; mv evidence data").await;
 }
 
-const NO_WRITABLE_DISK: &str =
-    "mount -t tmpfs -o ro none /var/tmp && mount -o bind,ro node-4 node-4";
+const OBSERVER: usize = 4;
 
-#[tokio::test]
-async fn a_guest_keeps_a_mark_until_the_next_boot_although_it_can_write_to_no_disk() {
-    let memory = "mkdir -p shm && mount --bind shm /dev/shm";
-    guest_keeps_a_mark(&format!("{memory} && {NO_WRITABLE_DISK}"), "true").await;
-}
-
-/// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.
-async fn guest_keeps_a_mark(mounts: &str, meddling: &str) {
-    const OBSERVER: usize = 4;
-    let mut cluster = Cluster::empty(5);
+/// Four voters that have the proof against the liar, and an observer. Gives the voters' files of proofs.
+fn with_an_observer() -> (Cluster, [PathBuf; 4]) {
+    let cluster = Cluster::empty(5);
     let mut init = stillframe("init", cluster.dir.path());
     succeed(init.args(["--nodes=4", "--observers=1"]).args(cluster.ports.args()));
     let files = [0, 1, 2, 3].map(|node| cluster.folder(node).join("data/evidence"));
     let proof = hex::encode(two_values(&cluster, LIAR, ["a", "b"]));
-    for (script, evidence) in [("true", &proof[..]), (meddling, "")] {
-        cluster.shell(script);
-        files.iter().for_each(|file| fs::write(file, evidence).unwrap());
+    files.iter().for_each(|file| fs::write(file, &proof).unwrap());
+    (cluster, files)
+}
+
+#[tokio::test]
+async fn a_guest_with_no_disk_warns_of_a_liar_and_shows_the_mark_once_it_has_saved_that() {
+    let (mut cluster, _) = with_an_observer();
+    // No file can be put in the place of a folder.
+    cluster.shell("mkdir -p node-4/evidence node-4/data/evidence");
+    let no_refuge = "mount -t tmpfs -o ro none /var/tmp";
+    cluster.nodes[OBSERVER] = Some(cluster.spawn_after(no_refuge, "node --dir node-4"));
+    cluster.start_all().await;
+    let client = cluster.client(OBSERVER);
+    let warns = async || client.status().await.unwrap().warnings.concat().contains("cannot save");
+    until("it warns", async || {
+        assert!(marked(&client.scan().await.unwrap()).is_empty(), "it could take that mark back");
+        warns().await
+    })
+    .await;
+    assert!(marked(&client.scan().await.unwrap()).is_empty(), "it could take that mark back");
+    cluster.shell("rmdir node-4/evidence");
+    until("it shows the mark", async || marked(&client.scan().await.unwrap()) == [LIAR]).await;
+    assert!(cluster.folder(OBSERVER).join("evidence").is_file() && !warns().await);
+}
+
+/// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.
+async fn guest_keeps_a_mark(mounts: &str, meddling: &str) {
+    let (mut cluster, files) = with_an_observer();
+    for is_first in [true, false] {
         cluster.nodes[OBSERVER] = Some(cluster.spawn_after(mounts, "node --dir node-4"));
         cluster.start_all().await;
         let client = cluster.client(OBSERVER);
         let is_marked = async || marked(&client.scan().await.unwrap()) == [LIAR];
-        if !evidence.is_empty() {
+        if is_first {
             until("it shows the mark", is_marked).await;
         }
         assert!(is_marked().await, "the guest has lost the mark");
         cluster.blackout();
+        if is_first {
+            cluster.shell(meddling);
+            files.iter().for_each(|file| fs::write(file, "").unwrap());
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 """A guest never takes a mark back, even if it can write to no disk.
 
-Steps: such an observer shows a mark, and reboots. Its gateway has meanwhile turned liar.
-Got: the slot was shown unmarked. See journal/bugs/guest-takes-mark-back.md.
+Steps: such an observer learns of a liar, and reboots. Its gateway has meanwhile turned liar.
+Got: the slot was shown marked, and then unmarked. See journal/bugs/guest-takes-mark-back.md.
 Control: the gateway stays correct.
 """
 
 from harness.fleet import on_loopback, start
-from harness.marks import boot_with_no_disk, convict, shows_mark, turn_forgetful
+from harness.marks import boot_with_no_disk, convict, mark_once_it_knows, shows_mark, turn_forgetful
 from harness.steps import CONTROL, Verdict, reach
 
 # The voter that the first observer asks first.
@@ -18,11 +18,11 @@ def case() -> Verdict:
     start(voters)
     convict(light, voters)
     boot_with_no_disk(observer)
-    reach(lambda: shows_mark(observer), "the observer shows the mark")
+    before = mark_once_it_knows(observer)
     observer.kill()
     if not CONTROL:
         turn_forgetful(voters[GATEWAY])
         reach(voters[GATEWAY].is_ready, "the liar is ready")
     boot_with_no_disk(observer)
-    is_marked = shows_mark(observer)
-    return not is_marked, f"its first scan shows the mark: {is_marked}"
+    after = shows_mark(observer)
+    return before and not after, f"it showed the mark: {before}, and then {after}"

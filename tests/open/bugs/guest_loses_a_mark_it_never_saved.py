@@ -1,13 +1,13 @@
 """A guest never takes a mark back, even once it can write to its folder again.
 
-Steps: an observer that can write to no disk shows a mark. It reboots with a folder that takes files, and
-so asks no quorum. Its gateway has meanwhile turned liar.
-Got: the slot was shown unmarked. See journal/bugs/guest-takes-mark-back.md.
+Steps: an observer that can write to no disk learns of a liar. It reboots with a folder that takes files.
+Its gateway has meanwhile turned liar.
+Got: the slot was shown marked, and then unmarked. See journal/bugs/guest-takes-mark-back.md.
 Control: the gateway stays correct.
 """
 
 from harness.fleet import on_loopback, start
-from harness.marks import boot_with_no_disk, convict, shows_mark, turn_forgetful
+from harness.marks import boot_with_no_disk, convict, mark_once_it_knows, shows_mark, turn_forgetful
 from harness.steps import CONTROL, Verdict, reach
 
 # The voter that the first observer asks first.
@@ -19,11 +19,11 @@ def case() -> Verdict:
     start(voters)
     convict(light, voters)
     boot_with_no_disk(observer)
-    reach(lambda: shows_mark(observer), "the observer shows the mark")
+    before = mark_once_it_knows(observer)
     observer.kill()
     if not CONTROL:
         turn_forgetful(voters[GATEWAY])
         reach(voters[GATEWAY].is_ready, "the liar is ready")
     observer.start()
-    is_marked = shows_mark(observer)
-    return not is_marked, f"its first scan shows the mark: {is_marked}"
+    after = shows_mark(observer)
+    return before and not after, f"it showed the mark: {before}, and then {after}"

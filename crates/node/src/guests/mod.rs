@@ -5,7 +5,6 @@
 //! A follower has another knock, which leads to the `feeder` thread.
 
 mod admission;
-mod canvass;
 mod dial_pace;
 mod doors;
 mod feeder;
