@@ -133,7 +133,7 @@ def strand_the_change(faults: Changes, taker: Site) -> None:
     pids = [f"--attach={site.process.pid}" for site in others if site.process]
     tracer = taker.spawn(["strace", "-fqq", "--trace=pwrite64", "--inject=pwrite64:error=EIO", *pids])
     time.sleep(1)
-    done = taker.run(taker.program, "roster", "submit", "--timeout-ms=2500")
+    done = taker.run(taker.program, "roster", "submit", "--trust-free-from", "--timeout-ms=2500")
     assert "not in force yet" in done.stderr, f"it was not taken: {done}"
     faults.split([taker])
     for site in others:

@@ -36,7 +36,9 @@ class Changes(Faults):
 
     def roster(self, *words: object, but: Sequence[Site] = ()) -> Done:
         site = self.rng.choice([site for site in self.correct("voter") if site not in but])
-        return site.run(self.fleet.next or self.fleet.program, "roster", *words)
+        # Each --free-from is true, and as early as that allows.
+        trust = ["--trust-free-from"] * (words[0] in ("submit", "restart"))
+        return site.run(self.fleet.next or self.fleet.program, "roster", *words, *trust)
 
     def sign(self, *words: object) -> str:
         self.note(f"roster {words[0]}")

@@ -229,8 +229,8 @@ class Manual(Changes):
         rows = [f"{it.ip},r{it.slot % 2}\n" for it in self.up("voter")]
         self.fleet.file.with_name("hosts.csv").write_text("".join(rows))
         self.note("roster apply", site, *self.down)
-        # No bid can reach this period before the step has ended.
-        free_from = f"--free-from={period() + OPEN_PERIODS + PATIENCE_SECONDS}"
+        # No bid can reach this period before the step has ended, and it is a pool's 200 periods past them.
+        free_from = f"--free-from={period() + OPEN_PERIODS + PATIENCE_SECONDS + 200}"
         command = "apply", "hosts.csv", f"--keys={keys}", "--retire", free_from, f"--wait={PATIENCE_SECONDS}"
         self.interrupt(*command)
         self.insist(*command, but=[site])

@@ -16,4 +16,4 @@ A grant looks undecided until its site's next entry, and the check passed over a
 
 **Cost.** One scan for each such change. A true `--free-from 0`, as for a site that has never sold, needs a present period or the flag.
 
-**Left.** A word on a key, a rating or a limit that is only a little too early. Other sites have usually sold tomorrow when one is retired, so a refusal there would meet most true words, and operators would learn to overrule it.
+**Later.** A word that was only a little too early still passed. It must now lie [beyond all that can have been on sale](../bids.md#pools-with-no-horizon).

@@ -22,6 +22,8 @@ PATIENCE = 120.0
 # The first of each block of ports, below those that outgoing connections get.
 BLOCKS = range(24_000, 27_000, 25)
 LINE_KW, SITE_KW = 1000, 600
+# For a --free-from that is true, but too near the sales for the commands to be sure.
+TRUST = "--trust-free-from"
 WITH_POOL = f"--pool=line={LINE_KW}", f"--rating={SITE_KW}"
 
 
@@ -104,9 +106,10 @@ class Cluster(Processes):
         return stillframe.Client(self.urls[node], timeout=PATIENCE)
 
     def change(self, via: int, *words: str) -> None:
-        """Signs a change of the roster, and submits it to that node."""
-        subprocess.run([self.program, "roster", *words], cwd=self.folder, check=True)
-        self.through(via, "submit")
+        """Signs a change of the roster, and submits it to that node. TRUST goes to the second."""
+        signing = [it for it in words if it != TRUST]
+        subprocess.run([self.program, "roster", *signing], cwd=self.folder, check=True)
+        self.through(via, "submit", *[TRUST] * (TRUST in words))
 
     def through(self, via: int, *words: str) -> None:
         """Runs a `roster` command that needs a node."""

@@ -19,6 +19,7 @@ from harness import (
     LINE_KW,
     PATIENCE,
     SITE_KW,
+    TRUST,
     WITH_POOL,
     Cluster,
     Processes,
@@ -94,7 +95,7 @@ def period_in(seconds: float) -> int:
 def rekey(cluster: Cluster, site: int) -> None:
     """Once the old key is shut out, it can have sold nothing for a period that has yet to begin."""
     cluster.rekey(site)
-    cluster.change(site, "settle", f"--free-from={period_in(PERIOD_SECONDS)}")
+    cluster.change(site, "settle", f"--free-from={period_in(PERIOD_SECONDS)}", TRUST)
 
 
 def go_through_faults(cluster: Cluster, market: Market) -> None:

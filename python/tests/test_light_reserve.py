@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from harness import LINE_KW, SITE_KW, WITH_POOL, Cluster, wait_for
+from harness import LINE_KW, SITE_KW, TRUST, WITH_POOL, Cluster, wait_for
 from test_oversales import NOW, Sites, assert_room, sell_and_be_robbed
 from test_reserve import assert_rivals_leave_nothing, run, verify
 
@@ -116,7 +116,7 @@ def test_a_light_site_stays_within_its_size_and_blocks_no_period(sites: Sites) -
 
 def test_a_light_sites_new_key_or_retirement_frees_nothing(market: Cluster, sites: Sites) -> None:
     sell_and_be_robbed(sites[4])
-    market.rekey(4, f"--free-from={NOW + 1}")
+    market.rekey(4, f"--free-from={NOW + 1}", TRUST)
     sites[4].update("telemetry")
     assert_room(sites[5], NOW, LINE_KW - SITE_KW)
     assert_room(sites[4], NOW + 1, SITE_KW)

@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
-from harness import Cluster, wait_for
+from harness import TRUST, Cluster, wait_for
 from test_reserve import curl, run, verify
 
 from stillframe import OutcomeUnknown, Refused, Reservation, Unavailable
@@ -104,7 +104,7 @@ class Market:
         return sum((Counter({grant.period: kw}) for grant, kw in self.sales[:]), Counter[int]())
 
     def settle(self, via: int) -> None:
-        self.cluster.change(via, "settle", f"--free-from={now() + 2}")
+        self.cluster.change(via, "settle", f"--free-from={now() + 2}", TRUST)
 
 
 @contextmanager

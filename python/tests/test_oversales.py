@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from harness import LINE_KW, SITE_KW, Cluster, wait_for
+from harness import LINE_KW, SITE_KW, TRUST, Cluster, wait_for
 
 from stillframe import Client, OutcomeUnknown
 
@@ -113,8 +113,8 @@ def test_a_new_key_frees_nothing_that_a_thief_hid(
     market: Cluster, sites: Sites, is_named: bool
 ) -> None:
     sell_and_be_robbed(sites[0])
-    word = f"--free-from={NOW + 1}"
-    market.rekey(0, *[word] * is_named)
+    word = f"--free-from={NOW + 1}", TRUST
+    market.rekey(0, *word * is_named)
     assert_room(sites[1], NOW, LINE_KW - SITE_KW)
     # The new key signs what the thief left, and then every site forgets all that it has seen.
     sites[0].update("telemetry")
@@ -123,7 +123,7 @@ def test_a_new_key_frees_nothing_that_a_thief_hid(
     market.wait_until_ready()
     if not is_named:
         assert sites[0].reserve("line", NOW + 1, 1).reason == "in_doubt"
-        market.change(0, "settle", word)
+        market.change(0, "settle", *word)
     assert sites[0].reserve("line", NOW, 1).reason == "in_doubt"
     assert_room(sites[0], NOW + 1, SITE_KW)
     assert_room(sites[2], NOW, LINE_KW - SITE_KW)
@@ -134,7 +134,7 @@ def test_a_retirement_frees_nothing_that_was_sold(market: Cluster, sites: Sites)
     # The operator does not know of this one.
     assert sites[3].reserve("line", NOW + 1, 500)
     market.kill(3)
-    market.change(0, "retire", "3", f"--free-from={NOW + 1}")
+    market.change(0, "retire", "3", f"--free-from={NOW + 1}", TRUST)
     assert_room(sites[0], NOW, LINE_KW - SITE_KW)
     assert_room(sites[0], NOW + 1, 500)
     assert sites[0].free("line", NOW + 2).free == LINE_KW
@@ -143,7 +143,6 @@ def test_a_retirement_frees_nothing_that_was_sold(market: Cluster, sites: Sites)
 @pytest.mark.parametrize(
     ("change", "others"),
     [
-        ("retire 3", []),
         ("retire 3", [1, NOW]),
         ("pool line --limit=2000", [NOW, 900 * NOW]),
         ("pool line --site=3=1", []),
@@ -161,7 +160,37 @@ def test_a_slip_in_the_first_free_period_is_refused(
     market.through(0, "withdraw")
     assert sites[0].free("line", NOW).limit == LINE_KW
     assert sites[3].reserve("line", NOW, 2)
-    market.change(0, *change.split(), f"--free-from={NOW + 1}")
+    market.change(0, *change.split(), f"--free-from={NOW + 200}")
+
+
+@pytest.mark.parametrize("has_other_sale", [False, True])
+def test_a_period_that_may_have_been_on_sale_is_not_freed(
+    market: Cluster, sites: Sites, has_other_sale: bool, capfd: pytest.CaptureFixture[str]
+) -> None:
+    sell_and_be_robbed(sites[3])
+    assert not has_other_sale or sites[0].reserve("line", NOW - 1, 1)
+    with pytest.raises(subprocess.CalledProcessError):
+        market.change(0, "retire", "3", f"--free-from={NOW}")
+    advice = f"give --free-from line={NOW + 200}" if has_other_sale else "cannot be checked"
+    assert advice in capfd.readouterr().err
+    market.through(0, "withdraw")
+    market.change(0, "retire", "3")
+    assert_room(sites[0], NOW, LINE_KW - SITE_KW)
+
+
+def test_an_old_pool_gets_a_horizon_and_then_needs_no_word(
+    market: Cluster, sites: Sites, capfd: pytest.CaptureFixture[str]
+) -> None:
+    sell_and_be_robbed(sites[3])
+    with pytest.raises(subprocess.CalledProcessError):
+        market.change(0, "pool", "line", f"--open-until={NOW + 198}")
+    assert f"give --open-until {NOW + 199}" in capfd.readouterr().err
+    market.through(0, "withdraw")
+    market.change(0, "pool", "line", f"--open-until={NOW + 199}")
+    market.change(0, "retire", "3", "--free-from=0")
+    market.change(0, "pool", "line", f"--open-until={NOW + 400}")
+    assert_room(sites[0], NOW, LINE_KW - SITE_KW)
+    assert sites[0].free("line", NOW + 200).free == LINE_KW
 
 
 def test_a_first_free_period_that_no_scan_has_checked_is_not_submitted(
@@ -187,13 +216,13 @@ def test_a_disaster_frees_nothing_that_it_may_have_lost(market: Cluster, sites: 
     assert sites[2].reserve("line", NOW + 2, 550)
     saved = sites[0].scan(proof=True)
     assert sites[0].reserve("line", NOW, SITE_KW)
-    market.restart(saved, f"--free-from={NOW + 3}")
+    market.restart(saved, f"--free-from={NOW + 3}", TRUST)
     assert sites[0].reserve("line", NOW + 2, 1).reason == "in_doubt"
     # Only an operator who insists frees a period that has claims, which shows that those survived.
     with pytest.raises(subprocess.CalledProcessError):
         market.change(0, "settle", f"--free-from={NOW + 1}")
     assert sites[0].reserve("line", NOW + 2, 1).reason == "in_doubt"
-    market.through(0, "submit", "--trust-free-from")
+    market.through(0, "submit", TRUST)
     assert [site.reserve("line", NOW, 1).reason for site in sites] == ["in_doubt"] * 4
     assert_room(sites[2], NOW + 1, 500)
     assert_room(sites[3], NOW + 2, 450)

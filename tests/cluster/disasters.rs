@@ -493,7 +493,14 @@ async fn a_restart_frees_no_period_that_its_salvage_shows_on_sale() {
     let claim = format!("reserve --pool=line --period=200 --amount=100 --node={}", cluster.url(0));
     cluster.operate(&claim).unwrap();
     cluster.salvage(0, "0.json").unwrap();
-    let refusal = cluster.operate("roster restart 0.json --free-from=200").unwrap_err();
-    assert_says(refusal, "slot 0 has a claim on period 200");
-    cluster.operate("roster restart 0.json --free-from=201").unwrap();
+    for period in [200, 399] {
+        let refusal = cluster.operate(&format!("roster restart 0.json --free-from={period}"));
+        assert_says(refusal.unwrap_err(), "slot 0 has a claim on period 200");
+    }
+    let refusal = cluster.operate("roster restart --empty --free-from=400").unwrap_err();
+    assert_says(refusal, "cannot be checked");
+    cluster.operate("roster pool line --open-until=300").unwrap();
+    assert_says(cluster.operate("roster restart 0.json").unwrap_err(), "give --open-until 399");
+    cluster.operate(&format!("roster withdraw --node={}", cluster.url(0))).unwrap();
+    cluster.operate("roster restart 0.json --free-from=400").unwrap();
 }

@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::process::Stdio;
 
 use rustix::process::Signal;
+use stillframe_client::Claim;
 
 use crate::common::{Cluster, until};
 use crate::rosters::assert_says;
@@ -161,7 +162,9 @@ fn a_name_that_is_another_sites_slot_is_not_guessed() {
 #[tokio::test]
 async fn a_pending_period_is_not_carried_out_by_a_command_that_names_a_later_one() {
     let cluster = named_cluster().await;
-    cluster.operate("roster pool line --limit=1000 --rating=600").unwrap();
+    cluster.operate("roster pool line --limit=1000 --rating=600 --periods=90").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    assert!(cluster.client(0).reserve(&Claim::new("line", 9, 1)).await.unwrap().granted);
     cluster.operate("roster retire 3 --free-from=100").unwrap();
     // Feeder 8 gives the command edits of its own.
     for (feeder, flags) in [(7, " --free-from=221"), (8, " --free-from=221"), (7, "")] {

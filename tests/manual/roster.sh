@@ -1,5 +1,5 @@
 # Changes of the roster. Site N has slot N-1.
-home=/var/lib/stillframe first_free=$((period + 1))
+home=/var/lib/stillframe first_free=$((period + 200))
 on() { ssh -n "$1.example.net" "${@:2}"; }
 keygen_at() { install_at "$1.example.net" && on "$1" sudo -u stillframe stillframe keygen --dir $home; }
 give_roster() { scp -q roster.toml "$1.example.net":/tmp/ && on "$1" sudo install -m 644 /tmp/roster.toml "${2:-$home}"; }
@@ -48,6 +48,7 @@ stillframe roster pool line --periods 400
 stillframe roster retire 35 && stillframe roster submit
 on site-36 sudo systemctl stop stillframe
 at site-5 free --pool line --period 9000000 --json | grep -F '"free":400,'
+first_free=$((first_free + 400))
 block docs/reservations.md 'roster settle'
 at site-5 free --pool line --period 9000000 --json | grep -F '"free":1000,'
 

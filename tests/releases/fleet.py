@@ -82,4 +82,4 @@ class Fleet:
 
     def change(self, words: str) -> None:
         self.do(f"roster {words}")
-        until("it is in force", lambda: self.attempt("roster submit", 0))
+        until("it is in force", lambda: self.attempt("roster submit --trust-free-from", 0))

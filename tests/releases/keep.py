@@ -36,7 +36,7 @@ def give_roster(fleet: Fleet, site: int) -> None:
 def restart(fleet: Fleet) -> None:
     (fleet.folder / "salvage.json").write_text(fleet.do("roster salvage", 0))
     fleet.kill(FOUNDERS)
-    fleet.do("roster restart salvage.json --free-from=10")
+    fleet.do("roster restart salvage.json --free-from=10 --trust-free-from")
     for site in FOUNDERS:
         give_roster(fleet, site)
         fleet.do(f"roster begin --dir=node-{site} salvage.json")

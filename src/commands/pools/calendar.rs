@@ -17,8 +17,7 @@ pub struct Times {
     /// How far ahead a pool with a calendar sells [default: 50h]
     #[arg(long, value_name = "DURATION")]
     ahead: Option<humantime::Duration>,
-    /// Grant nothing later than this. A pool that is made with it needs no --free-from, and it can only
-    /// be raised
+    /// Grant nothing later than this. A pool that has it needs no --free-from, and it can only be raised
     #[arg(long, value_name = "PERIOD")]
     open_until: Option<When>,
 }
@@ -26,6 +25,10 @@ pub struct Times {
 impl Times {
     pub fn is_given(&self) -> bool {
         self.calendar.is_some() || self.ahead.is_some() || self.open_until.is_some()
+    }
+
+    pub fn has_horizon(&self) -> bool {
+        self.open_until.is_some()
     }
 
     /// For the pool of that name, which has `old` for a calendar.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
+use stillframe_client::history::Time;
 use stillframe_config::Folder;
 use stillframe_core::handover::{Fate, restart_edit};
 use stillframe_core::lattice::slot_of;
@@ -15,9 +16,9 @@ use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{Edit, lost_edits};
 use stillframe_core::{NodeId, Roster, Salvage};
 use stillframe_node::provision::{begin_restart, keep_evidence};
-use stillframe_reserve::last_sold;
+use stillframe_reserve::{Objection, last_sold};
 
-use super::overlap;
+use super::{overlap, sales};
 use crate::commands::pools::FreeFrom;
 
 #[derive(clap::Args)]
@@ -34,6 +35,9 @@ pub struct Views {
     /// Also carry out a change that `submit` refused, and those signed after it
     #[arg(long)]
     with_refused: bool,
+    /// Take a --free-from although the salvages do not bear it out. If it is wrong, power can be sold twice
+    #[arg(long)]
+    trust_free_from: bool,
 }
 
 #[derive(clap::Args)]
@@ -87,7 +91,9 @@ impl Views {
              file has it as refused. Give --with-refused"
         );
         overlap::check(listed, roster, shown, &self.stopped)?;
-        check_word(roster, &all, word)?;
+        if !self.trust_free_from {
+            check_word(roster, shown, &all, word)?;
+        }
         let edit = restart_edit(roster, &all);
         let horizons = horizons_left_out(roster, listed);
         let has_view = |it: &Saved| restart_edit(roster, &it.salvage) == edit;
@@ -140,29 +146,34 @@ impl Views {
 /// C5: a change that the restart leaves out may have opened periods after all, so its doubt covers those.
 fn horizons_left_out(roster: &Roster, listed: &Roster) -> Vec<Edit> {
     let pools = roster.pools().all().iter().zip(listed.pools().all());
-    let raised = pools.filter(|(kept, it)| kept.open_until < it.open_until);
+    let raised =
+        pools.filter(|(kept, it)| kept.open_until.is_some() && kept.open_until < it.open_until);
     let open = raised.filter_map(|(_, it)| {
         Some(PoolEdit::Open { pool: it.terms.name.clone(), until: it.open_until? })
     });
     open.map(Edit::Pool).collect()
 }
 
-/// Refuses to free a period that the salvages show on sale, since its other claims may be lost.
-fn check_word(roster: &Roster, all: &Salvage, word: &FreeFrom) -> Result<()> {
-    let contents = all.contents(roster);
-    for edit in word.edits(roster, roster.number() + 1)? {
-        let Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) = edit else { continue };
-        let Some(number) = roster.pools().named(&pool).map(|it| it.number) else { continue };
+/// Refuses to free a period that may have been on sale, by the salvages, since its claims may be lost.
+/// A first horizon frees periods too, and no `submit` has checked one from after roster `shown`.
+fn check_word(roster: &Roster, shown: u32, all: &Salvage, word: &FreeFrom) -> Result<()> {
+    let (contents, checked) = (all.contents(roster), roster.earlier(shown));
+    let words = word.edits(roster, roster.number() + 1)?.into_iter().filter_map(|edit| {
+        let Edit::Pool(PoolEdit::FreeFrom { pool, period, .. }) = edit else { return None };
+        Some((roster.pools().named(&pool)?, period))
+    });
+    let old = checked.iter().flat_map(|it| it.pools().all()).zip(roster.pools().all());
+    let horizons = old.filter(|(was, _)| was.open_until.is_none());
+    let horizons = horizons.flat_map(|(_, pool)| Some((pool, pool.open_until?.checked_add(1)?)));
+    for (pool, free) in words.chain(horizons) {
         let sold = contents
             .items()
-            .flat_map(|it| Some((last_sold(it.value(), number)?, slot_of(it.entry().slot))));
-        if let Some((last, slot)) = sold.max().filter(|(last, _)| *last >= period) {
+            .flat_map(|it| Some((last_sold(it.value(), pool.number)?, slot_of(it.entry().slot))));
+        let sale = sold.max().map(|(period, slot)| (slot, period));
+        if let Some(objection) = Objection::to(free, pool, sale, Time::now().0 / 1000) {
             bail!(
-                "nothing was changed: --free-from {pool}={period} is too early, for slot {} has a \
-                 claim on period {last}. Give a later one. If that claim is false, leave the flag \
-                 out, and run `stillframe roster settle` and `submit --trust-free-from` once \
-                 the fleet serves",
-                roster.title(slot)
+                "nothing was changed: {}. If you are sure of yours, give --trust-free-from",
+                sales::explain(objection, pool, roster)
             );
         }
     }

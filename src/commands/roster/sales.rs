@@ -5,7 +5,7 @@ use stillframe_cli::{Saved, note, say};
 use stillframe_client::Client;
 use stillframe_client::history::Time;
 use stillframe_core::roster::Edit;
-use stillframe_core::roster::pools::PoolEdit;
+use stillframe_core::roster::pools::{Pool, PoolEdit};
 use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{Objection, Seen, Usage, objection, oversold};
 
@@ -14,7 +14,8 @@ use crate::commands::pools::{is_cut, period_text};
 /// A report names no more sites or ranges of periods than this.
 const NAMED_MAX: usize = 20;
 
-/// C5: refuses the last change of `next` if a scan speaks against its `--free-from` or `--calendar`.
+/// C5: refuses the last change of `next` if a scan speaks against its `--free-from`, or against an old
+/// pool's first `--calendar` or `--open-until`.
 pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> Result<()> {
     let outcome = match is_first_try {
         true => "was not submitted",
@@ -23,13 +24,17 @@ pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> R
     let mut edits = next.changes().last().into_iter().flat_map(|it| &it.change.edits);
     let has_word = edits
         .any(|it| matches!(it, Edit::Pool(PoolEdit::FreeFrom { .. } | PoolEdit::Calendar { .. })));
-    let Some(current) = next.earlier(next.number() - 1).filter(|_| has_word) else { return Ok(()) };
+    let Some(current) = next.earlier(next.number() - 1) else { return Ok(()) };
+    let mut pools = current.pools().all().iter().zip(next.pools().all());
+    if !has_word && !pools.any(|(was, it)| was.open_until.is_none() && it.open_until.is_some()) {
+        return Ok(());
+    }
     let saved = match scan_under(&current, next, client).await {
         Ok(Some(saved)) => saved,
         // The change is in force already.
         Ok(None) => return Ok(()),
         Err(error) => bail!(
-            "roster {} {outcome}, for --free-from or --calendar could not be compared with the fleet's \
+            "roster {} {outcome}, for its periods could not be compared with the fleet's \
              sales. Try again, or if you are sure of it, run `stillframe roster submit \
              --trust-free-from`. The scan failed: {error:#}",
             next.number()
@@ -52,19 +57,45 @@ pub async fn check_word(next: &Roster, client: &Client, is_first_try: bool) -> R
             );
         }
     }
-    for pool in next.pools().all().iter().filter(|it| it.open_until.is_none()) {
-        if let Some(Objection { free, slot, sold }) = objection(&seen, pool) {
+    for pool in next.pools().all() {
+        if let Some(objection) = objection(&seen, pool, Time::now().0 / 1000) {
             bail!(
-                "roster {} {outcome}: --free-from {}={free} looks too early, for slot {} has \
-                 a claim on period {sold}. Run `stillframe roster withdraw`, and sign the change with \
-                 a later period. If yours is right, run `stillframe roster submit --trust-free-from`",
+                "roster {} {outcome}: {}. To sign another, first run `stillframe roster withdraw`. If \
+                 you are sure of yours, run `stillframe roster submit --trust-free-from`",
                 next.number(),
-                pool.terms.name,
-                next.title(slot)
+                explain(objection, pool, next)
             );
         }
     }
     Ok(())
+}
+
+/// Why the `--free-from`, or the first `--open-until` of a `pool` that has one, is not taken.
+pub fn explain(
+    Objection { free, sale, earliest }: Objection,
+    pool: &Pool,
+    roster: &Roster,
+) -> String {
+    let name = &pool.terms.name;
+    let [given, wanted] = [free, earliest].map(|period| match pool.open_until {
+        Some(_) => format!("--open-until {}", period.saturating_sub(1)),
+        None => format!("--free-from {name}={period}"),
+    });
+    let why = match (sale, pool.calendar) {
+        (None, None) => {
+            return format!(
+                "{given} cannot be checked, for no other site lists a claim on pool {name}"
+            );
+        }
+        (Some((slot, sold)), calendar) if calendar.is_none() || earliest - 1 == sold => {
+            format!("slot {} has a claim on period {sold}", roster.title(slot))
+        }
+        _ => format!("its calendar has period {} on sale", earliest - 1),
+    };
+    format!(
+        "{given} looks too early for pool {name}, for {why}. Later ones may have been sold too, and \
+         their claims erased, so give {wanted} or more"
+    )
 }
 
 /// A checked scan of all slots, unless the fleet is under another roster than `current`.

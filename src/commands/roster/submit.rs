@@ -18,7 +18,8 @@ pub struct Args {
     operator: Operator,
     #[command(flatten)]
     connection: Connection,
-    /// Submit a --free-from or a --calendar even if the fleet's sales speak against it
+    /// Submit a --free-from, or an old pool's --calendar or --open-until, although the fleet's sales do not
+    /// bear it out. If it is wrong, power can be sold twice
     #[arg(long)]
     trust_free_from: bool,
 }

@@ -117,7 +117,8 @@ pub enum PoolEdit {
         pool: String,
         calendar: Calendar,
     },
-    /// C5: gives a pool that this change has made its horizon, or raises that.
+    /// C5: gives the pool its horizon, or raises that. An old pool's first is the operator's last word:
+    /// nothing has been granted past it.
     Open {
         pool: String,
         until: Period,
@@ -156,8 +157,6 @@ pub enum PoolError {
          and free it: make a new pool"
     )]
     OtherLength(u32),
-    #[error("only a new pool can be given --open-until, since an old one may have sold any period")]
-    NoHorizon,
     #[error("the pool is open up to period {0} already, and that can only be raised")]
     Horizon(Period),
     #[error(
@@ -218,8 +217,6 @@ pub struct Pool {
     pub calendar: Option<Calendar>,
     /// C5: its horizon. No later period has ever been granted, or is now.
     pub open_until: Option<Period>,
-    /// The number of the roster that made it.
-    made_by: u32,
     /// The last that has a period decides its limit.
     exceptions: Vec<Exception>,
     /// It has each site's highest rating so far, which a call looks up for every site.
@@ -409,7 +406,6 @@ impl Pools {
                     doubts,
                     calendar,
                     open_until,
-                    made_by: roster,
                     exceptions,
                     highest,
                 });
@@ -441,17 +437,14 @@ impl Pools {
                     Some((calendar.seconds > 0).then_some(calendar).ok_or(PoolError::Length)?);
             }
             (&PoolEdit::Open { until, .. }, Some(pool)) => {
-                match pool.open_until.replace(until) {
-                    None if pool.made_by != roster => return Err(PoolError::NoHorizon),
-                    Some(old) if until < old => return Err(PoolError::Horizon(old)),
-                    _ => {}
+                if let Some(old) = pool.open_until.replace(until).filter(|old| until < *old) {
+                    return Err(PoolError::Horizon(old));
                 }
-                // So a restart can allow for a horizon that it is not sure came into force.
-                let restarts = pool
-                    .doubts
-                    .iter_mut()
-                    .filter(|it| it.roster == roster && it.cause == Cause::Disaster);
-                restarts.for_each(|doubt| doubt.free_from = until.checked_add(1));
+                // A restart can so allow for a horizon that it is not sure came into force.
+                let is_restart = |it: &Doubt| it.roster == roster && it.cause == Cause::Disaster;
+                let open =
+                    pool.doubts.iter_mut().filter(|it| it.free_from.is_none() || is_restart(it));
+                open.for_each(|doubt| doubt.free_from = until.checked_add(1));
             }
             (PoolEdit::FreeFrom { .. }, Some(pool)) if pool.open_until.is_some() => {
                 return Err(PoolError::Word(name.clone()));

@@ -65,7 +65,7 @@ fn a_bid_needs_every_period_on_sale_but_a_repeat_does_not() {
 }
 
 #[test]
-fn a_horizon_only_rises_takes_no_word_and_comes_only_with_its_pool() {
+fn a_horizon_only_rises_and_takes_no_word() {
     let follows = |world: World, edits: Vec<Edit>| {
         let roster = &world.view.roster;
         roster.follow(&[roster.propose(edits).sign(&operator())]).ok()
@@ -75,7 +75,6 @@ fn a_horizon_only_rises_takes_no_word_and_comes_only_with_its_pool() {
     for edit in [open(0), word, Edit::Version(8)] {
         assert!(follows(start(), vec![edit]).is_none());
     }
-    assert!(follows(World::with_bids(3, terms()), vec![open(9)]).is_none());
     let restart = Edit::Restart { view: Default::default(), weight: 0 };
     let restarted = follows(start(), vec![restart, open(9)]).unwrap();
     assert_eq!(restarted.pools().all()[0].doubts[0].free_from, Some(10));

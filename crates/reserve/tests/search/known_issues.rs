@@ -24,7 +24,7 @@ fn a_thief_gives_back_what_the_site_has_sold() {
 
 #[test]
 #[should_panic(expected = "sold power is free")]
-fn too_early_a_word_frees_what_a_thief_hid() {
+fn a_word_that_overrules_its_check_frees_what_a_thief_hid() {
     let mut fleet = after_a_sale();
     fleet.take(Steal(0, Some("no claims".into())));
     fleet.take(Change(Rekey(0), Some(0)));

@@ -8,6 +8,7 @@ mod lists;
 mod orders;
 mod receipts;
 mod waves;
+mod words;
 mod world;
 
 use stillframe_kernel::NodeId;

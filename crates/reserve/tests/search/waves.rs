@@ -338,11 +338,11 @@ fn a_settling_is_judged_by_the_operators_period_although_a_raised_limit_was_lowe
         let mut fleet = Fleet::new(3, terms());
         assert_eq!(fleet.call(reserve(0, NOW, 0, 1)), Granted);
         fleet.take(Change(Rekey(2), None));
-        fleet.take(Change(Limit(2 * LIMIT), Some(NOW + 100)));
+        fleet.take(Change(Limit(2 * LIMIT), Some(NOW + 300)));
         fleet.take(Change(Limit(LIMIT - 1), None));
         let before = fleet.world.view.seen();
         fleet.take(Change(Settle, Some(period)));
-        objection(&before, &fleet.world.view.roster.pools().all()[0]).map(|it| it.free)
+        objection(&before, &fleet.world.view.roster.pools().all()[0], 0).map(|it| it.free)
     };
-    assert_eq!([NOW + 3, 3].map(objected), [None, Some(3)]);
+    assert_eq!([NOW + 200, 3].map(objected), [None, Some(3)]);
 }

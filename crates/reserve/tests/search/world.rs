@@ -147,7 +147,8 @@ impl View {
         free_from: Option<Period>,
     ) -> Result<(), String> {
         let seen = [before.seen(), self.seen()];
-        let free_from = before.roster.pools().all()[0].open_until.map(|it| it + 1).or(free_from);
+        let [was, is] = [before, self].map(|it| it.roster.pools().all()[0].open_until);
+        let free_from = was.or(is).map(|it| it + 1).or(free_from);
         for period in (0..10).chain([Period::MAX]) {
             let [old, new] =
                 seen.each_ref().map(|it| Tally::of(it, &it.roster.pools().all()[0], period));
