@@ -67,3 +67,14 @@ The index is redb, and holds nothing that the segments lack, but for the ends of
 
 A give-back overwrites a claim's amount, so what was claimed shows only in an earlier view. If the node skipped all of those, nothing can bring it back, and the row says `partial`. In a model tester's run on a loaded machine, where each give-back followed its grant at once, that hit about a third of the rows of seven claims each. With a pause of up to 150 ms between them, it hit none of 450 rows of one claim.
 A claim that kept its first amount would end that.
+
+A bid that its site had forgotten altogether left no row to mark, so the ledger was too low and did not say so.
+
+| Option | Result |
+|---|---|
+| Mark every period after a gap | One restart of the archive would mark all history, and a view that the node skips is no gap |
+| The list counts what it has forgotten | The ledger learns that it has missed something, but not in which periods |
+| Keep each period's total of give-backs | That is the room which forgetting is to free |
+| **The list numbers its changes, and has up to six ranges of periods, each with the last change that it has forgotten there** | Chosen. About 50 bytes, which shrink to 15 if a bid needs them |
+
+An archive that has seen a later change than any of those marks nothing. Old ranges are joined, so in a test of 5,000 changes an absence marked at most 40 times its own periods. The ranges name no pool, so all of that site's pools are marked.

@@ -13,7 +13,7 @@ Two homes that each bid 3 kW for tomorrow closed a 1,000 kW line for 35 periods.
 | Fold a bid into per-period sums, with ids in a side table | A give-back and a repeat need the bid's own amounts anyway |
 | **A reservation is a bid whose name has a place** | Chosen. The desk, the tally and the queue know only bids. The list of version 8 is one more encoding of them |
 
-That removed the shelf, which set periods aside for undecided claims. So under version 8, a claim that fits its pool and then loses or is cancelled can still push a period off a full list.
+That removed the shelf, which set periods aside for undecided claims. But under version 8, a claim that fitted its pool and then lost or was cancelled pushed a period off a full list, so a smaller shelf is back for that encoding. It keeps no spare room: a node that stops with such a claim undecided has dropped what a grant would have.
 An amount is a varint, and a run of equal ones takes four bytes. Packing bits would save a third on amounts below 1,024, and the stated capacities do not need it. Reservations that share an id and follow each other take three bytes each.
 An undecided bid has its age in two bytes and not its round in eight, so no change of stage makes a list longer.
 
@@ -27,7 +27,9 @@ No node has a clock that it may trust, and a site that sells only the next perio
 | Drop 200 behind the new bid, only when room is needed | Built first. A model tester then dropped 80 of today's periods with one far bid at a nearly full home |
 | Never drop | A home is refused for good after five days |
 | Guess that periods are quarters of an hour since 1970 | Right for most fleets, and silently wrong for the rest |
-| **Drop 200 behind both the new bid and an earlier grant, only when room is needed** | Chosen. Two far bids in a row can still do it |
+| Drop 200 behind both the new bid and an earlier grant | Built next. Two far bids in a row still did it |
+| The site's grants must lead there with no hole of 200 | A site that bids a week ahead, day by day, drops today. One that was off for a week can drop nothing |
+| **Another site's grant must be 200 past it too. The rule of holes serves a site that sells alone** | Chosen. A site that outlasts all other sellers is refused once its list is full, until the pool has a calendar |
 
 A bid first left only whole. A home with one bid for a month then could not list its daily bids, whose past stayed as merged amounts under the long one. Now a period leaves all bids at once.
 
@@ -44,7 +46,19 @@ Too early a `--free-from` oversells. To end a doubt by itself, a pool needs a bo
 | **A horizon that the operator signs** | Chosen. It is in the roster, so a receipt checks it and a restart keeps it. It costs a signed change now and then, and a forgotten one stops sales |
 
 So the two are separate flags. The calendar only refuses and drops, by each site's own clock, which cannot oversell.
-An old pool cannot get a horizon: that would be the operator's word that nothing later had been sold, which is `--free-from` again.
+
+### Pools with no horizon
+
+At first an old pool could not get one, since that is the operator's word that nothing later has been sold. But it is the last such word, and can be given before any theft, while the lists still show every sale.
+
+| Option for a `--free-from` | Result |
+|---|---|
+| Refuse only one far below the sales | That was 0.4.1. A slip of a few periods passed |
+| Always refuse it, unless a flag overrules that | Every true word would need the flag, which also turns off the check for slips |
+| Refuse one that is not past every listed claim | A thief's site may have been the first to sell tomorrow |
+| **It must be as far past the latest claim as the pool has periods on sale** | Chosen. A refusal names a period that will do, at the cost of up to two more days in doubt |
+
+A liar can push that period about two weeks out, since claims that far from a third of the sellers' are left out. What is left needs a thief or a disaster, a wrong word, and either the flag or a market in which nobody else has sold for two days.
 
 ## The queue
 

@@ -13,7 +13,7 @@ use stillframe_client::history::{Entry, Gap, Time};
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::Height;
 
-use crate::ledger::{ACCOUNTS, PERIODS};
+use crate::ledger::{ACCOUNTS, MISSES, PERIODS};
 use crate::segment::{Cause, checksum};
 
 /// A [`Place`] for each view's time.
@@ -87,7 +87,7 @@ impl Index {
                 drop((tables.open_table(VIEWS)?, tables.open_table(HEIGHTS)?));
                 drop((tables.open_table(GAPS)?, tables.open_table(SEGMENTS)?));
                 drop((tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?));
-                drop(tables.open_table(TIMES)?);
+                drop((tables.open_table(MISSES)?, tables.open_table(TIMES)?));
                 tables.commit()?;
             }
             Ok(database)

@@ -12,7 +12,7 @@ use redb::{ReadableTable, WriteTransaction};
 use stillframe_api::cells::{Cells, changes};
 use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
-use stillframe_reserve::ledger::changed;
+use stillframe_reserve::ledger::{changed, missed};
 
 use crate::cursor::{Cursor, Kept};
 use crate::index::{GAPS, HEIGHTS, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
@@ -232,8 +232,9 @@ impl Writer {
         tables.open_table(TIMES)?.insert(KNOWN_UNTIL, time)?;
 
         let (seen, follows) = (self.claims_in(&view)?, self.break_before(&view).is_none());
-        let accounts = changed(self.last.as_ref().map(|(_, seen)| seen), &seen);
-        ledger::post(tables, &accounts, &seen, time, follows)?;
+        let earlier = self.last.as_ref().map(|(_, seen)| seen);
+        ledger::post(tables, &changed(earlier, &seen), &seen, time, follows)?;
+        ledger::note(tables, &missed(earlier, &seen, gap.is_some()), time)?;
         (self.place, self.last) = (Some(place), Some((view, seen)));
         Ok(())
     }

@@ -128,7 +128,7 @@ pub struct Amounts {
     pub kept: u64,
     /// Claims that were not marked as granted, though any may have been. They are not in `claimed`.
     pub undecided: u64,
-    /// No kept view shows some claim's first amount, so `claimed` and `given_back` may be too low.
+    /// A site has forgotten a claim or a give-back that no kept view shows, so the amounts may be wrong.
     pub partial: bool,
     /// A site has listed more than its rating, or its key was caught lying.
     pub doubtful: bool,

@@ -4,6 +4,7 @@
 //! what earlier views showed. All of it is the site's own word (C7), which a quorum has certified.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_kernel::NodeId;
@@ -53,6 +54,48 @@ pub fn changed(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<Key> {
         }));
     }
     keys
+}
+
+/// Some periods of one site, in which the ledger may lack a claim or a give-back.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Miss {
+    pub pool: u16,
+    pub slot: NodeId,
+    pub periods: RangeInclusive<Period>,
+}
+
+/// Where sites have forgotten what neither `earlier` nor `seen` shows. A list of wire version 8 does not say
+/// that. So `after_gap`, all its periods count, if it has changed and may have lacked room.
+pub fn missed(earlier: Option<&Seen>, seen: &Seen, after_gap: bool) -> Vec<Miss> {
+    let (mut misses, none) = (Vec::new(), Claims::default());
+    for slot in 0..seen.roster.slots() as NodeId {
+        let old = earlier.and_then(|it| it.listed(slot)).unwrap_or(&none);
+        let Some(new) = seen.listed(slot).filter(|new| !std::ptr::eq(old, *new)) else { continue };
+        let is_unsure = after_gap
+            && (earlier.into_iter().chain([seen]).any(|it| it.is_crowded_under_version_8(slot))
+                || !seen.needs_version_9(slot) && old.dropped != new.dropped);
+        for pool in seen.roster.pools().of(slot).map(|it| it.number) {
+            let spans = |claims: &Claims| claims.dropped.get(&pool).cloned().unwrap_or_default().0;
+            let mut ranges = Vec::from_iter(new.forgotten.since(old.forgotten.turns));
+            if is_unsure {
+                let dropped = spans(new).into_iter().filter(|it| !spans(old).contains(it));
+                let listed = old.periods(pool).chain(new.periods(pool)).map(|it| (it, it));
+                ranges.extend(listed.chain(dropped).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))));
+            }
+            // The site could change nothing in the past that it had dropped by then.
+            let lowest = old.periods(pool).min().unwrap_or(Period::MAX);
+            let past = spans(old).first().map(|it| it.0..it.1.saturating_add(1).min(lowest));
+            let clip =
+                |first| past.clone().filter(|it| it.contains(&first)).map_or(first, |it| it.end);
+            let ranges = ranges.into_iter().map(|(first, last)| clip(first)..=last);
+            misses.extend(ranges.filter(|it| !it.is_empty()).map(|periods| Miss {
+                pool,
+                slot,
+                periods,
+            }));
+        }
+    }
+    misses
 }
 
 /// The places of the claims that `other` lacks, or has otherwise.
@@ -144,6 +187,7 @@ pub struct Balance {
     /// Claims that are not marked as granted or given back. Any of them may have been granted.
     pub undecided: Amount,
     /// A site forgot or merged some claim before any view showed it, so `given_back` may be too low.
+    /// A [`Miss`] says that too.
     pub is_partial: bool,
     /// A site has listed more than its rating, or its key was caught lying.
     pub is_doubtful: bool,

@@ -6,8 +6,8 @@
 //! | Module | Job | Rules |
 //! |---|---|---|
 //! | `legs`, `bid` | One claim, over ranges of periods | |
-//! | `claims`, `dropped` | What one site lists, and its two encodings | C4 |
-//! | `room` | What is given up to keep that list small | C6 |
+//! | `claims`, `dropped`, `forgotten` | What one site lists, and its two encodings | C4 |
+//! | `room`, `shelf` | What is given up to keep that list small | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `short` | Where a bid does not fit | |
@@ -26,6 +26,7 @@ mod call;
 mod claims;
 mod desk;
 mod dropped;
+mod forgotten;
 pub mod ledger;
 mod legs;
 mod oversold;
@@ -33,6 +34,7 @@ mod queue;
 mod receipt;
 mod room;
 mod seen;
+mod shelf;
 mod short;
 mod sold;
 mod tally;

@@ -1,10 +1,11 @@
 //! What a site gives up so that its list stays within its room (C6).
 //!
-//! Without a calendar, no node knows what time a period stands for. But periods rise with time, and those of a new bid are
-//! open. So a period is over once both the new bid and an earlier grant are as far past it as the pool
-//! has periods. One bid alone may have a slip in it. A wrong choice never oversells.
+//! Without a calendar, no node knows what time a period stands for. But periods rise with time, and those of a new
+//! bid are open. So a period is over once the new bid, an earlier grant and the [`Market`] are all as far
+//! past it as the pool has periods. A wrong choice never oversells.
 
 mod extent;
+mod market;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stillframe_kernel::roster::pools::{Calendar, Pools, Terms};
 
 use self::extent::Extent;
+pub(crate) use self::market::Market;
 use crate::bid::{Bid, Name, Stage};
 use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims, Encoding};
 use crate::{Period, Place};
@@ -24,6 +26,7 @@ pub(crate) struct Room<'a> {
     pub bytes: usize,
     pub encoding: Encoding,
     pub pools: &'a Pools,
+    pub market: Market<'a>,
     /// In seconds since 1970.
     pub now: u64,
     /// Whether a call waits for the bid, which then stays on the list.
@@ -101,11 +104,16 @@ impl Room<'_> {
     /// an open period stays exact and can be given back.
     fn shrink(&self, claims: &mut Claims, fronts: &Fronts, need: Need) -> bool {
         let is_for_bid = matches!(need, Need::Bid(_));
-        let sold = &highest_grants(claims);
+        let (sold, own) = (&highest_grants(claims), grants(claims));
         let is_over = |place: Place, step| match self.calendar(place.0) {
             // The last period stays, in case the clock is a little fast.
             Some(calendar) => place.1.saturating_add(1) < *calendar.on_sale(self.now).start(),
-            None => [fronts, sold].iter().all(|it| self.is_behind(it, place, step)),
+            None => {
+                [fronts, sold].iter().all(|it| self.is_behind(it, place, step)) && {
+                    let window = self.periods(place.0).saturating_mul(step);
+                    self.market.has_passed(place, window, fronts[&place.0].1, &own)
+                }
+            }
         };
         let mut guessed = fronts.clone();
         guessed.retain(|pool, _| self.calendar(*pool).is_none());
@@ -120,6 +128,7 @@ impl Room<'_> {
             || !is_for_bid && self.drop_wild(claims, guessed, |now, it| it / 2 > now)
             || !is_for_bid && self.close_lowest(claims, guessed, need)
             || self.forget_given_back(claims, 0)
+            || claims.forgotten.shorten()
             || self.merge_bid(claims, |place| self.is_behind(guessed, place, 1))
             || !is_for_bid && self.drop_wild(claims, guessed, |_, _| true)
             || need == Need::List && self.drop_from_bids(claims, |_| true)
@@ -192,7 +201,7 @@ impl Room<'_> {
             return true;
         }
         let spent = history.iter().find(|(name, bid)| bid.is_spent() && !(self.is_awaited)(**name));
-        spent.map(|(name, _)| **name).and_then(|name| claims.bids.remove(&name)).is_some()
+        spent.map(|(name, _)| **name).and_then(|name| claims.forget(name)).is_some()
     }
 
     /// Drops the lowest few places that bids hold and that `may_go`. A bid leaves with its last.
@@ -281,6 +290,7 @@ impl Room<'_> {
             fronts
                 .get(pool)
                 .is_some_and(|(_, now)| !is_near(*now, *period) && is_wild(*now, *period))
+                && !self.market.is_at((*pool, *period))
         });
         claims.drop_places(wild);
         wild.is_some()
@@ -343,13 +353,25 @@ fn ranks(claims: &Claims, fronts: &Fronts) -> BTreeMap<u16, (Option<Reverse<Peri
     pools.iter().map(|pool| (*pool.0, (end(pool), pool.1.len()))).collect()
 }
 
-/// By pool, the highest period that the present key holds for good.
+/// The bids that the present key holds for good.
+fn decided(claims: &Claims) -> impl Iterator<Item = &Bid> {
+    claims.bids.values().filter(|it| !it.is_of_earlier_key && it.stage.since().is_none())
+}
+
+/// The places in which the present key holds anything for good.
+fn grants(claims: &Claims) -> BTreeSet<Place> {
+    let merged = claims.merged.iter().filter(|(_, it)| !it.is_of_earlier_key);
+    let listed = decided(claims).flat_map(|it| it.legs.places());
+    let all = listed.chain(merged.map(|(place, it)| (*place, it.amount)));
+    all.filter(|(_, amount)| *amount > 0).map(|(place, _)| place).collect()
+}
+
+/// By pool, the highest period that the present key's bids hold for good.
 fn highest_grants(claims: &Claims) -> Fronts {
-    let decided =
-        claims.bids.values().filter(|it| !it.is_of_earlier_key && it.stage.since().is_none());
     let mut fronts = Fronts::new();
-    for ((pool, period), _) in decided.flat_map(|it| it.legs.places()).filter(|it| it.1 > 0) {
-        let front = fronts.entry(pool).or_default();
+    for leg in decided(claims).flat_map(|it| it.legs.iter()) {
+        let Some(at) = leg.amounts.iter().rposition(|it| *it > 0) else { continue };
+        let (front, period) = (fronts.entry(leg.pool).or_default(), leg.from + at as Period);
         *front = (period, period).max(*front);
     }
     fronts

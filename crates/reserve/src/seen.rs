@@ -129,6 +129,12 @@ impl Seen {
         self.slots.get(&slot).is_some_and(|it| Encoding::of(&it.bytes) == Encoding::Compact)
     }
 
+    /// Whether the slot's list is of wire version 8, and takes over half of its room.
+    pub(crate) fn is_crowded_under_version_8(&self, slot: NodeId) -> bool {
+        let bytes = self.slots.get(&slot).map_or(0, |it| it.bytes.len());
+        !self.needs_version_9(slot) && 2 * bytes > self.roster.claims_bytes(slot)
+    }
+
     /// Whether the slot holds anything that a list of wire version 8 cannot, or more than fits one.
     pub fn outgrows_version_8(&self, slot: NodeId) -> bool {
         let Some(claims) = self.claims(slot).filter(|_| self.needs_version_9(slot)) else {
@@ -151,6 +157,11 @@ impl Seen {
     /// `None` if they were not read, or cannot be believed.
     pub(crate) fn claims(&self, slot: NodeId) -> Option<&Claims> {
         self.listed(slot).filter(|_| !self.liars.contains(&slot))
+    }
+
+    /// Each slot that has [`Seen::claims`], with those.
+    pub(crate) fn believed(&self) -> impl Iterator<Item = (NodeId, &Claims)> {
+        self.slots.keys().filter_map(|slot| Some((*slot, self.claims(*slot)?)))
     }
 
     /// What the slot shows, even if it is a liar's.

@@ -113,6 +113,38 @@ async fn bids_that_were_given_back_while_the_archive_was_away_are_whole_in_the_l
 }
 
 #[tokio::test]
+async fn a_bid_that_was_forgotten_while_the_archive_was_away_makes_its_periods_partial() {
+    let mut fleet = Fleet::recording().await;
+    let site = fleet.cluster.client(0);
+    // Each takes a third of the list, so the site forgets it within three more.
+    let withdraw = async |id: u64, from| {
+        let amounts = (0..1300).map(|it| 200 + it % 2);
+        assert!(site.bid(&Bid::new(id, [Leg::new("line", from, amounts)])).await.unwrap().granted);
+        site.give_back_bid(&id.to_string(), &Keep::NOTHING).await.unwrap();
+    };
+    let long = |id: u64| Bid::new(format!("{id:0200}"), [Leg::new("line", 9000, [1])]);
+    for id in 0..5 {
+        withdraw(id, 0).await;
+        fleet.await_ledger(0, 1, [200, 200, 0, 0].map(|it| it * (id + 1))).await;
+    }
+    fleet.process = None;
+    withdraw(5, 3000).await;
+    for bid in (0..45).map(long) {
+        assert!(site.bid(&bid).await.unwrap().granted);
+        site.give_back_bid(&bid.id.unwrap(), &Keep::NOTHING).await.unwrap();
+    }
+    fleet.record(&[]).await;
+    fleet.catch_up().await;
+    let ledger = async |from| fleet.archive().ledger("line", from, 1300).await.unwrap().amounts;
+    let (seen, missed) = (ledger(0).await, ledger(3000).await);
+    assert!(!seen.partial && missed.partial && missed.claimed == 0, "{seen:?} {missed:?}");
+    let csv = fleet.history("ledger --pool=line --from=2999 --count=2 --rows").unwrap();
+    assert_eq!(Vec::from_iter(csv.lines().skip(1)), ["line,3000,0,0,0,0,0,true,false,"]);
+    fleet.history("ledger --pool=line --from=3000 --count=2 --proofs=day").unwrap();
+    fleet.verify("day").unwrap();
+}
+
+#[tokio::test]
 async fn a_sale_has_its_own_view_or_those_on_both_sides() {
     let mut fleet = Fleet::start().await;
     // So it keeps nothing but what claims make it keep.

@@ -269,7 +269,8 @@ fn failure_of(outcome: Outcome) -> Option<Failure> {
             format!(
                 "the site has no room to list this, and drops no open period for it. Give back what \
                  will not be sold, or make fewer and larger bids with shorter ids. A period takes \
-                 {CLAIMS_A_PERIOD_MAX} reservations with ids"
+                 {CLAIMS_A_PERIOD_MAX} reservations with ids. With no calendar, a pool's periods \
+                 leave only once its market has passed them"
             ),
         ),
         Outcome::NeedsNewerVersion => (

@@ -15,7 +15,7 @@ use stillframe_reserve::ledger::{Account, Balance, Key};
 use super::App;
 use super::export::{Rows, export, text_cell};
 use super::monitor::gaps;
-use crate::ledger::accounts;
+use crate::ledger::{accounts, misses};
 use crate::store::Store;
 
 /// Over a year in periods of five minutes.
@@ -66,13 +66,25 @@ pub async fn ledger(
     };
     export(app, format, HEADINGS.into(), move |store, rows| {
         store.index.read(|index| {
-            for row in accounts(index, next, last)? {
-                let (key, account) = row?;
-                if rows.is_full() {
-                    next = key;
-                    return Ok(true);
+            let misses = misses(index, number, next.period, last)?;
+            for period in next.period..=last {
+                // A site that has only a miss there gets a row too.
+                let missed = misses.iter().filter(|it| it.1.iter().any(|it| it.contains(&period)));
+                let mut sites =
+                    BTreeMap::from_iter(missed.map(|it| (*it.0, (Account::default(), true))));
+                for row in accounts(index, Key { period, slot: 0, ..next }, period)? {
+                    let (key, account) = row?;
+                    sites.entry(key.slot).or_default().0 = account;
                 }
-                add_row(rows, &pool, key, &account)?;
+                for (slot, (account, is_missed)) in sites {
+                    let key = Key { period, slot, ..next };
+                    if key >= next && rows.is_full() {
+                        next = key;
+                        return Ok(true);
+                    } else if key >= next {
+                        add_row(rows, &pool, key, &account, is_missed)?;
+                    }
+                }
             }
             Ok(false)
         })
@@ -94,6 +106,9 @@ fn totals(store: &Store, pool: String, first: Key, last: u64) -> Result<Ledger> 
             all.add(balance);
             sites.entry(key.slot).or_default().add(balance);
         }
+        for slot in misses(index, first.pool, first.period, last)?.into_keys() {
+            (all.is_partial, sites.entry(slot).or_default().is_partial) = (true, true);
+        }
         index.first_in(..)
     })?;
     let site = |(slot, balance)| SiteAmounts { slot, amounts: amounts(balance) };
@@ -108,8 +123,15 @@ fn totals(store: &Store, pool: String, first: Key, last: u64) -> Result<Ledger> 
     })
 }
 
-fn add_row(rows: &mut Rows, pool: &str, key: Key, account: &Account) -> Result<()> {
-    let (Key { period, slot, .. }, amounts) = (key, amounts(account.balance()));
+fn add_row(
+    rows: &mut Rows,
+    pool: &str,
+    key: Key,
+    account: &Account,
+    is_missed: bool,
+) -> Result<()> {
+    let (Key { period, slot, .. }, mut amounts) = (key, amounts(account.balance()));
+    amounts.partial |= is_missed;
     let proofs = Vec::from_iter(account.proofs().into_iter().map(Time));
     if rows.format == RowFormat::Jsonl {
         return rows.json(&LedgerRow { period, site: SiteAmounts { slot, amounts }, proofs });

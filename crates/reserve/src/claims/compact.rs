@@ -7,6 +7,7 @@
 //! | Reservations, by id | Flags, id or tag, pool, period, amount, and the amount first claimed |
 //! | Merged amounts | For each pool: the steps between periods with two flags, and the amounts |
 //! | Dropped spans | For each pool |
+//! | Forgotten bids | The count of turns, and each lapse. It is left out if there are neither |
 //!
 //! No change of a bid's stage makes the list longer.
 
@@ -20,6 +21,7 @@ use stillframe_kernel::lattice::Round;
 use super::{Claims, Merged, PERIODS_MAX, RESERVATIONS_MAX};
 use crate::bid::{Bid, Name, Stage};
 use crate::dropped::SPANS_MAX;
+use crate::forgotten::{Forgotten, LAPSES_MAX, Lapse};
 use crate::{Amount, BID_PERIODS_MAX, Leg, Legs, Period, Place};
 
 /// Wire version 8 reads this as more books than any list has room for. So it takes the list for a
@@ -73,6 +75,10 @@ pub(super) fn encode(claims: &Claims) -> Option<Vec<u8>> {
     }
     out.put(Vec::from_iter(merged.into_iter().map(|(pool, (_, steps))| (pool, steps))));
     out.put(&claims.dropped);
+    let Forgotten { turns, lapses, .. } = &claims.forgotten;
+    if *turns > 0 || !lapses.is_empty() {
+        out.put((turns, lapses));
+    }
     Some(out.bytes)
 }
 
@@ -100,6 +106,11 @@ pub(super) fn decode(slot: NodeId, bytes: &[u8]) -> Option<Claims> {
         }
     }
     claims.dropped = from.take()?;
+    if !from.bytes.is_empty() {
+        let (turns, lapses): (u64, Vec<Lapse>) = from.take()?;
+        (lapses.len() <= LAPSES_MAX).then_some(())?;
+        claims.forgotten = Forgotten { turns, turns_read: turns, lapses };
+    }
     let has_few_spans = claims.dropped.values().all(|it| it.0.len() <= SPANS_MAX);
     (from.bytes.is_empty() && has_few_spans && is_bounded(&claims)).then_some(claims)
 }
@@ -315,6 +326,11 @@ mod tests {
              0c0100010103"
         );
         assert_eq!(decode(3, &bytes), Some(sample()));
+        let lapses = vec![Lapse { turn: 5, first: 6, last: 8 }];
+        let longer =
+            Claims { forgotten: Forgotten { turns: 9, turns_read: 9, lapses }, ..sample() };
+        assert_eq!(encode(&longer).unwrap(), [&bytes[..], &[9, 1, 5, 6, 8]].concat());
+        assert_eq!(decode(3, &encode(&longer).unwrap()), Some(longer));
     }
 
     #[test]

@@ -7,7 +7,8 @@ use crate::Legs;
 fn grant(claims: &mut Claims, pool: u16, period: Period) {
     let (pools, encoding) = (&Pools::default(), Encoding::Paged);
     let name = Name::of_reservation(0, pool, period, "");
-    let room = Room { bytes: 1946, encoding, pools, now: 0, is_awaited: &|it| it == name };
+    let (market, is_awaited) = (Market::default(), &|it| it == name);
+    let room = Room { bytes: 1946, encoding, pools, market, now: 0, is_awaited };
     claims.insert(name, Bid::new(None, Legs::one((pool, period), 5), Stage::Waiting(0)));
     assert!(room.squeeze(claims, Need::Reservation(name)));
     claims.bids.entry(name).and_modify(|bid| bid.stage = Stage::Granted);

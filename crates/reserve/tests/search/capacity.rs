@@ -147,6 +147,30 @@ fn one_bid_with_a_slip_in_its_period_drops_nothing_of_a_full_list() {
 }
 
 #[test]
+fn far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow() {
+    for (has_rival, far) in [(false, NOW + 1000), (false, 10 * NOW), (true, NOW + 2 * DAY)] {
+        let (mut market, open) = (Market::new(), NOW..NOW + 2 * DAY);
+        has_rival.then(|| market.bid(VOTER, 2, open.clone()));
+        assert_eq!(market.bid(HOME, 2, open.clone()).1, Granted);
+        let day = |at| market.bid(HOME, 2, far + at * DAY..far + (at + 1) * DAY).1;
+        let answers = Vec::from_iter((0..9).map(day));
+        assert_eq!([answers[0], answers[3]], [Granted, Full]);
+        market.assert_exact(open);
+    }
+}
+
+#[test]
+fn a_site_that_was_away_drops_its_past_once_the_market_has_left_it() {
+    let (mut market, later) = (Market::new(), NOW + 20 * DAY..NOW + 22 * DAY);
+    assert_eq!(market.bid(HOME, 2, NOW..NOW + 2 * DAY).1, Granted);
+    assert_eq!(market.bid(HOME, 2, later.clone()).1, Granted);
+    assert_eq!(market.bid(HOME, 2, later.clone()).1, Full);
+    assert_eq!(market.bid(VOTER, 2, later.clone()).1, Granted);
+    assert_eq!(market.bid(HOME, 2, later.clone()).1, Granted);
+    market.assert_exact(later);
+}
+
+#[test]
 fn a_list_that_short_bids_have_filled_takes_more_once_they_are_past() {
     let mut market = Market::new();
     let mut short = |id, period| market.fleet.call(bid(HOME, id, &[(0, period, &[7])]));

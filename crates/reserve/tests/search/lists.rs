@@ -60,10 +60,37 @@ fn today_and_tomorrow_stay_for_sale_through_a_week_of_bids_in_any_order() {
 }
 
 #[test]
-fn claims_that_are_refused_push_nothing_off_a_full_list() {
+fn claims_that_are_refused_or_cancelled_push_nothing_off_a_full_list() {
     let (mut fleet, listed) = full_market();
     (listed.start..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 601)));
     fleet.finish();
+    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 9, 1)));
+    fleet.take(Step::Cancel(0));
+    fleet.finish();
+    assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
+}
+
+#[test]
+fn claims_that_lose_to_rivals_push_nothing_off_a_full_list() {
+    let (mut fleet, listed) = full_market();
+    for period in listed.end..listed.end + 40 {
+        // The site has yet to see the rival's grant.
+        for step in [reserve(1, period, 0, 600), Step::Sign(1), Step::Certify(1), Step::Hear(1)] {
+            fleet.take(step);
+        }
+        let own = fleet.take(reserve(0, period, 0, 600));
+        fleet.finish();
+        assert_eq!(fleet.world.calls[&own].1, Some(Refused(Refusal::Limit)));
+    }
+    assert!(listed.clone().all(|it| fleet.free(it) == 996));
+    assert_eq!(fleet.call(give_back(0, listed.start, 0, 0)), Kept(0));
+}
+
+#[test]
+fn a_slip_to_a_low_period_drops_none_that_other_sites_are_selling() {
+    let (mut fleet, listed) = full_market();
+    assert_eq!(fleet.call(reserve(1, listed.end, 0, 1)), Granted);
+    (0..20).for_each(|period| _ = fleet.call(reserve(0, period, 0, 1)));
     assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
 }
 

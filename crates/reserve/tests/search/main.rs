@@ -4,6 +4,7 @@ mod bids;
 mod calendars;
 mod capacity;
 mod known_issues;
+mod ledgers;
 mod lists;
 mod orders;
 mod receipts;

@@ -1,0 +1,66 @@
+//! Where the rest of the fleet is selling. In a pool with no calendar, one site's slips then drop nothing.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use stillframe_kernel::NodeId;
+
+use super::{highest_grants, is_near};
+use crate::{Period, Place, Seen};
+
+/// The default is that of a site that sells alone.
+#[derive(Default)]
+pub(crate) struct Market<'a> {
+    view: Option<(&'a Seen, NodeId)>,
+    /// By pool, each other site's highest grant. Only a full list needs them.
+    fronts: OnceCell<BTreeMap<u16, Vec<Period>>>,
+}
+
+impl<'a> Market<'a> {
+    /// That of all sites but `me`.
+    pub fn of(seen: &'a Seen, me: NodeId) -> Self {
+        Self { view: Some((seen, me)), ..Self::default() }
+    }
+
+    fn fronts(&self, pool: u16) -> &[Period] {
+        let all = self.fronts.get_or_init(|| {
+            let mut all = BTreeMap::<u16, Vec<Period>>::new();
+            let others = self.view.iter().flat_map(|(seen, me)| {
+                seen.believed().filter(move |(slot, _)| slot != me).map(|(_, claims)| claims)
+            });
+            for (pool, (_, last)) in others.flat_map(highest_grants) {
+                all.entry(pool).or_default().push(last);
+            }
+            all
+        });
+        all.get(&pool).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether it is a whole `window` past the place, for a site whose new bid ends at `front`.
+    ///
+    /// Another site must have been granted a period so late, which is not wild. If none has been granted any,
+    /// the site's `own` grants must lead there in steps that a market could have made.
+    pub fn has_passed(
+        &self,
+        (pool, period): Place,
+        window: Period,
+        front: Period,
+        own: &BTreeSet<Place>,
+    ) -> bool {
+        let end = period.saturating_add(window);
+        match self.fronts(pool).iter().filter(|it| is_near(front, **it)).max() {
+            Some(last) => *last >= end,
+            None => {
+                let later = own.range((pool, period)..=(pool, Period::MAX)).map(|it| it.1);
+                let later = later.filter(|it| *it > period);
+                let steps = [period].into_iter().chain(later.clone()).zip(later);
+                steps.take_while(|(last, next)| next - last < window).any(|(_, next)| next >= end)
+            }
+        }
+    }
+
+    /// Whether another site is selling near the place.
+    pub fn is_at(&self, (pool, period): Place) -> bool {
+        self.fronts(pool).iter().any(|it| is_near(period.min(*it), period.max(*it)))
+    }
+}
