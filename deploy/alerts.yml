@@ -1,4 +1,5 @@
-# Prometheus alert rules. They expect one cluster's nodes under job="stillframe".
+# Prometheus alert rules. They expect one cluster's nodes under job="stillframe", and its archives under
+# job="stillframe-archive".
 # Each `runbook` names a heading of docs/runbook.md.
 #
 # In a fleet-wide rule each scraped voter has one vote, whatever values and series it reports,
@@ -177,3 +178,28 @@ groups:
         annotations:
           summary: "Pool {{ $labels.pool }} will refuse bids unless its --open-until is raised within a day"
           runbook: A pool is blocked or oversold
+
+  - name: stillframe-archive
+    rules:
+      - alert: StillframeArchiveNotRecording
+        expr: group by (instance) (stillframe_archive_recording == 0 or up{job="stillframe-archive"} == 0)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive {{ $labels.instance }} is not recording, and its gap can never be filled"
+          runbook: An archive has trouble
+
+      - alert: StillframeArchiveDamaged
+        expr: group by (instance) (stillframe_archive_damaged_segments > 0)
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive {{ $labels.instance }} has a damaged segment"
+          runbook: An archive has trouble
+
+      - alert: StillframeArchiveDiskFills
+        expr: group by (instance) (predict_linear(stillframe_archive_free_bytes[6h], 3 * 86400) < 64 * 2^20)
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of the archive {{ $labels.instance }} will be full within three days"
+          runbook: An archive has trouble

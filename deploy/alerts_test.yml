@@ -337,3 +337,41 @@ tests:
             exp_annotations:
               summary: Pool line keeps power unsold in open periods
               runbook: A pool is blocked or oversold
+
+  - name: an archive is down, stuck, damaged or filling its disk, and a sound one raises nothing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stillframe-archive",instance="down"}', values: 0x90 }
+      - { series: 'stillframe_archive_recording{instance="stuck"}', values: 0x90 }
+      - { series: 'stillframe_archive_damaged_segments{instance="stuck"}', values: 1x90 }
+      - { series: 'stillframe_archive_free_bytes{instance="stuck"}', values: 40000000000-12000000x90 }
+      - { series: 'up{job="stillframe-archive",instance="sound"}', values: 1x90 }
+      - { series: 'stillframe_archive_recording{instance="sound"}', values: 1x88 0 1 }
+      - { series: 'stillframe_archive_damaged_segments{instance="sound"}', values: 0x90 }
+      - { series: 'stillframe_archive_free_bytes{instance="sound"}', values: 90000000000-12000000x90 }
+    alert_rule_test:
+      - eval_time: 89m
+        alertname: StillframeArchiveNotRecording
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: down }
+            exp_annotations:
+              summary: The archive down is not recording, and its gap can never be filled
+              runbook: An archive has trouble
+          - exp_labels: { severity: critical, instance: stuck }
+            exp_annotations:
+              summary: The archive stuck is not recording, and its gap can never be filled
+              runbook: An archive has trouble
+      - eval_time: 89m
+        alertname: StillframeArchiveDamaged
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: stuck }
+            exp_annotations:
+              summary: The archive stuck has a damaged segment
+              runbook: An archive has trouble
+      - eval_time: 89m
+        alertname: StillframeArchiveDiskFills
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: stuck }
+            exp_annotations:
+              summary: The disk of the archive stuck will be full within three days
+              runbook: An archive has trouble

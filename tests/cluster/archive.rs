@@ -1,6 +1,7 @@
 //! `stillframe archive` and `stillframe history`, beside real nodes.
 
 mod disks;
+mod fixture;
 mod ledger;
 mod load;
 mod rosters;

@@ -7,7 +7,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import harness
 import pytest
+import stillframe
 from conftest import Cluster
 
 
@@ -38,6 +40,27 @@ def test_schemathesis_finds_nothing(
     ]
     hooks = {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("checks.py"))}
     subprocess.run(command, cwd=tmp_path, env=os.environ | hooks, check=True)
+
+
+def test_schemathesis_finds_nothing_at_an_archive(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.change(0, "pool", "line", "--limit=9", "--rating=9")
+    with (
+        harness.archive_of(cluster, tmp_path / "archive") as (url, _),
+        cluster.client(0) as site,
+        stillframe.Archive(url) as archive,
+    ):
+        site.update('{"kw": 5}')
+        assert site.reserve("line", 0, 1)
+        harness.wait_for("the sale", lambda: archive.ledger("line", 0, 1).kept)
+        command = [
+            Path(sys.executable).with_name("schemathesis"),
+            f"--config-file={Path(__file__).with_name('archive.toml')}",
+            "run",
+            f"{url}/openapi.json",
+        ]
+        subprocess.run(command, cwd=tmp_path, check=True)
 
 
 def test_the_manuals_typescript_compiles_and_runs(

@@ -25,7 +25,7 @@ pub type Misses = BTreeMap<NodeId, Vec<RangeInclusive<u64>>>;
 pub fn note(tables: &WriteTransaction, misses: &[Miss], time: u64) -> Result<()> {
     let mut table = tables.open_table(MISSES)?;
     for Miss { pool, slot, periods } in misses {
-        table.insert((*pool, *periods.end(), *periods.start(), (*slot).into()), time)?;
+        table.insert((*pool, *periods.end(), *periods.start(), *slot), time)?;
     }
     Ok(())
 }
@@ -37,7 +37,7 @@ pub fn misses(index: &Reading, pool: u16, first: u64, last: u64) -> Result<Misse
     for row in index.0.open_table(MISSES)?.range(later)? {
         let (_, end, start, slot) = row?.0.value();
         if start <= last {
-            all.entry(slot.try_into()?).or_default().push(start.max(first)..=end.min(last));
+            all.entry(slot).or_default().push(start.max(first)..=end.min(last));
         }
     }
     for ranges in all.values_mut() {

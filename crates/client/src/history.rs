@@ -17,6 +17,7 @@ pub const GAP_HEADER: &str = "stillframe-gap";
 /// Milliseconds since 1970 by an archive's clock, written as in RFC 3339.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema), schema(value_type = String, format = DateTime))]
 pub struct Time(pub u64);
 
 impl Time {
@@ -78,6 +79,7 @@ pub enum Moment {
 
 /// A span of which the archive knows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Gap {
     pub from: Time,
     /// `None` while it lasts.
@@ -104,6 +106,7 @@ pub struct Past {
 
 /// Names a view that an archive has kept. Ask for it [at](Moment::At) its time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Entry {
     pub round: u64,
     pub id: String,
@@ -112,6 +115,7 @@ pub struct Entry {
 
 /// The kept views that are closest to the one in a receipt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Sale {
     /// The very view. If that was missed, the next two are given instead, where there are such.
     pub view: Option<Entry>,
@@ -122,6 +126,7 @@ pub struct Sale {
 
 /// What sites say that they have claimed. `claimed` is `given_back` plus `kept`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Amounts {
     pub claimed: u64,
     pub given_back: u64,
@@ -135,6 +140,7 @@ pub struct Amounts {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct SiteAmounts {
     pub slot: u32,
     #[serde(flatten)]
@@ -143,9 +149,11 @@ pub struct SiteAmounts {
 
 /// The totals of a range of a pool's periods.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Ledger {
     pub pool: String,
     #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
     pub from: u64,
     pub count: u64,
     #[serde(flatten)]
@@ -159,8 +167,10 @@ pub struct Ledger {
 
 /// One site's part of one period.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct LedgerRow {
     #[serde(with = "period")]
+    #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
     pub period: u64,
     #[serde(flatten)]
     pub site: SiteAmounts,
@@ -169,6 +179,7 @@ pub struct LedgerRow {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Status {
     /// It is in touch with its node, and can write.
     pub recording: bool,
@@ -188,6 +199,7 @@ pub struct Status {
 /// How rows are exported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub enum RowFormat {
     /// One JSON object a line.
     #[default]

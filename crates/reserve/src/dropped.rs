@@ -30,12 +30,6 @@ impl Dropped {
         }
     }
 
-    /// Takes back the last [`Dropped::add`], as far as that frees bytes. The period must be listed again.
-    pub fn take_back(&mut self, period: Period) {
-        self.0.retain(|span| *span != (period, period));
-        self.0.iter_mut().filter(|span| span.1 == period).for_each(|span| span.1 -= 1);
-    }
-
     /// Each by the place of the span behind it.
     fn gaps_up_to(&self, end: Period) -> impl Iterator<Item = usize> {
         (1..self.0.len()).filter(move |at| self.0[*at].0 <= end)

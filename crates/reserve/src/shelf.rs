@@ -2,66 +2,67 @@
 //!
 //! A dropped period takes no claim and no give-back, so what is kept here stays exact.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use crate::claims::{Claims, Merged};
+use crate::claims::Claims;
+use crate::dropped::Dropped;
 use crate::room::Room;
-use crate::{Bid, Name, Place};
 
-/// More than any list holds. Under a load that never pauses, the periods before those stay dropped.
-const PAGES_MAX: usize = 1024;
+/// More than any list has periods. Under a load that never pauses, the losses before those stay.
+const LOSSES_MAX: usize = 1024;
 
-/// All that a site listed in one place.
+/// What one reservation has cost.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Page {
-    place: Place,
-    reserved: Vec<(Name, Bid)>,
-    merged: Option<Merged>,
+struct Loss {
+    /// The claims on the places that were dropped, and all spans as they were.
+    before: Claims,
+    spans_after: BTreeMap<u16, Dropped>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Shelf {
-    /// In the order in which they were dropped.
-    pages: VecDeque<Page>,
+    /// The latest last.
+    losses: VecDeque<Loss>,
     may_have_room: bool,
 }
 
 impl Shelf {
     /// Keeps the places that were dropped between the two lists.
     pub fn keep(&mut self, before: &Claims, after: &Claims) {
-        for place in before.loose_places().into_iter().filter(|it| after.has_dropped(*it)) {
-            let reserved = before.reserved(place, place).map(|(name, bid)| (*name, bid.clone()));
-            let merged = before.merged.get(&place).copied();
-            self.pages.push_back(Page { place, reserved: reserved.collect(), merged });
-        }
-        self.pages.drain(..self.pages.len().saturating_sub(PAGES_MAX));
+        let mut before = before.clone();
+        before.bids.retain(|name, _| name.place.is_some_and(|it| after.has_dropped(it)));
+        before.merged.retain(|place, _| after.has_dropped(*place));
+        self.losses.push_back(Loss { before, spans_after: after.dropped.clone() });
+        self.losses.drain(..self.losses.len().saturating_sub(LOSSES_MAX));
     }
 
     pub fn note_withdrawal(&mut self) {
-        self.may_have_room = !self.pages.is_empty();
+        self.may_have_room = !self.losses.is_empty();
     }
 
     /// Lists again what withdrawals have left room for, and says whether there was any.
     pub fn put_back(&mut self, claims: &mut Claims, room: &Room) -> bool {
-        let count = self.pages.len();
+        let count = self.losses.len();
         while self.may_have_room
-            && let Some(Page { place, reserved, merged }) = self.pages.back()
+            && let Some(Loss { before, spans_after }) = self.losses.back()
         {
             let mut more = claims.clone();
-            more.bids.extend(reserved.iter().cloned());
-            more.merged.extend(merged.map(|it| (*place, it)));
-            more.dropped.entry(place.0).and_modify(|spans| spans.take_back(place.1));
-            more.dropped.retain(|_, spans| !spans.0.is_empty());
+            more.bids.extend(before.bids.clone());
+            more.merged.extend(&before.merged);
+            // If more has been dropped since, the spans stay. A period that is listed is exact all the same.
+            if more.dropped == *spans_after {
+                more.dropped = before.dropped.clone();
+            }
             if !room.holds(&more) {
                 break;
             }
             *claims = more;
-            self.pages.pop_back();
+            self.losses.pop_back();
         }
-        let has_any = self.pages.len() < count;
+        let has_any = self.losses.len() < count;
         self.may_have_room = false;
-        if !self.pages.is_empty() && claims.bids.values().all(|it| it.stage.since().is_none()) {
-            self.pages.clear();
+        if !self.losses.is_empty() && claims.bids.values().all(|it| it.stage.since().is_none()) {
+            self.losses.clear();
         }
         has_any
     }

@@ -10,7 +10,9 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use stillframe_api::service::{Failure, Params};
 use stillframe_client::history::{Amounts, Ledger, LedgerRow, RowFormat, SiteAmounts, Time};
+use stillframe_client::wire::Problem;
 use stillframe_reserve::ledger::{Account, Balance, Key};
+use utoipa::IntoParams;
 
 use super::App;
 use super::export::{Rows, export, text_cell};
@@ -33,14 +35,30 @@ const HEADINGS: [&str; 10] = [
     "proofs",
 ];
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct LedgerQuery {
+    /// The first period.
     from: u64,
+    #[param(minimum = 1, maximum = 120_000)]
     count: u64,
+    /// Asks for a row for each site and period, in place of the totals.
     format: Option<RowFormat>,
 }
 
+/// Say what each site claimed, gave back and kept of a pool
+#[utoipa::path(
+    get,
+    path = "/v1/pools/{pool}/ledger",
+    params(("pool" = String, Path), LedgerQuery),
+    responses(
+        (status = 200, description = "The totals, or with `format` one row a line",
+            content((Ledger = "application/json"), (LedgerRow = "application/x-ndjson"), (String = "text/csv"))),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn ledger(
     State(app): State<App>,
     pool: Result<Path<String>, axum::extract::rejection::PathRejection>,

@@ -1,5 +1,6 @@
 //! The archive's routes. `docs/archive.md` describes them.
 
+mod description;
 mod export;
 mod ledger;
 mod monitor;
@@ -11,10 +12,14 @@ mod walk;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use stillframe_api::service::{Failure, Routes, page_router, wrong_method};
+use stillframe_client::wire::JSON;
 use tokio::sync::Semaphore;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use crate::store::{Damage, Store};
 
@@ -67,16 +72,20 @@ fn not_kept(message: impl ToString) -> Failure {
 pub fn routes(store: Arc<Store>) -> Routes {
     let [readers, exports] = [READERS_MAX, EXPORTS_MAX].map(|most| Arc::new(Semaphore::new(most)));
     let app = App { store, readers, exports };
-    let usual = Router::new()
-        .route("/v1/scan", get(views::scan))
-        .route("/v1/sale", get(views::sale))
-        .route("/v1/slots/{slot}/values", get(values::values))
-        .route("/v1/totals", get(totals::totals))
-        .route("/v1/pools/{pool}/ledger", get(ledger::ledger))
-        .route("/v1/status", get(monitor::status))
-        .route("/healthz", get("ok\n"))
-        .route("/readyz", get(monitor::readyz))
-        .route("/metrics", get(monitor::metrics))
+    let (router, description) = OpenApiRouter::with_openapi(description::outline())
+        .routes(routes!(views::scan))
+        .routes(routes!(views::sale))
+        .routes(routes!(values::values))
+        .routes(routes!(totals::totals))
+        .routes(routes!(ledger::ledger))
+        .routes(routes!(monitor::status))
+        .routes(routes!(monitor::healthz))
+        .routes(routes!(monitor::readyz))
+        .routes(routes!(monitor::metrics))
+        .split_for_parts();
+    let description = description.to_json().expect("a description is JSON");
+    let usual = router
+        .route("/openapi.json", get(([(CONTENT_TYPE, JSON)], bytes::Bytes::from(description))))
         .merge(page_router(PAGE))
         .fallback(not_found)
         .method_not_allowed_fallback(wrong_method)

@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use redb::ReadableTableMetadata;
 use stillframe_api::service::{Failure, PROMETHEUS_TEXT};
 use stillframe_client::history::{Gap, Status, Time};
+use stillframe_client::wire::Problem;
 
 use super::App;
 use crate::index::VIEWS;
@@ -47,10 +48,36 @@ fn status_of(store: &Store) -> Result<Status> {
     Ok(Status { recording, warnings, first, last, views, bytes, gaps, damaged })
 }
 
+/// Say what the archive holds
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    responses(
+        (status = 200, description = "Its views and gaps", body = Status),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn status(State(app): State<App>) -> Result<Json<Status>, Failure> {
     app.read(status_of).await.map(Json)
 }
 
+/// Whether the process runs
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = 200, description = "It does", body = String)))]
+pub async fn healthz() -> &'static str {
+    "ok\n"
+}
+
+/// Whether it is recording
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses(
+        (status = 200, description = "It is", body = String),
+        (status = "4XX", description = "Refused", body = Problem),
+        (status = 503, description = "Why not, if the request has a token or needs none", body = Problem),
+    )
+)]
 pub async fn readyz(State(app): State<App>) -> Result<&'static str, Failure> {
     match app.store.progress.borrow().trouble() {
         None => Ok("ready\n"),
@@ -68,6 +95,16 @@ fn not_recording(why: String) -> Failure {
     Failure::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", message)
 }
 
+/// Metrics for Prometheus
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses(
+        (status = 200, description = "Gauges", content((String = "text/plain"))),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn metrics(State(app): State<App>) -> Result<impl IntoResponse, Failure> {
     let read = |store: &Store| Ok((status_of(store)?, rustix::fs::statvfs(&store.dir)?));
     let (status, disk) = app.read(read).await?;

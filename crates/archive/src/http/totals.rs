@@ -2,12 +2,12 @@
 
 use axum::extract::{RawQuery, State};
 use axum::response::Response;
-use serde::Serialize;
 use stillframe_api::service::{Failure, Params, PastTotals};
-use stillframe_client::Totals;
-use stillframe_client::history::{RowFormat, Time};
+use stillframe_client::history::RowFormat;
 use stillframe_client::totals::{Decimal, Sum};
+use stillframe_client::wire::Problem;
 
+use super::description::TotalsRow;
 use super::export::{export, text_cell};
 use super::walk::{SpanQuery, Step, Walk, add_csv};
 use super::{App, not_kept};
@@ -15,13 +15,27 @@ use crate::cursor::{Cursor, Kept};
 
 const COLUMNS: [&str; 7] = ["round", "group", "total", "counted", "left_out", "least", "greatest"];
 
-#[derive(Serialize)]
-struct Row {
-    seen_at: Time,
-    #[serde(flatten)]
-    totals: Totals,
-}
-
+/// Export the totals of one field
+#[utoipa::path(
+    get,
+    path = "/v1/totals",
+    params(
+        SpanQuery,
+        ("field" = String, Query, pattern = "^(/([^~/]|~[01])*)*$", max_length = 256,
+            description = "A JSON pointer. This and the next five are as for a node's total"),
+        ("slots" = Option<String>, Query),
+        ("by" = Option<String>, Query),
+        ("min" = Option<f64>, Query),
+        ("max" = Option<f64>, Query),
+        ("bound_by" = Option<String>, Query),
+    ),
+    responses(
+        (status = 200, description = "One such row a line, or CSV. An export that fails is aborted",
+            content((TotalsRow = "application/x-ndjson"), (String = "text/csv"))),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn totals(
     State(app): State<App>,
     RawQuery(query): RawQuery,
@@ -44,7 +58,7 @@ pub async fn totals(
             return Ok(matches!(step, Step::Unusable));
         };
         if rows.format == RowFormat::Jsonl {
-            return rows.json(&Row { seen_at, totals }).map(|()| true);
+            return rows.json(&TotalsRow::Totals { seen_at, totals: totals.into() }).map(|()| true);
         }
         // With groups there is no row for all slots, which a spreadsheet would count a second time.
         let rest = if totals.groups.is_some() { totals.ungrouped } else { Some(totals.all) };

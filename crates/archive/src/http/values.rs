@@ -5,13 +5,14 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
-use serde_json::json;
 use stillframe_api::service::{Failure, Params};
 use stillframe_client::history::RowFormat;
+use stillframe_client::wire::Problem;
 use stillframe_core::NodeId;
 use stillframe_core::roster::number_at;
 
 use super::App;
+use super::description::ValueRow;
 use super::export::{export, text_cell};
 use super::walk::{SpanQuery, Step, Walk, add_csv};
 use crate::cursor::{Cursor, Kept};
@@ -20,6 +21,18 @@ use crate::cursor::{Cursor, Kept};
 const UNCHANGED_MAX: u32 = 3600;
 const COLUMNS: [&str; 5] = ["round", "seq", "value", "encoding", "marks"];
 
+/// Export one slot's values
+#[utoipa::path(
+    get,
+    path = "/v1/slots/{slot}/values",
+    params(("slot" = u32, Path), SpanQuery),
+    responses(
+        (status = 200, description = "One such row a line, or CSV. An export that fails is aborted",
+            content((ValueRow = "application/x-ndjson"), (String = "text/csv"))),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn values(
     State(app): State<App>,
     slot: Result<Path<NodeId>, PathRejection>,
@@ -55,9 +68,10 @@ pub async fn values(
         let value = snapshot.value(slot).filter(|_| !is_lost);
         if rows.format == RowFormat::Jsonl {
             let value = value.map(|it| BASE64.encode_to_string(it));
-            let mut row = json!({"seen_at": seen_at, "round": round, "seq": seq, "value": value});
-            marks.for_each(|mark| row[mark] = true.into());
-            return rows.json(&row).map(|()| true);
+            let marks = marks.map(|mark| (mark, true)).collect();
+            return rows
+                .json(&ValueRow::Value { seen_at, round, seq, value, marks })
+                .map(|()| true);
         }
         let (value, encoding) = value.map(text_or_base64).unwrap_or_default();
         let marks = Vec::from_iter(marks).join(" ");

@@ -9,8 +9,10 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use stillframe_api::service::{Detail, Failure, Millis, Params, Viewer, choice_in};
 use stillframe_client::history::{GAP_HEADER, Gap, Moment, SEEN_AT_HEADER, Sale, Time};
+use stillframe_client::wire::{Answer, Problem};
 use stillframe_core::lattice::Height;
 use stillframe_core::roster::number_at;
+use utoipa::IntoParams;
 
 use super::{App, not_kept};
 use crate::cursor::{Cursor, Kept};
@@ -32,20 +34,42 @@ impl App {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct ScanQuery {
+    /// The first kept view of this round or a later one. Give this or `at`.
     round: Option<u64>,
+    /// The last view that was kept by then.
     at: Option<Time>,
+    /// Only these slots, such as `0-19,40`.
     slots: Option<String>,
     #[serde(default)]
     proof: bool,
     #[serde(default)]
     earlier_values: bool,
+    /// How long to wait for a view of the last second to be on disk.
     #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
 }
 
+/// Read a past view
+#[utoipa::path(
+    get,
+    path = "/v1/scan",
+    params(ScanQuery),
+    responses(
+        (status = 200, description = "It is as a node's scan",
+            content((Answer = "application/json"), (Answer = "application/cbor")),
+            headers(
+                ("Stillframe-Seen-At" = String, description = "When the archive saw the view"),
+                ("Stillframe-Gap" = String, description = "The gap that the question may fall into, as JSON"),
+            )),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn scan(
     State(app): State<App>,
     Params(query): Params<ScanQuery>,
@@ -111,16 +135,31 @@ fn gap_before(index: &Reading, place: Place) -> Result<Option<Gap>> {
     Ok(Some(Gap { from: Time(0), until: Some(Time(place.time)), cause: "not_kept".into() }))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct SaleQuery {
     round: u64,
     /// As text, since a query cannot be parsed into so large a number.
+    #[param(pattern = "^[0-9]{1,38}$")]
     weight: String,
+    /// How long to wait for a view of the last second to be on disk.
     #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
     timeout_ms: Millis<1>,
 }
 
+/// Find the view on which a grant was made
+#[utoipa::path(
+    get,
+    path = "/v1/sale",
+    params(SaleQuery),
+    responses(
+        (status = 200, description = "That view, or those on both sides", body = Sale),
+        (status = "4XX", description = "Refused, or not kept", body = Problem),
+        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+    )
+)]
 pub async fn sale(
     State(app): State<App>,
     Params(SaleQuery { round, weight, timeout_ms }): Params<SaleQuery>,

@@ -2,20 +2,24 @@
 
 use anyhow::Result;
 use serde::Deserialize;
-use serde_json::json;
 use stillframe_api::service::Failure;
 use stillframe_client::history::{Gap, RowFormat, Time};
+use utoipa::IntoParams;
 
+use super::description::GapRow;
 use super::export::Rows;
 use crate::cursor::{Cursor, Kept};
 use crate::segment::Cause;
 use crate::store::{Damage, Store};
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct SpanQuery {
+    /// It begins with the last view that was kept by then.
     from: Option<Time>,
     until: Option<Time>,
+    /// The least time between two rows.
     #[serde(default)]
     step_ms: u64,
     #[serde(default)]
@@ -117,7 +121,7 @@ impl Walk {
 
     fn add_gap(&self, gap: &Gap, rows: &mut Rows) -> Result<()> {
         if rows.format == RowFormat::Jsonl {
-            return rows.json(&json!({"gap": gap}));
+            return rows.json(&GapRow { gap: gap.clone() });
         }
         let end = [gap.until.map(String::from).unwrap_or_default(), gap.cause.clone()];
         rows.csv([gap.from.into()].into_iter().chain(vec![String::new(); self.columns]).chain(end))

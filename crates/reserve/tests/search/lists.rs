@@ -70,6 +70,21 @@ fn claims_that_are_refused_or_cancelled_push_nothing_off_a_full_list() {
     assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
 }
 
+/// So many are dropped that their spans are joined.
+#[test]
+fn periods_between_those_that_were_set_aside_are_open_again() {
+    let (mut fleet, sold) = (market(Terms::PERIODS_MAX), (NOW..NOW + 400).step_by(2));
+    for (period, id) in sold.flat_map(|period| (0..4).map(move |id| (period, id))) {
+        assert_eq!(fleet.call(reserve(0, period, id, 1)), Granted);
+    }
+    let free = |fleet: &Fleet| Vec::from_iter((NOW..NOW + 500).map(|it| fleet.free(it)));
+    let before = free(&fleet);
+    (NOW + 400..NOW + 496).for_each(|it| _ = fleet.take(reserve(0, it, 9, 1)));
+    fleet.take(Step::Cancel(0));
+    fleet.finish();
+    assert_eq!(free(&fleet), before);
+}
+
 #[test]
 fn claims_that_lose_to_rivals_push_nothing_off_a_full_list() {
     let (mut fleet, listed) = full_market();
