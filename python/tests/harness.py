@@ -87,9 +87,9 @@ class Processes:
 class Cluster(Processes):
     def __init__(self, folder: Path, size: int, *flags: str, guests: int = 0) -> None:
         self.program = os.environ["STILLFRAME"]
-        super().__init__(
-            lambda node: subprocess.Popen([self.program, "node", f"--dir={self.home(node)}"])
-        )
+        super().__init__(self._launch_node)
+        # What each node's environment has besides this process's.
+        self.variables: dict[int, dict[str, str]] = {}
         self.folder = folder
         voters, size = size, size + guests
         self.nodes = range(size)
@@ -98,6 +98,10 @@ class Cluster(Processes):
         self.urls = [f"http://127.0.0.1:{port}" for port in ports[:size]]
         place = [f"--dir={folder}", f"--api-port={ports[0]}", f"--peer-port={ports[size]}"]
         subprocess.run([self.program, "init", f"--nodes={voters}", *place, *flags], check=True)
+
+    def _launch_node(self, node: int) -> subprocess.Popen[bytes]:
+        command = [self.program, "node", f"--dir={self.home(node)}"]
+        return subprocess.Popen(command, env=os.environ | self.variables.get(node, {}))
 
     def home(self, node: int) -> Path:
         return self.folder / f"node-{node}"

@@ -73,6 +73,37 @@ def test_a_doubt_ends_with_the_horizon_and_takes_no_word(market: Cluster, sites:
     assert [it.free_from for it in sites[0].pools()[0].doubts] == [LAST + 1]
 
 
+@pytest.mark.parametrize("loss", ["rekey", "restart"])
+def test_wrong_clocks_refuse_bids_and_oversell_nothing(
+    market: Cluster, sites: Sites, loss: str
+) -> None:
+    [library] = Path("/usr/lib").glob("*/faketime/libfaketime.so.1")
+    faked = {"LD_PRELOAD": str(library), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    for node, offset in (1, "+10h"), (2, "+400d"), (3, "-400d"):
+        with market.killed(node):
+            market.variables[node] = faked | {"FAKETIME": offset}
+        market.wait_until_ready()
+
+    def reasons(period: int, amount: int) -> list[str | None]:
+        return [site.bid([Leg("line", period, [amount])]).reason for site in sites]
+
+    assert reasons(HOUR + 5, 1) == [None, "over", "over", "not_open"]
+    assert reasons(LAST + 1, 1) == ["not_open", "not_open", "over", "not_open"]
+    assert sites[2].bid([Leg("line", HOUR + 400 * 24 + 5, [1])]).reason == "not_open"
+    sites[0].update("telemetry")
+    before = sites[0].scan(proof=True)
+    # The site whose clock is fast sells the last open period, and that claim is erased.
+    assert sites[1].bid([Leg("line", LAST, [SITE_KW])], id="sale")
+    if loss == "rekey":
+        sites[1].give_back_bid("sale")
+        market.rekey(1)
+    else:
+        market.restart(before)
+    market.change(0, "pool", "line", f"--open-until={LAST + 9}")
+    assert None not in reasons(LAST, LINE_KW - SITE_KW + 1)
+    assert reasons(LAST + 1, SITE_KW) == [None, "limit", "over", "not_open"]
+
+
 def test_a_restart_blocks_just_the_periods_that_were_open(market: Cluster, sites: Sites) -> None:
     sites[0].update("telemetry")
     market.restart(sites[0].scan(proof=True))

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::Place;
 use crate::claims::Claims;
 use crate::dropped::Dropped;
 use crate::room::Room;
@@ -17,6 +18,8 @@ struct Loss {
     /// The claims on the places that were dropped, and all spans as they were.
     before: Claims,
     spans_after: BTreeMap<u16, Dropped>,
+    /// The places that those cover, but that stayed listed. One may be dropped with no change to the spans.
+    covered: Vec<Place>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,7 +35,11 @@ impl Shelf {
         let mut before = before.clone();
         before.bids.retain(|name, _| name.place.is_some_and(|it| after.has_dropped(it)));
         before.merged.retain(|place, _| after.has_dropped(*place));
-        self.losses.push_back(Loss { before, spans_after: after.dropped.clone() });
+        let spans_after = after.dropped.clone();
+        let is_covered =
+            |it: &Place| spans_after.get(&it.0).is_some_and(|spans| spans.contains(it.1));
+        let covered = after.loose_places().into_iter().filter(is_covered).collect();
+        self.losses.push_back(Loss { before, spans_after, covered });
         self.losses.drain(..self.losses.len().saturating_sub(LOSSES_MAX));
     }
 
@@ -44,13 +51,13 @@ impl Shelf {
     pub fn put_back(&mut self, claims: &mut Claims, room: &Room) -> bool {
         let count = self.losses.len();
         while self.may_have_room
-            && let Some(Loss { before, spans_after }) = self.losses.back()
+            && let Some(Loss { before, spans_after, covered }) = self.losses.back()
         {
             let mut more = claims.clone();
             more.bids.extend(before.bids.clone());
             more.merged.extend(&before.merged);
             // If more has been dropped since, the spans stay. A period that is listed is exact all the same.
-            if more.dropped == *spans_after {
+            if more.dropped == *spans_after && !covered.iter().any(|it| more.has_dropped(*it)) {
                 more.dropped = before.dropped.clone();
             }
             if !room.holds(&more) {
