@@ -82,4 +82,6 @@ class Fleet:
 
     def change(self, words: str) -> None:
         self.do(f"roster {words}")
-        until("it is in force", lambda: self.attempt("roster submit --trust-free-from", 0))
+        until(
+            "it is in force", lambda: self.attempt("roster submit --trust-free-from", 0)
+        )

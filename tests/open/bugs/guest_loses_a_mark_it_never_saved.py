@@ -7,7 +7,13 @@ Control: the gateway stays correct.
 """
 
 from harness.fleet import on_loopback, start
-from harness.marks import boot_with_no_disk, convict, mark_once_it_knows, shows_mark, turn_forgetful
+from harness.marks import (
+    boot_with_no_disk,
+    convict,
+    mark_once_it_knows,
+    shows_mark,
+    turn_forgetful,
+)
 from harness.steps import CONTROL, Verdict, reach
 
 # The voter that the first observer asks first.

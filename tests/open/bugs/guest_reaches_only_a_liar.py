@@ -6,7 +6,13 @@ Control: it reaches the correct voters too.
 """
 
 from harness.fleet import API_PORT, on_lines, start
-from harness.marks import boot_with_no_disk, convict, mark_once_it_knows, shows_mark, turn_forgetful
+from harness.marks import (
+    boot_with_no_disk,
+    convict,
+    mark_once_it_knows,
+    shows_mark,
+    turn_forgetful,
+)
 from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach, within
 

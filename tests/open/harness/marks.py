@@ -34,7 +34,10 @@ def shows_mark(site: Site) -> bool:
 
 def mark_once_it_knows(site: Site) -> bool:
     """Whether the guest shows the mark, once it does so or warns that it cannot save the proof."""
-    reach(lambda: shows_mark(site) or "cannot save" in str(site.status()["warnings"]), "the guest has the proof")
+    reach(
+        lambda: shows_mark(site) or "cannot save" in str(site.status()["warnings"]),
+        "the guest has the proof",
+    )
     return shows_mark(site)
 
 
