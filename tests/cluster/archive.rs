@@ -7,6 +7,7 @@ mod load;
 mod rosters;
 mod service;
 mod views;
+mod wide;
 
 use std::fs;
 use std::path::PathBuf;

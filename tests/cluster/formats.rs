@@ -225,7 +225,8 @@ async fn an_unknown_disk_format_is_refused_and_left_alone() {
     log[..header.len()].copy_from_slice(&header);
     fs::write(cluster.log_file(0), &log).unwrap();
 
-    let cause = format!("in format {}, and this program reads only format {VERSION}", VERSION + 1);
+    let cause =
+        format!("in format {}, and this program reads only formats 2 to {VERSION}", VERSION + 1);
     Process::spawn(&mut cluster.command(0)).fails_with(&cause).await;
     assert!(fs::read(cluster.log_file(0)).unwrap() == log);
 }

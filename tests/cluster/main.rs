@@ -34,3 +34,4 @@ mod twins;
 mod upgrades;
 mod versions;
 mod volatile;
+mod wide;

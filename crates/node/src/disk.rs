@@ -8,7 +8,9 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 use stillframe_kernel::Kernel;
+use stillframe_kernel::roster::FIRST_WIRE_VERSION;
 use stillframe_store::Log;
+use stillframe_store::format::{VERSION, WIRE_8_VERSION};
 
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
@@ -136,6 +138,12 @@ fn commit_all(
         let is_restarted = std::mem::take(&mut mailbox.is_restarted);
         drop(mailbox);
 
+        // Release 0.4.1 would take records that it cannot read for an empty disk, and write over them.
+        log.set_version(if first.wire_version > FIRST_WIRE_VERSION {
+            VERSION
+        } else {
+            WIRE_8_VERSION
+        });
         let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
         let kept = if is_restarted { log.keep_before_restart() } else { Ok(()) };
         let outcome =

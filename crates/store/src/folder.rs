@@ -12,7 +12,7 @@ use stillframe_config::keys::random;
 
 use crate::anchor::{Anchor, label};
 use crate::format::{
-    BLOCK_BYTES, Header, Identity, Recovered, Unreadable, VERSION, recover_beside, remains,
+    BLOCK_BYTES, Header, Identity, Recovered, Unreadable, WIRE_8_VERSION, recover_beside, remains,
 };
 use crate::milestone::Milestones;
 use crate::receipt::{self, Receipt};
@@ -32,6 +32,8 @@ const OUTDATED: &str = "outdated";
 /// A `data/` folder that no other process can use while this lives.
 pub struct Locked {
     pub(crate) path: PathBuf,
+    /// The format of the next log.
+    pub(crate) version: u32,
     handle: File,
     receipt: Receipt,
     watermarks: Watermarks,
@@ -72,6 +74,7 @@ impl Locked {
         match handle.try_lock() {
             Ok(()) => Ok(Self {
                 path: path.into(),
+                version: WIRE_8_VERSION,
                 watermarks: Watermarks::read(&handle),
                 tally: Tally::default(),
                 handle,
@@ -121,7 +124,7 @@ impl Locked {
 
     /// Whether `found` was written elsewhere, or has been replaced since. A released format cannot say.
     pub(crate) fn is_copy(&self, found: &Recovered) -> bool {
-        found.version == VERSION && (!self.is_anchored(found) || self.may_be_set_back(found))
+        found.version >= WIRE_8_VERSION && (!self.is_anchored(found) || self.may_be_set_back(found))
     }
 
     fn is_anchored(&self, found: &Recovered) -> bool {
@@ -237,7 +240,7 @@ impl Locked {
         let (next, mut options) = (self.path.join(NEXT), OpenOptions::new());
         let file = options.write(true).create(true).truncate(false).mode(0o600).open(&next)?;
         // The spare names the anchor before that exists, or a crash would leave what looks like a later run.
-        let mut tail = Tail::begin(file, header)?;
+        let mut tail = Tail::begin(file, header, self.version)?;
         let anchor = (!is_copy).then(|| Anchor::create(&self.path, &header)).transpose()?;
         if !is_copy {
             self.receipt.create()?;

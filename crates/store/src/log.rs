@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 
 use crate::folder::{DAMAGED, Held, Locked};
-use crate::format::{Identity, Recovered, VERSION};
+use crate::format::{Identity, Recovered, WIRE_8_VERSION};
 use crate::milestone::Milestones;
 use crate::tail::Tail;
 
@@ -102,7 +102,8 @@ impl Log {
         if found.has_torn_tail {
             tracing::info!("dropped the end of the log, which a crash left unsynced");
         }
-        if found.version < VERSION {
+        folder.version = found.version.max(WIRE_8_VERSION);
+        if found.version < folder.version {
             // The release that wrote it cannot read the converted log, whose records may prove unusable.
             folder.keep_copy("log.before-upgrade")?;
             amend(&mut found);
@@ -112,7 +113,7 @@ impl Log {
             folder.set_outdated(true)?;
         }
         let tail = if let Some(confirmed) = found.confirmed
-            && found.version == VERSION
+            && found.version == folder.version
             && found.header.identity == identity
             // The next sync removes the signs of that, so the log must lose its anchor first.
             && !folder.may_be_set_back(&found)
@@ -167,6 +168,11 @@ impl Log {
 
     pub fn keep_before_restart(&self) -> Result<()> {
         self.folder.keep_before_restart()
+    }
+
+    /// The format from the next checkpoint on. It must be 5 or later.
+    pub fn set_version(&mut self, version: u32) {
+        self.folder.version = version;
     }
 
     /// Makes `records` durable as one group: after all earlier ones or, as a checkpoint, in their

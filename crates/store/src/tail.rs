@@ -35,9 +35,9 @@ impl Tail {
     }
 
     /// Begins a log, and writes its header at once. The first commit writes that again, with the records.
-    pub fn begin(file: File, header: Header) -> io::Result<Self> {
+    pub fn begin(file: File, header: Header, version: u32) -> io::Result<Self> {
         let mut tail = Self::new(file, header)?;
-        tail.put(&header.encode(), 0)?;
+        tail.put(&header.encode_as(version), 0)?;
         let length = tail.filled.next_multiple_of(tail.disk.unit_bytes);
         tail.disk.write(&aligned(&mut tail.memory)[..length], 0)?;
         tail.written += length as u64;

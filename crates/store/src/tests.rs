@@ -9,7 +9,8 @@ use proptest::sample::Index;
 
 use crate::anchor::Anchor;
 use crate::format::{
-    BLOCK_BYTES, Header, Identity, SECTOR_BYTES, STAMP_BYTES, VERSION, recover, recover_beside,
+    BLOCK_BYTES, Header, Identity, SECTOR_BYTES, STAMP_BYTES, WIRE_8_VERSION, recover,
+    recover_beside,
 };
 use crate::{Found, Locked, Log};
 
@@ -193,7 +194,7 @@ proptest! {
 
     #[test]
     fn noise_after_a_header_yields_no_record(noise in vec(any::<u8>(), 0..200)) {
-        let bytes = [Header { identity: IDENTITY, salt: [7; 16] }.encode(), vec![7; 16], noise].concat();
+        let bytes = [Header { identity: IDENTITY, salt: [7; 16] }.encode_as(WIRE_8_VERSION), vec![7; 16], noise].concat();
         prop_assert!(recover(&bytes).unwrap().records.is_empty());
     }
 }
@@ -252,7 +253,7 @@ fn a_released_log_is_converted_whole_even_with_a_torn_tail() {
             let kept = Found::Records(whole.records[..whole.records.len() - lost_records].to_vec());
             for _ in 0..2 {
                 assert!(open(folder.path(), whole.header.identity).unwrap().1 == kept, "{name}");
-                assert_eq!(recover(&read(&folder, "log")).unwrap().version, VERSION);
+                assert_eq!(recover(&read(&folder, "log")).unwrap().version, WIRE_8_VERSION);
                 assert!(read(&folder, "log.before-upgrade") == bytes[..whole.end - lost_bytes]);
             }
         }
@@ -341,8 +342,14 @@ fn a_kept_log_is_never_replaced_or_kept_twice() {
 fn foreign_data_is_refused_untouched() {
     let header = |identity| Header { identity, salt: [7; 16] };
     for (bytes, cause) in [
-        (header(Identity { cluster: [9; 16], ..IDENTITY }).encode(), "another cluster"),
-        (header(Identity { member: [9; 32], ..IDENTITY }).encode(), "another member"),
+        (
+            header(Identity { cluster: [9; 16], ..IDENTITY }).encode_as(WIRE_8_VERSION),
+            "another cluster",
+        ),
+        (
+            header(Identity { member: [9; 32], ..IDENTITY }).encode_as(WIRE_8_VERSION),
+            "another member",
+        ),
         (header(IDENTITY).encode_as(99), "format 99"),
     ] {
         let folder = tempfile::tempdir().unwrap();

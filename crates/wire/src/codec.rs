@@ -1,7 +1,6 @@
 //! Turns messages into bytes and back.
 
 use stillframe_kernel::lattice::BODY_BYTES_MAX;
-use stillframe_kernel::roster::LIGHT_VALUE_BYTES_MAX;
 use stillframe_kernel::{Code, Roster, crypto};
 
 use crate::message::MessageKind;
@@ -12,10 +11,10 @@ use crate::{Message, Note};
 
 /// No message of any version begins with this byte, so a transport can mark its own frames with it.
 pub const NO_KIND: u8 = 0xff;
-/// What any slot may add to a message.
-const SLOT_BYTES: usize = 1536;
-/// A light site's value, claims that are as long, and what frames them.
-const LIGHT_BODY_BYTES_MAX: usize = 2 * LIGHT_VALUE_BYTES_MAX as usize + 64;
+/// What any slot may add to a message: its three cells in a view or a batch, or a proof against its owner.
+const SLOT_BYTES: usize = 256;
+/// What a voter's or a follower's may add, with its part of a shard.
+const SITE_BYTES: usize = 1536;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -33,10 +32,12 @@ impl Message {
         // A shard of a batch of the largest values is the longest, from about 300 slots up.
         // Among a few voters, a shard has up to half of each guest's entry.
         let needed = Code::new(roster).map_or(usize::MAX, |code| code.needed);
-        let share = |bytes: usize| bytes.div_ceil(needed).saturating_sub(SLOT_BYTES);
-        let guests = roster.light_sites() * share(LIGHT_BODY_BYTES_MAX)
-            + roster.followers() * share(BODY_BYTES_MAX + 64);
-        (1 << 20) + roster.slots() * SLOT_BYTES + guests
+        // A shard is padded by up to a quarter.
+        let share = |bytes: usize| (bytes + bytes / 4).div_ceil(needed);
+        let sites = roster.listing().seated().count() * SITE_BYTES
+            + roster.followers() * share(BODY_BYTES_MAX + 64).max(SITE_BYTES);
+        let light = share(roster.light_wave_bytes());
+        (1 << 20) + sites + light + (roster.slots() - roster.voters().len()) * SLOT_BYTES
     }
 
     pub fn encode(&self) -> Vec<u8> {

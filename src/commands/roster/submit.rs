@@ -6,10 +6,11 @@ use stillframe_client::{Client, Error, Status};
 use stillframe_config::{note_refused, note_submitted, parse_certificate, read_roster};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::ids::NARROW_SLOTS;
 use stillframe_core::roster::{Edit, number_at};
 
 use super::signed::Signed;
-use super::{File, Operator, idle_guests, sales, version};
+use super::{File, Operator, idle_guests, names, sales, version};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -22,6 +23,9 @@ pub struct Args {
     /// bear it out. If it is wrong, power can be sold twice
     #[arg(long)]
     trust_free_from: bool,
+    /// Grow past 16,384 slots though guests that run an older release are connected. They then get no answers
+    #[arg(long)]
+    leave_guests: bool,
 }
 
 /// The checks that a submission goes without.
@@ -30,10 +34,18 @@ pub struct Waived {
     /// The voters have just been asked about the wire version of the roster with this number.
     pub asked: Option<u32>,
     pub word: bool,
+    pub old_guests: bool,
 }
 
-pub async fn run(Args { operator, connection, trust_free_from }: &Args) -> Result<()> {
-    all(operator, connection, Waived { asked: None, word: *trust_free_from }).await
+pub async fn run(
+    Args { operator, connection, trust_free_from, leave_guests }: &Args,
+) -> Result<()> {
+    all(
+        operator,
+        connection,
+        Waived { asked: None, word: *trust_free_from, old_guests: *leave_guests },
+    )
+    .await
 }
 
 pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -> Result<()> {
@@ -117,6 +129,9 @@ async fn check(next: &Roster, client: &Client, waived: Waived, is_first_try: boo
     if waived.asked != Some(next.number()) {
         check_switch(next, client).await?;
     }
+    if !waived.old_guests {
+        check_growth(next, client).await?;
+    }
     if waived.word { Ok(()) } else { sales::check_word(next, client, is_first_try).await }
 }
 
@@ -133,6 +148,25 @@ async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
              version {version}` to go on with that, or `stillframe roster withdraw` to call it off"
         )
     })
+}
+
+/// H16: a guest of release 0.4.1 cannot even read a roster with a wide slot. It may have been left behind at the
+/// switch to version 9, or have been off then.
+async fn check_growth(next: &Roster, client: &Client) -> Result<()> {
+    let is_widened = |it: &&Roster| it.slots() <= NARROW_SLOTS && next.slots() > NARROW_SLOTS;
+    let Some(narrow) = next.previous().filter(is_widened) else { return Ok(()) };
+    if client.status().await?.roster >= next.number() {
+        return Ok(());
+    }
+    let old = version::old_guests(narrow, client).await?;
+    ensure!(
+        old.is_empty(),
+        "roster {} has over {NARROW_SLOTS} slots, which these guests cannot follow, says a voter: {}. \
+         Upgrade them first, or run `stillframe roster submit --leave-guests`",
+        next.number(),
+        names::some_of(narrow, &old)
+    );
+    Ok(())
 }
 
 /// The file may be on a medium that is read-only.

@@ -61,16 +61,7 @@ pub async fn ask_voters(
     leave_behind: Option<usize>,
     client: &Client,
 ) -> Result<Vec<NodeId>> {
-    let challenge = keys::random();
-    let (mut words, mut old_guests) = (BTreeMap::new(), BTreeSet::new());
-    for _ in 0..REQUESTS_MAX {
-        let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
-        words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
-        old_guests.extend(fleet.sites.into_iter().flat_map(|site| site.old_guests));
-        if words.len() == roster.voters().len() {
-            break;
-        }
-    }
+    let (words, old_guests) = survey(roster, client).await?;
     let voters = roster.voters().len();
     let mut behind = BTreeMap::<_, Vec<_>>::new();
     for voter in roster.voters().iter() {
@@ -100,11 +91,31 @@ pub async fn ask_voters(
              --leave-behind {count}, after which only {} more may fail or lie. Nothing was changed",
         faults - count
     );
-    Ok(old_guests
-        .into_iter()
-        .map(|it| roster.id_of(it))
-        .filter(|id| roster.guest(*id).is_some())
-        .collect())
+    Ok(old_guests)
+}
+
+/// The guests that the voters of `roster` say cannot follow version 9.
+pub async fn old_guests(roster: &Roster, client: &Client) -> Result<Vec<NodeId>> {
+    Ok(survey(roster, client).await?.1)
+}
+
+/// The versions that voters have just signed that they speak, and their old guests.
+async fn survey(
+    roster: &Roster,
+    client: &Client,
+) -> Result<(BTreeMap<NodeId, Versions>, Vec<NodeId>)> {
+    let challenge = keys::random();
+    let (mut words, mut old_guests) = (BTreeMap::new(), BTreeSet::new());
+    for _ in 0..REQUESTS_MAX {
+        let fleet = client.signed_fleet(challenge).await.context("nothing was changed")?;
+        words.extend(fleet.sites.iter().flat_map(|site| word_of(site, roster, challenge)));
+        old_guests.extend(fleet.sites.into_iter().flat_map(|site| site.old_guests));
+        if words.len() == roster.voters().len() {
+            break;
+        }
+    }
+    let old_guests = old_guests.into_iter().map(|number| roster.id_of(number));
+    Ok((words, old_guests.filter(|id| roster.guest(*id).is_some()).collect()))
 }
 
 /// The node that was asked may lie, so only the voter's own signature counts.

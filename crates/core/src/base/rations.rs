@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::NodeId;
 use crate::context::{Budget, Context};
+use crate::ids::NARROW_SLOTS;
 use crate::read::LOOK_EVERY;
 
 /// One that is refused is as good as lost on the way, which its sender copes with.
@@ -39,7 +40,9 @@ impl Rations {
     pub fn allows(&mut self, cx: &Context, peer: NodeId, chore: Chore) -> bool {
         // How often, and how many a peer that has been quiet may have saved up.
         let (every, saved) = match chore {
-            Chore::Probe => (Duration::from_micros(100) * cx.roster.slots() as u32, 8),
+            Chore::Probe => {
+                (Duration::from_micros(100) * cx.roster.slots().min(NARROW_SLOTS) as u32, 8)
+            }
             Chore::Plea => (Duration::from_millis(10), 8),
             Chore::LowerCertificate => (Duration::from_millis(100), 8),
             Chore::Repeat => (Duration::from_millis(2) * cx.roster.voters().len() as u32, 8),

@@ -11,7 +11,7 @@ use crate::lattice::{Certificate, View};
 use crate::roster::number_at;
 use crate::{NodeId, Time};
 
-/// The kept views have at most so many slots together, at 40 bytes each.
+/// The kept views have at most so many slots together, at 40 bytes each. The last is kept whatever its size.
 const SLOTS_MAX: usize = 1 << 15;
 /// Those who have restarted since keep no view, so the search must end.
 const ASKED_MAX: usize = 16;
@@ -34,7 +34,9 @@ pub(super) struct Search {
 impl Ends {
     pub fn keep(&mut self, hand_over: &Certificate, view: &View) {
         self.kept.insert(number_at(hand_over.ballot.round), (hand_over.clone(), view.clone()));
-        while self.kept.values().map(|(_, view)| view.slots()).sum::<usize>() > SLOTS_MAX {
+        while self.kept.len() > 1
+            && self.kept.values().map(|(_, view)| view.slots()).sum::<usize>() > SLOTS_MAX
+        {
             self.kept.pop_first();
         }
     }
