@@ -5,95 +5,18 @@ use std::sync::Arc;
 
 use crate::crypto::Digest;
 use crate::lattice::{
-    Ballot, Certificate, Entry, Height, Round, Seq, Values, Version, View, cells_of, is_last,
-    slot_of,
+    Ballot, Certificate, Entry, Height, Round, Seq, Version, View, cells_of, is_last, slot_of,
 };
 use crate::roster::{Edit, first_round_at};
-use crate::{Certified, Filled, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time};
+use crate::{
+    Certified, Contents, Filled, Held, Kernel, LastVote, NodeId, Sealed, Snapshot, Subject, Time,
+};
 
 /// The last few views voted for are kept, since a certificate for any of them may yet come. One that
 /// has been forgotten is fetched, or passed by a higher one.
 const EARLIER_MAX: usize = 4;
 /// A view that it did not vote for is looked for among the joins of this many seals.
 const GUESSED_SEALS_MAX: usize = 4;
-
-/// A view with all its values, certified or not.
-#[derive(Debug)]
-pub struct Contents {
-    view: View,
-    values: Values,
-    hash: Digest,
-}
-
-impl Contents {
-    /// The entries that `find` has nothing for, if there are any.
-    pub fn gather(
-        view: View,
-        find: impl Fn(&Entry) -> Option<Arc<Held>>,
-    ) -> Result<Arc<Self>, Vec<Entry>> {
-        let value = |entry: &Entry| {
-            Some(find(entry).filter(|it| it.entry().in_cell() == *entry)?.value().clone())
-        };
-        Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view }))
-    }
-
-    /// `snapshot` joined with `seals`.
-    fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
-        Self::join_batches(snapshot, seals.map(|sealed| &**sealed.filled()))
-    }
-
-    fn join_batches<'a>(snapshot: &Snapshot, batches: impl Iterator<Item = &'a Filled>) -> Self {
-        let (mut view, mut values) = (snapshot.view.clone(), snapshot.values.clone());
-        for (entry, held) in batches.flat_map(Filled::entries) {
-            if view.join(entry) {
-                let value = view.holds(entry).then(|| held.value().clone());
-                values.set(entry.cell(), Some(value.unwrap_or_default()));
-            }
-        }
-        Self { hash: view.hash(), view, values }
-    }
-
-    /// This view with `items` in place of what their cells hold, whether they are higher or lower. Seq 0 leaves a
-    /// cell unwritten. `None` unless each is listed under its own cell.
-    pub fn with(&self, items: &[Arc<Held>]) -> Option<Self> {
-        let (mut view, mut values) = (self.view.clone(), self.values.clone());
-        for held in items {
-            let entry = Some(held.entry()).filter(|it| it.in_cell() == **it)?;
-            if view.has_cell(entry.slot) {
-                view.set(entry.slot, Version::default());
-                values.set(entry.slot, view.join(entry).then(|| held.value().clone()));
-            }
-        }
-        Some(Self { hash: view.hash(), view, values })
-    }
-
-    /// The cell's value and claims together.
-    pub fn body(&self, cell: NodeId) -> &[u8] {
-        self.values.get(cell)
-    }
-
-    pub fn view(&self) -> &View {
-        &self.view
-    }
-
-    pub fn values(&self) -> &Values {
-        &self.values
-    }
-
-    pub fn hash(&self) -> Digest {
-        self.hash
-    }
-
-    /// [`Ballot::is_for`], with the hash that is at hand.
-    pub fn is_view_of(&self, ballot: &Ballot) -> bool {
-        self.hash == ballot.view && ballot.has_weight_of(&self.view)
-    }
-
-    /// Its entries, without their signatures.
-    pub fn items(&self) -> impl Iterator<Item = Arc<Held>> {
-        Held::all_of(&self.view, &self.values)
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoVote {
@@ -146,7 +69,7 @@ impl Acceptor {
 
     /// H3: it is as if the member had voted for the hand-over, so no scan takes the empty view for fresh.
     pub fn begin_with(&mut self, hand_over: Sealed) {
-        let weight = Contents::join(&self.snapshot, [&hand_over].into_iter()).view.weight();
+        let weight = Contents::join(&self.snapshot, [&hand_over].into_iter()).view().weight();
         self.voted = Height { round: self.snapshot.round() + 1, weight };
         self.stated = self.voted;
         self.restore(vec![hand_over]);
@@ -171,7 +94,7 @@ impl Acceptor {
             Some(_) => !sealed.warrant().is_dead_in(height.round + 1),
             None => is_needed(sealed),
         });
-        self.earlier.retain(|contents| contents.view.weight() > height.weight);
+        self.earlier.retain(|contents| contents.view().weight() > height.weight);
     }
 
     pub fn voted_contents(&self, ballot: &Ballot) -> Option<Arc<Contents>> {
@@ -257,20 +180,20 @@ impl Kernel {
             return Err(NoVote::NotYet);
         }
         let contents = Contents::join(&acceptor.snapshot, acceptor.live());
-        let ballot = Ballot::new(round, contents.hash, contents.view.weight(), acceptor.closed_for)
+        let ballot = Ballot::new(round, contents.hash(), contents.view().weight(), acceptor.closed_for)
             .under(&self.roster);
         if acceptor.last_ballot == Some(ballot) {
             return Err(NoVote::Repeated);
         }
         let mut owed = acceptor.lock.iter().chain(acceptor.inherited.iter().map(|(_, it)| it));
-        if owed.any(|sealed| sealed.filled().raises(&contents.view)) {
+        if owed.any(|sealed| sealed.filled().raises(contents.view())) {
             return Err(NoVote::Bound);
         }
         // Only seals that the view needs are kept, which bounds them by twice the cells.
         let mut shown = acceptor.snapshot.view.clone();
         let is_needed = |sealed: &&Sealed| {
             let entries = sealed.filled().entries().map(|(entry, _)| entry);
-            let is_top = |entry: &Entry| entry.seq + 1 >= contents.view.version(entry.cell()).seq;
+            let is_top = |entry: &Entry| entry.seq + 1 >= contents.view().version(entry.cell()).seq;
             entries.filter(|entry| is_top(entry) && shown.join(entry)).count() > 0
         };
         let proof = acceptor.lock.iter().filter(|it| is_proof(it, acceptor.snapshot.height()));
@@ -329,12 +252,12 @@ impl Kernel {
         if !is_higher || !is_ours || !contents.is_view_of(&certified.ballot) {
             return false;
         }
-        self.check_overrun_against(&contents.view);
+        self.check_overrun_against(contents.view());
         // H12: a round has gone by that this process did not see, so an earlier one may have.
         if certified.ballot.round > self.round() {
             self.catch_up_after_all();
         }
-        let (view, values) = (contents.view.clone(), contents.values.clone());
+        let (view, values) = (contents.view().clone(), contents.values().clone());
         let snapshot =
             Snapshot { certificate: certified.certificate.clone(), view, values, part: None };
         self.advance_to(now, snapshot, certified.seen_at);

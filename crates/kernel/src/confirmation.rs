@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, MultiSignature};
-use crate::lattice::{Ballot, Certificate, Height, Round};
+use crate::lattice::{Ballot, Certificate, Height};
 use crate::members::Members;
 use crate::{Contents, Kernel, NodeId, Snapshot};
 
@@ -46,12 +46,8 @@ pub(crate) struct OpenVote {
 impl OpenVote {
     /// Its certificate has no votes, so it convinces no one and cannot be adopted.
     pub fn to_snapshot(&self) -> Snapshot {
-        Snapshot {
-            certificate: Certificate { ballot: self.ballot, votes: MultiSignature::none() },
-            view: self.contents.view().clone(),
-            values: self.contents.values().clone(),
-            part: None,
-        }
+        self.contents
+            .to_snapshot(Certificate { ballot: self.ballot, votes: MultiSignature::none() })
     }
 }
 
@@ -71,8 +67,8 @@ impl Named {
         }
     }
 
-    pub fn rounds_with(&self, view: Digest) -> impl Iterator<Item = Round> {
-        self.0.keys().filter(move |it| it.view == Some(view)).map(|it| it.height.round)
+    pub fn heights_with(&self, view: Digest) -> impl Iterator<Item = Height> {
+        self.0.keys().filter(move |it| it.view == Some(view)).map(|it| it.height)
     }
 
     pub fn voters_for(&self, ballot: Ballot) -> usize {

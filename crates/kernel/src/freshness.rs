@@ -221,9 +221,9 @@ impl Freshness {
         self.release_named(now, &open)
     }
 
-    /// The rounds of the ballots for that view which any voter has named in an open poll.
-    pub(crate) fn rounds_named_with(&self, view: Digest) -> BTreeSet<Round> {
-        self.polls.iter().flat_map(|poll| poll.named.rounds_with(view)).collect()
+    /// The heights of the ballots for that view which any voter has named in an open poll.
+    pub(crate) fn heights_named_with(&self, view: Digest) -> BTreeSet<Height> {
+        self.polls.iter().flat_map(|poll| poll.named.heights_with(view)).collect()
     }
 
     /// R18, F1: the same, for any ballot whose values the member holds.

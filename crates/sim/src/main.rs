@@ -110,6 +110,9 @@ struct Overrides {
     /// With --followers: every lie of the feed, hostile followers and blackouts, with more changes of the roster
     #[arg(long, requires = "followers")]
     feed_lies: bool,
+    /// With --feed-lies: so many light sites that followers take only the main slots, until a client asks for more
+    #[arg(long, requires = "feed_lies")]
+    homes: bool,
     /// Mix thin and far links, long outages, hidden voters and guests, mostly in an old fleet
     #[arg(long, conflicts_with_all = ["n", "changes", "rivals", "guests"])]
     mixed: bool,
@@ -124,6 +127,7 @@ impl Overrides {
             Self { rivals: true, .. } => Plan::with_rivals(seed),
             Self { mutants: true, .. } => Plan::with_mutants(seed),
             Self { guests: true, .. } => Plan::with_guests(seed),
+            Self { homes: true, .. } => Plan::with_homes(seed),
             Self { feed_lies: true, .. } => Plan::with_lying_feeds(seed),
             Self { followers: true, .. } => Plan::with_followers(seed),
             Self { mixed: true, .. } => Plan::mixed(seed),

@@ -99,6 +99,7 @@ fn subscribers(world: &World) -> BTreeMap<NodeId, usize> {
     guests(world)
         .visitors
         .iter()
+        .filter(|it| !world.roster.is_light(it.id) || world.roster.is_follower(it.id))
         .for_each(|it| *counts.entry(it.upstream().unwrap()).or_default() += 1);
     counts
 }
@@ -247,4 +248,50 @@ fn followers_write_the_largest_values_while_the_voters_are_idle() {
     warm_up(&mut world);
     run(&mut world, ms(3000));
     assert!(longest(&world, WARM_UP) < ms(1000), "{:?}", longest(&world, WARM_UP));
+}
+
+#[test]
+fn the_seeds_pass_with_followers_that_are_fed_only_the_main_slots() {
+    let plans = (0..24).into_par_iter().map(Plan::with_homes);
+    plans.filter(|plan| plan.setup.members <= 10).for_each(|plan| {
+        let seed = plan.setup.seed;
+        plan.run(None).map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
+#[test]
+fn light_slots_are_fed_only_to_a_follower_that_has_lately_been_asked_for_one() {
+    let followers_load = Load { values: ValueKind::Tiny, updates_per_second: 2.0, ..MAIN_JOB };
+    let crowd = Crowd { light: 40, followers_load, main_share: 1.0, ..crowd(16) };
+    let mut world = fleet(4, crowd, 0);
+    world.clients.loads.fill(followers_load);
+    warm_up(&mut world);
+    let holds_light_slots = |world: &mut World| {
+        let followers = visitors(world).filter(|it| it.id >= 44);
+        Vec::from_iter(followers.map(|it| it.holds_whole_views()))
+    };
+    run(&mut world, ms(2000));
+    assert_eq!(holds_light_slots(&mut world), [false; 16]);
+    assert!(guests(&world).confirmed.0 > 0, "F1 was not used");
+    assert!(subscribers(&world).keys().any(|id| *id >= 44), "no follower feeds another");
+
+    // Its upstream has no light slot. Only this scan is under way, so no higher view comes.
+    world.guests.iter_mut().for_each(|it| it.crowd.per_second = 0.0);
+    world.clients.loads.fill(Load::default());
+    run(&mut world, ms(1000));
+    world.run_for(ms(2000)).unwrap();
+    world.guests.iter_mut().for_each(|it| it.crowd.main_share = 0.0);
+    let asked = visitors(&mut world).find(|it| it.id >= 44 && it.upstream() >= Some(44)).unwrap();
+    asked.wishes.push(Wish::Scan);
+    let (id, since) = (asked.id, world.now());
+    world.drain_guests().unwrap();
+    assert!(longest(&world, since) < ms(200));
+    assert_eq!(holds_light_slots(&mut world), Vec::from_iter((44..60).map(|it| it == id)));
+
+    world.guests.iter_mut().for_each(|it| (it.crowd.per_second, it.crowd.main_share) = (0.1, 1.0));
+    world.run_for(ms(55_000)).unwrap();
+    assert!(holds_light_slots(&mut world).contains(&true));
+    run(&mut world, ms(7000));
+    assert_eq!(holds_light_slots(&mut world), [false; 16]);
+    assert!(longest(&world, since) < ms(2000), "{:?}", longest(&world, since));
 }

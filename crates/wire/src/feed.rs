@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
 use stillframe_kernel::ids;
-use stillframe_kernel::lattice::{Certificate, Equivocation, Height, Published, Seq};
+use stillframe_kernel::lattice::{Certificate, Equivocation, Height, Path, Published, Seq};
 use stillframe_kernel::{NodeId, Nonce};
 
 use crate::{Position, Tags};
@@ -30,6 +30,8 @@ pub enum Up {
     Subscribe {
         number: u32,
         base: Option<Digest>,
+        /// Or else only the roster's [main slots](stillframe_kernel::Roster::main_slots) of each view (F2).
+        is_whole: bool,
     } = 1,
     Unsubscribe = 2,
     /// All has come up to the message with this receipt.
@@ -69,6 +71,8 @@ pub enum Down {
     Marks(Vec<Equivocation>) = 5,
     /// The sender feeds too many, and this follower could take its place. It goes on feeding meanwhile.
     Refer(#[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")] NodeId) = 6,
+    /// Before each view's cells, unless the subscription is whole: the path that proves its main slots.
+    Path(Box<Path>) = 16,
 }
 
 /// Both ends of a subscription remember this many of its views. The base is the first.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::tray::Offer;
 use crate::crypto::Digest;
-use crate::lattice::{Version, View};
+use crate::lattice::{Path, Version, View, ViewTree, slot_of};
 use crate::message::feed::{Cell, CellBody};
 use crate::spread::{Packer, decompress};
 use crate::{NodeId, Snapshot, fields};
@@ -22,6 +22,8 @@ pub(crate) struct Difference {
     pub from: Option<Digest>,
     pub to: Digest,
     pub cells: Vec<Cell>,
+    /// If it has only the main slots, the path that proves them.
+    pub path: Option<Path>,
 }
 
 pub(super) fn hash_of(view: &Snapshot) -> Digest {
@@ -41,17 +43,26 @@ impl Differences {
         offer: &Offer,
         old: Option<&Snapshot>,
         new: &Snapshot,
+        is_whole: bool,
     ) -> Arc<Difference> {
         let (from, to) = (old.map(hash_of), hash_of(new));
         let mut known = offer.received.iter().chain(&self.cached);
-        if let Some(known) = known.find(|it| (it.from, it.to) == (from, to)) {
+        if let Some(known) =
+            known.find(|it| (it.from, it.to, it.path.is_none()) == (from, to, is_whole))
+        {
             return known.clone();
         }
         let empty = View::empty(0);
         let changed = new.view.changes_from(old.map_or(&empty, |it| &it.view));
+        let main = (!is_whole).then(|| offer.roster.main_slots());
+        let changed = changed.filter(|(cell, _)| main.iter().all(|it| it.contains(slot_of(*cell))));
+        let path = main.as_ref().map(|main| match &new.part {
+            Some(part) => part.path.clone(),
+            None => ViewTree::new(&new.view).path(main),
+        });
         let cells = changed.map(|(cell, _)| self.cell(offer, cell, old, new)).collect();
         self.cached.truncate(CACHED_MAX - 1);
-        self.cached.push_front(Arc::new(Difference { from, to, cells }));
+        self.cached.push_front(Arc::new(Difference { from, to, cells, path }));
         self.cached[0].clone()
     }
 

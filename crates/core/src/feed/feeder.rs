@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
-use super::difference::Differences;
+use super::difference::{Difference, Differences};
 use super::gateway::{Client, Gateway};
 use super::rations::{Rank, Rations, Work};
 use super::referrals::{Referrals, Share, Subscriber};
@@ -18,7 +18,7 @@ use super::window::Window;
 use crate::context::Budget;
 use crate::crypto::Digest;
 use crate::message::Position;
-use crate::message::feed::{Beat, Cell, Down, Up};
+use crate::message::feed::{Beat, Down, Up};
 use crate::message::guest::{ToGateway, ToGuest};
 use crate::read::Board;
 use crate::roster::SigningKey;
@@ -42,8 +42,19 @@ enum Feed {
     Asked {
         number: u32,
         base: Option<Digest>,
+        is_whole: bool,
     },
     Running(Subscription),
+}
+
+impl Feed {
+    fn is_whole(&self) -> bool {
+        match self {
+            Self::None => false,
+            Self::Asked { is_whole, .. } => *is_whole,
+            Self::Running(subscription) => subscription.is_whole,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -223,7 +234,9 @@ impl Feeder {
                 let height = self.offer.recent.front().map(|it| it.height());
                 self.send(id, Down::Pong(height.unwrap_or_default()));
             }
-            Up::Subscribe { number, base } => seat.feed = Feed::Asked { number, base },
+            Up::Subscribe { number, base, is_whole } => {
+                seat.feed = Feed::Asked { number, base, is_whole }
+            }
             Up::Unsubscribe => seat.feed = Feed::None,
             Up::Received(receipt) => seat.window.note_received(now, receipt),
             Up::Poll { .. } | Up::Publish(_) => {
@@ -281,6 +294,10 @@ impl Feeder {
         Vec::from_iter(waiting.map(|it| *it.0))
             .into_iter()
             .for_each(|id| self.serve_waiting(now, id, true));
+        // A follower that has only the main slots cannot feed these, and they go back to a voter.
+        let unfed =
+            self.seats.iter().filter(|(_, it)| it.feed.is_whole() && self.offer.is_partial());
+        Vec::from_iter(unfed.map(|it| *it.0)).into_iter().for_each(|id| self.close(id));
         let mut seats = std::mem::take(&mut self.seats);
         // Scans wait for these, and no view must be packed first.
         self.answer(&mut seats);
@@ -294,7 +311,13 @@ impl Feeder {
             let has_address =
                 self.offer.roster.location(it.guest).is_some_and(|it| !it.address.is_empty());
             let can_feed = has_address && it.window.is_quick();
-            Subscriber { seat: *seat, id: it.guest, can_feed, share: &mut it.share }
+            Subscriber {
+                seat: *seat,
+                id: it.guest,
+                can_feed,
+                is_whole: it.feed.is_whole(),
+                share: &mut it.share,
+            }
         });
         for (seat, other) in self.referrals.review(now, self.bytes_per_second, subscribers) {
             self.send(seat, Down::Refer(other));
@@ -324,13 +347,14 @@ impl Feeder {
     }
 
     fn feed(&mut self, now: Time, id: SeatId, seat: &mut Seat) {
-        if let Feed::Asked { number, base } = seat.feed {
+        if let Feed::Asked { number, base, is_whole } = seat.feed {
             let paid_at = seat.subscriptions.ready_at(SUBSCRIPTION_COSTS * 4);
             if !self.is_due(now, paid_at.max(seat.window.opens_at())) {
                 return;
             }
             seat.subscriptions.spend(now, SUBSCRIPTION_COSTS);
-            let (new, receipt) = (Subscription::from_base(&self.offer, base), self.rng.next_u32());
+            let (new, receipt) =
+                (Subscription::from_base(&self.offer, base, is_whole), self.rng.next_u32());
             self.send(id, Down::Begin { number, has_base: new.last().is_some(), receipt });
             seat.window.note_sent(now, receipt, 0);
             seat.feed = Feed::Running(new);
@@ -352,8 +376,9 @@ impl Feeder {
             if !self.is_allowed(now, seat.rank, work) {
                 return;
             }
-            let difference = self.differences.between(&self.offer, subscription.last(), &view);
-            let (receipt, bytes) = self.send_cells(id, &difference.cells);
+            let (last, is_whole) = (subscription.last(), subscription.is_whole);
+            let difference = self.differences.between(&self.offer, last, &view, is_whole);
+            let (receipt, bytes) = self.send_cells(id, &difference);
             seat.window.note_sent(now, receipt, bytes);
             let sending =
                 Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);
@@ -365,9 +390,13 @@ impl Feeder {
     }
 
     /// Returns the view's receipt, and its bytes.
-    fn send_cells(&mut self, id: SeatId, all: &[Cell]) -> (u32, usize) {
+    fn send_cells(&mut self, id: SeatId, difference: &Difference) -> (u32, usize) {
         let (mut cells, mut bytes, receipt) = (Vec::new(), 0, self.rng.next_u32());
-        for cell in all {
+        if let Some(path) = &difference.path {
+            bytes += borsh::object_length(path).unwrap_or_default();
+            self.send(id, Down::Path(path.clone().into()));
+        }
+        for cell in &difference.cells {
             if (bytes + cell.bytes()) / PIECE_BYTES > bytes / PIECE_BYTES && !cells.is_empty() {
                 self.send(id, Down::Cells { cells: std::mem::take(&mut cells), receipt: None });
             }

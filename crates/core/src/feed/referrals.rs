@@ -34,6 +34,8 @@ pub(super) struct Subscriber<'a> {
     pub seat: SeatId,
     pub id: NodeId,
     pub can_feed: bool,
+    /// It takes every slot, and so can be fed only by another that does.
+    pub is_whole: bool,
     pub share: &'a mut Share,
 }
 
@@ -71,19 +73,22 @@ impl Referrals {
         let misses = |id: NodeId| self.misses.get(&id).copied().unwrap_or_default();
         all.sort_by_key(|it| (!it.can_feed, misses(it.id)));
         let fewest = all.first().map(|it| misses(it.id));
-        let (mut kept, mut feeders, mut referred) = (0, Vec::new(), Vec::new());
-        for Subscriber { seat, id, can_feed, share } in all {
+        let (mut kept, mut feeders, mut referred) = (0, [Vec::new(), Vec::new()], Vec::new());
+        for Subscriber { seat, id, can_feed, is_whole, share } in all {
             let bytes = std::mem::take(&mut share.bytes);
             if share.referred_at.is_some_and(|at| now < at + REFER_AGAIN_AFTER) {
                 continue;
             }
             left -= bytes as f64;
-            if kept < KEPT_MIN || left >= 0.0 || feeders.is_empty() {
+            let fit = &feeders[usize::from(is_whole)];
+            if kept < KEPT_MIN || left >= 0.0 || fit.is_empty() {
                 kept += 1;
-                feeders.extend((can_feed && Some(misses(id)) == fewest).then_some(id));
+                if can_feed && Some(misses(id)) == fewest {
+                    feeders[..=usize::from(is_whole)].iter_mut().for_each(|it| it.push(id));
+                }
             } else {
                 (share.referred_at, self.count) = (Some(now), self.count + 1);
-                referred.push((seat, feeders[self.count % feeders.len()]));
+                referred.push((seat, fit[self.count % fit.len()]));
             }
         }
         self.offered.extend(referred.iter().copied());
@@ -112,7 +117,7 @@ fn those_beyond_the_budget_are_spread_over_the_quick_ones_that_stay() {
     let mut review = |second, budget| {
         let all = (0..).zip(&mut shares).map(|(id, share)| {
             (share.bytes, share.has_skipped) = (100, id == 0);
-            Subscriber { seat: id.into(), id, can_feed: id == 2 || id == 4, share }
+            Subscriber { seat: id.into(), id, can_feed: id == 2 || id == 4, is_whole: true, share }
         });
         referrals.review(Time::from_secs(second), budget, all)
     };

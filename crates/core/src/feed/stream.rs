@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use stillframe_kernel::{Contents, Filled, Held};
+use stillframe_kernel::{Chosen, Contents, Filled, Held};
 
 use super::difference::Difference;
 use crate::guest::can_hold;
-use crate::lattice::{Ballot, Published, View, is_annex};
+use crate::lattice::{Ballot, Part, Path, Published, is_annex};
 use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
 use crate::spread::decompress;
 use crate::{Roster, fields};
@@ -21,7 +21,7 @@ pub(crate) struct Received {
 }
 
 pub(crate) fn bytes_of(view: &Contents) -> usize {
-    view.values().iter().map(|it| it.len()).sum()
+    view.values().bytes()
 }
 
 #[derive(Default)]
@@ -29,6 +29,9 @@ pub(crate) struct Stream {
     /// The last few whole views, newest first.
     views: VecDeque<Arc<Contents>>,
     uncertified: usize,
+    /// The slots that it is for, unless that is all. The path of the next view comes first.
+    chosen: Chosen,
+    path: Option<Path>,
     /// What has come of the next, and the same unpacked.
     cells: Vec<Cell>,
     items: Vec<Arc<Held>>,
@@ -37,9 +40,9 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub fn from_base(base: Option<Arc<Contents>>) -> Self {
+    pub fn from_base(base: Option<Arc<Contents>>, chosen: Chosen) -> Self {
         let bytes = base.as_deref().map_or(0, bytes_of);
-        Self { bytes, views: base.into_iter().collect(), ..Self::default() }
+        Self { bytes, chosen, views: base.into_iter().collect(), ..Self::default() }
     }
 
     pub fn views(&self) -> impl Iterator<Item = &Arc<Contents>> {
@@ -48,6 +51,11 @@ impl Stream {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// `None` if no path is due.
+    pub fn set_path(&mut self, path: Path) -> Option<()> {
+        (self.chosen.is_some() && self.path.replace(path).is_none()).then_some(())
     }
 
     /// `None` if no view can have these cells next, or if its values outgrow the `room`.
@@ -84,10 +92,14 @@ impl Stream {
     pub fn end_view(&mut self, roster: &Roster) -> Option<Received> {
         self.uncertified = Some(self.uncertified + 1).filter(|it| *it <= UNCERTIFIED_MAX)?;
         let (cells, mut items) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.items));
-        let (last, empty) =
-            (self.views.front(), || Contents::gather(View::empty(roster.slots()), |_| None).ok());
-        let contents = Arc::new(last.cloned().or_else(empty)?.with(&items)?);
-        let difference = Difference { from: last.map(|it| it.hash()), to: contents.hash(), cells };
+        let (last, path) = (self.views.front().map(Arc::as_ref), self.path.take());
+        let part = match self.chosen.clone() {
+            Some(slots) => Some(Arc::new(Part { slots, path: path.clone()? })),
+            None => None,
+        };
+        let contents = Arc::new(Contents::made_of(last, roster.slots(), &items, part)?);
+        let (from, to) = (last.map(Contents::hash), contents.hash());
+        let difference = Difference { from, to, cells, path };
         self.views.truncate(VIEWS_KEPT - 1);
         self.views.push_front(contents.clone());
         items.retain(|it| !is_annex(it.entry().slot));
@@ -97,7 +109,7 @@ impl Stream {
     /// The view of a ballot that the upstream has shown to be certified. `None` if it has not sent that.
     pub fn certify(&mut self, ballot: &Ballot) -> Option<Arc<Contents>> {
         self.uncertified = 0;
-        self.views.iter().find(|it| it.is_view_of(ballot)).cloned()
+        self.views.iter().find(|it| it.is_in_view_of(ballot)).cloned()
     }
 }
 

@@ -12,6 +12,8 @@ use crate::message::feed::{UNCERTIFIED_MAX, VIEWS_KEPT};
 
 #[derive(Default)]
 pub(super) struct Subscription {
+    /// Or else it is for the main slots.
+    pub is_whole: bool,
     /// The last view that it was sent. The next is sent as its difference from that.
     last: Option<Arc<Snapshot>>,
     /// The hashes of the last few, newest first.
@@ -23,10 +25,10 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn from_base(offer: &Offer, base: Option<Digest>) -> Self {
+    pub fn from_base(offer: &Offer, base: Option<Digest>, is_whole: bool) -> Self {
         let last = offer.recent.iter().chain(&offer.draft).find(|it| Some(hash_of(it)) == base);
         let sent = last.map(|it| hash_of(it)).into_iter().collect();
-        Self { last: last.cloned(), sent, ..Self::default() }
+        Self { is_whole, last: last.cloned(), sent, ..Self::default() }
     }
 
     pub fn last(&self) -> Option<&Snapshot> {

@@ -79,6 +79,11 @@ impl Offer {
         let (recent, draft, packed, received, beat) = Default::default();
         Self { roster, recent, draft, packed, received, beat }
     }
+
+    /// Whether its views have only the main slots. Either all do, or none.
+    pub fn is_partial(&self) -> bool {
+        self.recent.front().is_some_and(|it| it.part.is_some())
+    }
 }
 
 impl Tray {
@@ -90,7 +95,7 @@ impl Tray {
         self.waker.iter().for_each(Waker::wake_by_ref);
     }
 
-    /// A follower has entered that roster.
+    /// A follower has entered that roster, or has chosen other slots.
     pub fn move_to(&mut self, roster: Arc<Roster>) {
         self.offer = Offer::empty(roster);
     }
@@ -123,11 +128,5 @@ impl Tray {
 /// Only the hash in its certificate means anything.
 pub(crate) fn draft_of(contents: &Contents) -> Snapshot {
     let ballot = Ballot::new(0, contents.hash(), 0, None);
-    let (view, values) = (contents.view().clone(), contents.values().clone());
-    Snapshot {
-        certificate: Certificate { ballot, votes: MultiSignature::none() },
-        view,
-        values,
-        part: None,
-    }
+    contents.to_snapshot(Certificate { ballot, votes: MultiSignature::none() })
 }

@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{GuestKeys, Limits, NodeId, Roster, RosterError};
+use crate::members::Members;
 
 /// The first wire version in which a voter's bundles may hold its followers' entries.
 pub const FOLLOWERS_FROM_VERSION: u16 = 9;
@@ -51,6 +52,12 @@ impl Roster {
     /// Whether the slot's entries travel in the waves: its owner is a voter or a follower.
     pub fn keeps_beat(&self, slot: NodeId) -> bool {
         self.voters().contains(slot) || self.is_follower(slot)
+    }
+
+    /// The slots that have ever been a voter's or a follower's.
+    pub fn main_slots(&self) -> Members {
+        let seated = self.listing().seated().map(|(slot, _)| slot);
+        seated.chain(self.edition.guests.locations.keys().copied()).collect()
     }
 
     /// `None` unless the slot's owner is a follower.

@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use stillframe_kernel::crypto::{Digest, hash_of};
-use stillframe_kernel::lattice::{Ballot, Cut, Entry, Published, Seal, Warrant, seq_of};
+use stillframe_kernel::lattice::{
+    Ballot, Cut, Entry, Part, Published, Seal, ViewTree, Warrant, seq_of, slot_of,
+};
+use stillframe_kernel::members::Members;
 use stillframe_kernel::{
     Contents, DATE_HOLDS_FOR, Filled, GuestKernel, Held, Kernel, LastVote, NodeId, Nonce, Quorate,
     Sealed, Subject, Taken, Time,
@@ -261,6 +264,69 @@ fn a_fed_view_acknowledges_nothing_until_its_own_certificate_comes() {
     let own = guest.check_certificate(NOW, &hosts::certificate(&ROSTER, ballot, &[0, 1, 2]));
     guest.take_contents(&own.unwrap(), &contents).unwrap();
     assert!(guest.poll_effect().is_some() && !guest.has_updates());
+}
+
+/// What an upstream makes of `whole` for a subscriber to these slots.
+fn part_of(whole: &Contents, slots: &[NodeId], items: &[Arc<Held>]) -> Option<Arc<Contents>> {
+    let slots = Members::from_iter(slots.iter().copied());
+    let part = Part { path: ViewTree::new(whole.view()).path(&slots), slots };
+    Contents::made_of(None, ROSTER.slots(), items, Some(part.into())).map(Arc::new)
+}
+
+#[test]
+fn a_part_of_a_fed_view_serves_only_its_own_slots_and_no_voter() {
+    let (mut hosts, mut guest) = serving();
+    let own = || Some(hosts::own_slot());
+    guest.handle_update(1, "value".into(), own());
+    scan(&hosts, &mut guest);
+    let seal = sealed(&hosts, guest.sign_update(NOW).unwrap());
+    let votes = hosts.kernels[..3].iter_mut().flat_map(|kernel| vote(kernel, &seal));
+    let (ballot, whole) = votes.last().unwrap();
+    let items = Vec::from_iter(whole.items());
+    let in_slots = |slots: &[NodeId]| {
+        Vec::from_iter(items.iter().filter(|it| slots.contains(&slot_of(it.entry().slot))).cloned())
+    };
+    let part = part_of(&whole, &[LIGHT], &in_slots(&[LIGHT])).unwrap();
+    assert!(part.hash() == ballot.view && !part.is_view_of(&ballot));
+    assert!(part_of(&whole, &[0], &items).is_none(), "nothing proves the other slots");
+
+    guest.handle_scan(2, own());
+    guest.handle_scan(3, Some(Members::from_iter([0])));
+    guest.add_poll(NOW, &mut world::rng());
+    (0..3).for_each(|voter| hosts.answer(voter, &mut guest));
+    assert!(guest.confirm(NOW, &part).is_none() && !guest.is_served_by(&hosts::own_slot()));
+    guest.cancel(3);
+    let stale = part_of(&whole, &[LIGHT], &[]).unwrap();
+    assert!(guest.confirm(NOW, &stale).is_none());
+    let Taken { snapshot, scans } = guest.confirm(NOW, &part).unwrap();
+    assert_eq!((scans, snapshot.height(), snapshot.has(None)), (vec![2], ballot.height(), false));
+
+    let certificate = hosts::certificate(&ROSTER, ballot, &[0, 1, 2]);
+    let certified = guest.check_certificate(NOW, &certificate).unwrap();
+    let others = part_of(&whole, &[0], &in_slots(&[0])).unwrap();
+    assert!([stale, others].iter().all(|it| guest.take_contents(&certified, it).is_none()));
+    guest.take_contents(&certified, &part).unwrap();
+    assert!(!guest.has_updates());
+}
+
+#[test]
+fn the_whole_of_a_view_serves_the_scans_that_its_part_could_not() {
+    let (mut hosts, mut guest) = serving();
+    guest.handle_update(1, "value".into(), Some(hosts::own_slot()));
+    scan(&hosts, &mut guest);
+    let seal = sealed(&hosts, guest.sign_update(NOW).unwrap());
+    let votes = hosts.kernels[..3].iter_mut().flat_map(|kernel| vote(kernel, &seal));
+    let (ballot, whole) = votes.last().unwrap();
+    let certified = guest.check_certificate(NOW, &hosts::certificate(&ROSTER, ballot, &[0, 1, 2]));
+    let part = part_of(&whole, &[LIGHT], &Vec::from_iter(whole.items())).unwrap();
+    for contents in [part, whole] {
+        guest.take_contents(certified.as_ref().unwrap(), &contents).unwrap();
+    }
+    guest.handle_scan(2, None);
+    guest.add_poll(NOW, &mut world::rng());
+    (0..3).for_each(|voter| hosts.answer(voter, &mut guest));
+    let Taken { snapshot, scans } = guest.release();
+    assert_eq!((scans, snapshot.has(None)), (vec![2], true));
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl LyingFeeder {
             self.dupes.remove(&guest);
         }
         let (lie, slots) = (self.lie, self.roster.slots() as u32);
-        let is_view = matches!(message, Down::Cells { .. } | Down::Certified(..));
+        let is_view = matches!(message, Down::Path(_) | Down::Cells { .. } | Down::Certified(..));
         let dupe = self.dupe(now, guest);
         let age = now.saturating_sub(dupe.since);
         match (lie, &mut message) {

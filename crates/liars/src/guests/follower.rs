@@ -146,9 +146,11 @@ impl HostileFollower {
         messages.extend(peer.receipts.drain(..).map(Up::Received));
         let publish = |entry: Published| Up::Publish(entry.into());
         match self.lie {
-            FollowerLie::Gorge | FollowerLie::Squat if is_due => {
-                messages.push(Up::Subscribe { number: self.rng.u32(..), base: None })
-            }
+            FollowerLie::Gorge | FollowerLie::Squat if is_due => messages.push(Up::Subscribe {
+                number: self.rng.u32(..),
+                base: None,
+                is_whole: true,
+            }),
             FollowerLie::Flood => {
                 let nonce = Nonce(std::array::from_fn(|_| self.rng.u8(..)));
                 messages.extend([Up::Poll { nonce, effort: u8::MAX, singly: true }, Up::CallRound]);

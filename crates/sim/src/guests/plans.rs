@@ -25,6 +25,8 @@ pub struct Crowd {
     pub followers: NodeId,
     /// Their scans and updates, while `per_second` is not zero.
     pub followers_load: Load,
+    /// The share of their requests that name only voters' and followers' slots (F2).
+    pub main_share: f64,
     /// The first of them tell one of these each to those that they feed.
     pub feed_lies: Vec<GatewayLie>,
     /// The last of them are hostile, each in one of these ways.
@@ -135,6 +137,26 @@ impl Plan {
                     .collect(),
                 hidden: (first..first + crowd.followers).filter(|_| rng.u8(..4) == 0).collect(),
                 gateway_lies: by_feeders,
+                ..crowd
+            }
+        });
+        plan
+    }
+}
+
+impl Plan {
+    /// [`Plan::with_lying_feeds`] among so many light sites that followers are fed only the main slots at first.
+    pub fn with_homes(seed: u64) -> Self {
+        let (rng, mut plan) =
+            (&mut Rng::with_seed(seed ^ 0x686f_6d65), Self::with_lying_feeds(seed));
+        let members = plan.setup.members as NodeId;
+        plan.guests = plan.guests.map(|crowd| {
+            let more = members + crowd.followers + 2;
+            Crowd {
+                light: crowd.light + more,
+                hidden: crowd.hidden.iter().map(|id| id + more).collect(),
+                main_share: 1.0 - any_magnitude(rng, 0.001, 0.1),
+                per_second: crowd.per_second.min(2.0),
                 ..crowd
             }
         });

@@ -110,6 +110,10 @@ impl Visitor {
         self.machine.upstream()
     }
 
+    pub fn holds_whole_views(&self) -> bool {
+        self.machine.chosen_slots().is_none()
+    }
+
     /// Has an observer take the feed.
     pub(super) fn fed_if(self, is_fed: bool) -> Self {
         if is_fed { Self { machine: self.machine.fed(), ..self } } else { self }
@@ -233,8 +237,12 @@ impl Guests {
         };
         wishes.extend(kinds.filter(|wish| self.happens(rate_of(*wish))));
         for wish in wishes {
-            let chosen =
-                if is_follower && !is_wild { None } else { self.choose(world, at as NodeId, wish) };
+            let share = self.crowd.main_share;
+            let chosen = match is_follower {
+                true if share > 0.0 && self.rng.f64() < share => Some(world.roster.main_slots()),
+                true if !is_wild => None,
+                _ => self.choose(world, at as NodeId, wish),
+            };
             let rest = match wish {
                 Wish::Update if is_follower => self.values.next(id as usize, 0, load.values),
                 _ => vec![0; self.crowd.value_bytes.saturating_sub(size_of::<RequestId>())].into(),

@@ -266,8 +266,12 @@ impl Watch {
     fn check(&mut self, id: NodeId, snapshot: &Snapshot, has_quorum: bool) {
         let Snapshot { certificate, view, values, .. } = snapshot;
         let ballot = certificate.ballot;
+        let is_its_view = match snapshot.part {
+            Some(_) => snapshot.tree().is_some(),
+            None => (ballot.view, ballot.weight) == (view.hash(), view.weight()),
+        };
         if !has_quorum
-            || (ballot.view, ballot.weight) != (view.hash(), view.weight())
+            || !is_its_view
             || values.iter().count() != self.roster.slots() + view.annexes().count()
         {
             return self.report(id, "uncertified", format!("gave out {view:?} as {ballot:?}"));

@@ -8,6 +8,7 @@ use stillframe_kernel::{Contents, Filled, Held, LastVote, Nonce, Taken};
 
 use crate::guest::{Guest, GuestOutput};
 use crate::lattice::{Certificate, Equivocation, Height, Seq};
+use crate::members::Members;
 use crate::{NodeId, Roster, Snapshot, Time};
 
 /// A method with no comment is that of [`GuestKernel`](stillframe_kernel::GuestKernel).
@@ -18,6 +19,11 @@ pub(crate) trait Host {
 
     fn height(&self) -> Height {
         self.highest().map_or_else(Height::default, |it| it.height())
+    }
+
+    /// A voter needs whole views.
+    fn is_served_by(&self, _slots: &Members) -> bool {
+        false
     }
 
     /// Values that the next view will probably have.
@@ -68,6 +74,10 @@ impl Host for Guest {
 
     fn highest(&self) -> Option<&Arc<Snapshot>> {
         self.kernel.highest()
+    }
+
+    fn is_served_by(&self, slots: &Members) -> bool {
+        self.kernel.is_served_by(slots)
     }
 
     fn expect(&mut self, values: Filled) {

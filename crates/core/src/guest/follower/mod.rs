@@ -9,6 +9,7 @@
 //! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
 //! | `upstreams` | whom it takes views from, and when it moves |
+//! | `scope` | which slots it is fed |
 //! | `standard` | how long it expects either to take |
 //! | `polls` | when it polls, and when it asks again |
 //! | `entries` | when it signs, and when it sends again |
@@ -17,6 +18,7 @@ mod entries;
 mod gateways;
 mod host;
 mod polls;
+mod scope;
 mod standard;
 mod upstreams;
 
@@ -25,12 +27,13 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
-use stillframe_kernel::DATE_HOLDS_FOR;
+use stillframe_kernel::{Chosen, DATE_HOLDS_FOR};
 
 use self::entries::Entries;
 use self::gateways::Gateways;
 pub(crate) use self::host::Host;
 use self::polls::Polls;
+use self::scope::Scope;
 use self::upstreams::Upstreams;
 use super::links::Links;
 use super::{Guest, GuestOutput, IDLE_POLL_EVERY, LinkId};
@@ -69,6 +72,7 @@ impl Context<'_> {
 pub(crate) struct Follower {
     gateways: Gateways,
     upstreams: Upstreams,
+    scope: Scope,
     polls: Polls,
     entries: Entries,
     /// The links that have ended since the last turn.
@@ -85,8 +89,10 @@ impl Follower {
     }
 
     fn with(tray: SharedTray) -> Self {
-        let (gateways, upstreams, polls, entries, closed, wants_poll) = Default::default();
-        Self { gateways, upstreams, polls, entries, closed, wants_poll, tray }
+        let (gateways, polls, entries, closed, wants_poll) = Default::default();
+        let scope = Scope::new(&tray.lock().offer.roster);
+        let upstreams = Upstreams::new(scope.chosen());
+        Self { gateways, upstreams, scope, polls, entries, closed, wants_poll, tray }
     }
 
     /// G4: begins again under `roster`.
@@ -130,6 +136,11 @@ impl Guest {
     /// How it is fed, if it takes the feed.
     pub fn position(&self) -> Option<Position> {
         self.follower.as_ref().map(|it| it.gateways.position(&it.upstreams))
+    }
+
+    /// The slots that it is fed, if those are not all (F2).
+    pub fn chosen_slots(&self) -> Chosen {
+        self.follower.as_ref()?.scope.chosen()
     }
 
     /// What feeds other followers from this one, on any thread and on the same clock.
@@ -184,6 +195,9 @@ impl Follower {
                 cx.send(link, Up::Received(receipt));
                 self.upstreams.begin(link, number, has_base)?;
             }
+            Down::Path(path) => {
+                self.upstreams.stream(link).map_or(Some(()), |it| it.set_path(*path))?
+            }
             Down::Cells { cells, receipt } => {
                 receipt.inspect(|receipt| cx.send(link, Up::Received(*receipt)));
                 let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
@@ -227,7 +241,10 @@ impl Follower {
     ) -> Option<()> {
         let Some(stream) = self.upstreams.stream(link) else { return Some(()) };
         let contents = stream.certify(&certificate.ballot)?;
-        if certificate.height() > cx.kernel.height() {
+        // An idle fleet has no higher view to show the slots that it has just chosen.
+        let is_awaited =
+            certificate.height() == cx.kernel.height() && self.upstreams.has_chosen_anew();
+        if certificate.height() > cx.kernel.height() || is_awaited {
             self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
             let (wave_in, period) = self.upstreams.note_higher(cx, contents, beat);
@@ -249,6 +266,10 @@ impl Follower {
 
     /// `wants_poll`: there is use for a poll, though no scan may wait.
     pub fn advance(&mut self, cx: &mut Context, may_write: bool, wants_poll: bool) {
+        if self.scope.advance(cx) {
+            self.upstreams.choose(cx, self.scope.chosen());
+            self.tray.lock().move_to(cx.kernel.roster().clone());
+        }
         let Self { gateways, upstreams, polls, entries, closed, .. } = self;
         self.wants_poll |= wants_poll;
         gateways.advance(cx, upstreams);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillframe_kernel::Contents;
+use stillframe_kernel::{Chosen, Contents};
 
 use super::gateways::Gateways;
 use super::standard::Standard;
@@ -84,6 +84,10 @@ struct Rival {
 
 #[derive(Default)]
 pub(super) struct Upstreams {
+    /// The slots that it subscribes to.
+    chosen: Chosen,
+    /// Its highest view is from before it chose those.
+    has_chosen_anew: bool,
     /// The follower's highest view, and what its values take.
     base: Option<Arc<Contents>>,
     base_bytes: usize,
@@ -108,6 +112,22 @@ pub(super) struct Upstreams {
 }
 
 impl Upstreams {
+    pub fn new(chosen: Chosen) -> Self {
+        Self { chosen, ..Self::default() }
+    }
+
+    /// Begins again with other slots, which only a voter is sure to have.
+    pub fn choose(&mut self, cx: &mut Context, chosen: Chosen) {
+        let all = self.current.take().into_iter().chain(self.rival.take().map(|it| it.upstream));
+        all.for_each(|upstream| self.unsubscribe(cx, upstream, false));
+        self.has_chosen_anew |= self.base.take().is_some();
+        self.chosen = chosen;
+    }
+
+    pub fn has_chosen_anew(&self) -> bool {
+        self.has_chosen_anew
+    }
+
     fn all(&self) -> impl Iterator<Item = &Upstream> {
         self.current.iter().chain(self.rival.as_ref().map(|it| &it.upstream))
     }
@@ -156,9 +176,10 @@ impl Upstreams {
 
     /// `None` if the upstream has lied.
     pub fn begin(&mut self, link: LinkId, number: u32, has_base: bool) -> Option<()> {
+        let chosen = self.chosen.clone();
         if let Some(it) = self.find(link).filter(|it| it.number == number) {
             it.stream.is_none().then_some(())?;
-            it.stream = Some(Stream::from_base(it.base.take().filter(|_| has_base)));
+            it.stream = Some(Stream::from_base(it.base.take().filter(|_| has_base), chosen));
         }
         Some(())
     }
@@ -172,7 +193,8 @@ impl Upstreams {
         is_last: bool,
     ) -> Option<Option<Received>> {
         // Nothing proves a view until it has all come. Each upstream that needs more room leaves the next twice as much.
-        let room = self.base_bytes * 2 + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
+        let light = cx.kernel.roster().light_wave_bytes() * usize::from(self.chosen.is_none());
+        let room = self.base_bytes * 2 + light + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
         let Some(Upstream { stream: Some(stream), arriving, .. }) = self.find(link) else {
             return Some(None);
         };
@@ -203,6 +225,7 @@ impl Upstreams {
         beat: Beat,
     ) -> (Duration, Duration) {
         (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
+        self.has_chosen_anew = false;
         let (round, (last, ended_at)) = (cx.kernel.height().round, self.round);
         if round > last {
             self.periods.add((cx.now - ended_at) / (round - last).try_into().unwrap_or(u32::MAX));
@@ -271,7 +294,8 @@ impl Upstreams {
 
     fn subscribe(&self, cx: &mut Context, link: LinkId, member: NodeId) -> Upstream {
         let (number, base) = (cx.links.next_number(), self.base.clone());
-        cx.send(link, Up::Subscribe { number, base: base.as_ref().map(|it| it.hash()) });
+        let is_whole = self.chosen.is_none();
+        cx.send(link, Up::Subscribe { number, base: base.as_ref().map(|it| it.hash()), is_whole });
         Upstream {
             link,
             member,
