@@ -40,6 +40,7 @@ const trends = { round: [], scans: [], updates: [] };
 let token = null;
 let chosen = null;
 let isChoiceNew = false;
+let slotCount = 0;
 let sites = [];
 let cells = [];
 let layout = null;
@@ -126,7 +127,7 @@ function drawTiles({ status, state, round_in_roster: round }) {
 function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
   const states = slots.map((slot) => (slot.lost && slot.seq !== null ? "gone" : slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
-  const voided = [...slots.keys()].filter((id) => slots[id].void);
+  const voided = [...slots.keys()].filter((id) => slots[id]?.void);
   const { slow, unheard, not_voting: unable, shunned, equivocators, retired } = status;
   const lying = [...equivocators, ...status.light_equivocators, ...voided];
   for (const [state, ids] of Object.entries({ slow, unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
@@ -170,8 +171,9 @@ function search() {
   ];
   const wholeMatches = (id) => [...fields(id), ...aliases(sites[id], id)].filter(([, text]) => wordsOf(text).join(" ") === words.join(" "));
   const wordMatches = (id) => words.map((word, at) => fields(id).find((field) => hasWord(field, word, words[at - 1])));
-  const named = words.length ? [...sites.keys()].filter((id) => wholeMatches(id).length) : [];
-  const found = named.length ? named : [...sites.keys()].filter((id) => wordMatches(id).every(Boolean));
+  const listed = Object.keys(sites).map(Number);
+  const named = words.length ? listed.filter((id) => wholeMatches(id).length) : [];
+  const found = named.length ? named : listed.filter((id) => wordMatches(id).every(Boolean));
   const matched = (id) => [...new Set((named.length ? wholeMatches(id) : wordMatches(id)).map(([heading]) => heading))].join(", ");
   const isSlot = (id) => String(id) === words.at(-1);
   const spelt = (text) => text.normalize().toLowerCase().trim();
@@ -181,8 +183,10 @@ function search() {
   cells.forEach((cell, id) => cell.classList.toggle("unwanted", !wanted.has(id)));
   const label = (id) => [id, sites[id].name, sites[id].address, sites[id].region, ...(sites[id].isRetired ? ["retired"] : [])].filter((part) => part !== "").join(" · ");
   const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id), element("span", { className: "note" }, ` matches ${matched(id)}`)));
-  $("found").replaceChildren(...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
-  write("found-note", words.length ? `${found.length} of ${sites.length} found` : "");
+  const typed = /^(?:slot |node )?(\d+)$/.exec(words.join(" "))?.[1];
+  const unlisted = typed < slotCount && !sites[+typed] ? [element("li", {}, element("button", { onclick: () => choose(+typed) }, `Show slot ${+typed} and its neighbours`))] : [];
+  $("found").replaceChildren(...unlisted, ...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
+  write("found-note", words.length ? `${found.length} of ${listed.length} found${listed.length < slotCount ? `. Find the rest of the ${number(slotCount)} by their slots` : ""}` : "");
 }
 
 const titleOf = (id) => (sites[id].name ? `Slot ${id} (${sites[id].name})` : `Slot ${id}`);
@@ -192,7 +196,7 @@ function layOut(slots) {
   cells = slots.map((_, id) => element("button", { className: "slot", onclick: () => choose(id) }, id));
   cells.forEach((cell, id) => cell.classList.toggle("light", slots[id].light));
   const heading = ({ region, light }) => [light && "Light sites", region].filter(Boolean).join(" · ");
-  const regions = [...Map.groupBy(cells, (_, id) => heading(slots[id]))];
+  const regions = [...Map.groupBy(cells.filter(Boolean), (cell) => heading(slots[cell.textContent]))];
   const group = ([region, members]) =>
     element("section", {}, element("h3", { hidden: regions.length < 2 }, region), element("div", {}, ...members));
   $("map").replaceChildren(...regions.map(group));
@@ -284,6 +288,9 @@ function drawSlot({ status, state, slots, chosen: shown }, states, id) {
 
 function draw(overview, asked) {
   const { status, state } = overview;
+  // A large fleet lists only some slots, and the rest are holes.
+  overview.slots = overview.slots.reduce((all, it, at) => ((all[it.slot ?? at] = it), all), []);
+  slotCount = status.slots;
   const tone = state !== "serving" ? "bad" : status.warnings.length ? "warn" : "good";
   const isDemoted = state === "retired" && overview.slots[status.slot]?.light && !status.retired.includes(status.slot);
   drawHeader(isDemoted ? "Demoted" : HEADLINES[state], tone, status.summary);
@@ -297,9 +304,9 @@ function draw(overview, asked) {
   $("trouble").hidden = troubles.length === 0 && status.kind !== "voter";
   $("fleet").hidden = status.kind !== "voter";
   const states = statesOf(overview);
-  if (overview.slots[asked]) drawSlot(overview, states, asked);
-  else chosen = status.kind === "observer" ? 0 : status.slot;
+  if (!overview.slots[asked]) chosen = status.kind === "observer" ? 0 : status.slot;
   drawMap(overview.slots, states);
+  if (overview.slots[asked]) drawSlot(overview, states, asked);
 }
 
 const ask = (path) => fetch(path, { headers: token ? { Authorization: `Bearer ${token}` } : {}, signal: AbortSignal.timeout(5000) });

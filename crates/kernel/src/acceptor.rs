@@ -180,8 +180,9 @@ impl Kernel {
             return Err(NoVote::NotYet);
         }
         let contents = Contents::join(&acceptor.snapshot, acceptor.live());
-        let ballot = Ballot::new(round, contents.hash(), contents.view().weight(), acceptor.closed_for)
-            .under(&self.roster);
+        let ballot =
+            Ballot::new(round, contents.hash(), contents.view().weight(), acceptor.closed_for)
+                .under(&self.roster);
         if acceptor.last_ballot == Some(ballot) {
             return Err(NoVote::Repeated);
         }
