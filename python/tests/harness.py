@@ -24,6 +24,7 @@ BLOCKS = range(24_000, 27_000, 25)
 LINE_KW, SITE_KW = 1000, 600
 # For a --free-from that is true, but too near the sales for the commands to be sure.
 TRUST = "--trust-free-from"
+WIDE_SLOT = 70_000
 WITH_POOL = f"--pool=line={LINE_KW}", f"--rating={SITE_KW}"
 
 
@@ -165,6 +166,30 @@ class Cluster(Processes):
             self.start(*self.nodes)
             self.wait_until_ready()
             yield self
+
+
+@contextmanager
+def wide_fleet(folder: Path) -> Iterator[Cluster]:
+    """Four voters, and node 4 in `WIDE_SLOT`, which alone is in the pool `line`."""
+    with closing(Cluster(folder, 4, guests=1)) as fleet:
+        program = Path(fleet.program)
+        for command in [
+            f"{program.parent}/examples/fill-roster {WIDE_SLOT}",
+            f"{program} keygen --dir=node-4 --api-port={fleet.port + 4}",
+            f"{program} roster admit --light node-4/public.key",
+            f"{program} roster limit --total-bytes-per-second=100000000",
+            f"{program} roster pool line --limit=9 --rating=0 --site={WIDE_SLOT}=9",
+        ]:
+            subprocess.run(command.split(), cwd=folder, check=True)
+        fleet.start(0, 1, 2, 3)
+        for node in range(4):
+            with fleet.client(node) as client:
+                wait_until_ready(client)
+        fleet.through(0, "submit")
+        shutil.copy(folder / "roster.toml", fleet.home(4))
+        fleet.start(4)
+        fleet.wait_until_ready()
+        yield fleet
 
 
 @contextmanager

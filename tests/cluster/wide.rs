@@ -4,12 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 use stillframe_client::{Bid, Claim, Client, Leg, View};
-use stillframe_config::keys::read_secret;
-use stillframe_config::{read_roster, replace_roster};
 use stillframe_core::NodeId;
-use stillframe_core::crypto::Digest;
-use stillframe_core::handover::Fate;
-use stillframe_core::roster::{Edit, GuestEdit, GuestKeys, Limits, SITES_PER_EDIT};
 
 use crate::common::{Cluster, stillframe, succeed, until};
 use crate::rosters::assert_says;
@@ -27,20 +22,8 @@ fn init() -> Cluster {
 }
 
 impl Cluster {
-    /// Signs the admission of light sites that never run, until the roster has so many `slots`.
     fn fill_to(&self, slots: NodeId) {
-        let path = self.dir.path().join("roster.toml");
-        let operator = read_secret(&self.dir.path().join("operator.key")).unwrap();
-        let mut roster = read_roster(&path).unwrap();
-        let keys = (roster.slots() as NodeId..slots).map(|it| Digest::plain(&it.to_le_bytes()).0);
-        let keys = Vec::from_iter(keys.map(|key| GuestKeys { signing: key, exchange: key }));
-        let limits = Some(Limits { value_bytes: 0, ..Limits::default() });
-        let admit = |keys: &[_]| Edit::Guests(GuestEdit::Admit(keys.into(), limits));
-        for keys in keys.chunks(16 * SITES_PER_EDIT) {
-            let change = roster.propose(keys.chunks(SITES_PER_EDIT).map(admit).collect());
-            roster = roster.follow(&[change.sign(&operator)]).unwrap();
-        }
-        replace_roster(&path, &roster, &Fate::default()).unwrap();
+        stillframe_rig::fill_roster(self.dir.path(), slots).unwrap();
     }
 
     fn admit_light_site(&mut self) -> Result<String, String> {

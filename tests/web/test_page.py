@@ -579,6 +579,24 @@ def test_a_light_site_fetches_a_chosen_slot_and_shows_trouble(
         expect(page.locator("#warnings li").first).to_be_visible()
 
 
+def test_a_large_fleet_shows_the_light_slots_around_the_one_that_is_picked(
+    tmp_path: Path, page: Page
+) -> None:
+    slot = harness.WIDE_SLOT
+    with harness.wide_fleet(tmp_path / "fleet") as fleet, fleet.client(4) as home:
+        home.update("far out")
+        page.goto(fleet.urls[0])
+        expect(page.locator("#map .slot")).to_have_count(1000)
+        page.locator("#query").fill(f"slot {slot}")
+        expect(page.locator("#found-note")).to_contain_text("0 of 1000 found. Find")
+        page.get_by_text(f"Show slot {slot} and").click()
+        expect(page.locator("#slot-value")).to_have_text("far out")
+        expect(page.locator("#map .slot")).to_have_count(5)
+        page.goto(fleet.urls[4])
+        expect(page.locator("#slot-name")).to_have_text(f"Slot {slot} · this node")
+        expect(page.locator("#slot-value")).to_have_text("far out")
+
+
 def test_a_reservation_does_not_make_a_value_younger(
     tmp_path: Path, page: Page
 ) -> None:

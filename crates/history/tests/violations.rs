@@ -310,3 +310,21 @@ fn a_part_is_held_to_the_updates_of_its_slots() {
     let early = story().update(0, [5, 9], 4, saved(4)).part([1, 4], 1, &[(0, 4)]);
     assert_eq!(early.kinds(), [FutureUpdate]);
 }
+
+#[test]
+fn slots_that_differ_only_above_16_bits_are_told_apart_in_a_file_too() {
+    let violations = |seen_in: Node| {
+        let mut history = History::for_owners(70_000, [0, 65_536]);
+        let (arrived_by, outcome) = (None, saved(4));
+        let update = Update { node: 65_536, start: 1, arrived_by, end: 2, value: 7, outcome };
+        history.record_update(update);
+        let cell = |slot| if slot == seen_in { Cell { seq: 4, value: 7 } } else { Cell::EMPTY };
+        let view = history.part(&[0, 16_384, 65_536].map(|slot| (slot, cell(slot))));
+        let seen = Some(Seen { view, round: 1, own_seq: 0 });
+        history.record_scan(Scan { node: 1_000_000, start: 3, end: 4, seen });
+        let mut file = Vec::new();
+        history.write(&mut file).unwrap();
+        !check(&History::read(&file[..]).unwrap(), &Assumptions::default()).violations.is_empty()
+    };
+    assert_eq!([65_536, 16_384, 0].map(violations), [false, true, true]);
+}

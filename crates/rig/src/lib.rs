@@ -1,6 +1,7 @@
 //! Starts and faults real processes on loopback, for the tests and for `stillframe-chaos`.
 
 mod cluster;
+mod filler;
 mod ports;
 mod process;
 
@@ -8,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 pub use cluster::Cluster;
+pub use filler::fill_roster;
 pub use ports::Ports;
 pub use process::Process;
 

@@ -1,7 +1,8 @@
 //! What a seed decides about the guests of a run.
 
 use fastrand::Rng;
-use stillframe_core::crypto::SecretKeys;
+use stillframe_core::crypto::{Digest, SecretKeys};
+use stillframe_core::ids::NARROW_SLOTS;
 use stillframe_core::members::Members;
 use stillframe_core::roster::{
     FIRST_OBSERVER, FOLLOWERS_FROM_VERSION, Follower, GuestEdit, GuestKeys, Limits, Location,
@@ -20,6 +21,8 @@ use crate::{Fault, World, any_magnitude};
 #[derive(Clone, Debug, Default)]
 pub struct Crowd {
     pub light: NodeId,
+    /// So many more light sites never run. They have the slots between the voters' and the others'.
+    pub absent: NodeId,
     pub observers: NodeId,
     /// They have the slots after the light sites', and are spread over the regions in turn.
     pub followers: NodeId,
@@ -146,15 +149,27 @@ impl Plan {
 
 impl Plan {
     /// [`Plan::with_lying_feeds`] among so many light sites that followers are fed only the main slots at first.
+    /// In every fourth run, the guests' slots lie on both sides of the last narrow one.
     pub fn with_homes(seed: u64) -> Self {
         let (rng, mut plan) =
             (&mut Rng::with_seed(seed ^ 0x686f_6d65), Self::with_lying_feeds(seed));
         let members = plan.setup.members as NodeId;
         plan.guests = plan.guests.map(|crowd| {
-            let more = members + crowd.followers + 2;
+            let is_wide = seed.is_multiple_of(4);
+            let more = if is_wide {
+                NARROW_SLOTS as NodeId - members - 2
+            } else {
+                members + crowd.followers + 2
+            };
             Crowd {
-                light: crowd.light + more,
-                hidden: crowd.hidden.iter().map(|id| id + more).collect(),
+                absent: if is_wide { more } else { 0 },
+                light: crowd.light + if is_wide { 2 } else { more },
+                total_bytes_per_second: Some(u32::MAX),
+                hidden: crowd
+                    .hidden
+                    .iter()
+                    .map(|id| id + more + if is_wide { 2 } else { 0 })
+                    .collect(),
                 main_share: 1.0 - any_magnitude(rng, 0.001, 0.1),
                 per_second: crowd.per_second.min(2.0),
                 ..crowd
@@ -168,7 +183,8 @@ impl World {
     /// Lists the crowd in the first roster. Call it before anything has started.
     pub fn admit_guests(&mut self, crowd: Crowd) {
         let (voters, regions) = (self.roster.slots(), self.setup.geography.regions);
-        let light = voters as NodeId..voters as NodeId + crowd.light;
+        let absent = voters as NodeId..voters as NodeId + crowd.absent;
+        let light = absent.end..absent.end + crowd.light;
         let followers = light.end..light.end + crowd.followers;
         let observers = FIRST_OBSERVER..FIRST_OBSERVER + crowd.observers;
         let keys = |id| GuestKeys::from(&SecretKeys::stand_in(id, 0).public());
@@ -176,6 +192,14 @@ impl World {
             GuestEdit::Admit(light.clone().map(keys).collect(), Some(Limits::default())),
             GuestEdit::Admit(observers.clone().map(keys).collect(), None),
         ];
+        if !absent.is_empty() {
+            let keys = absent.map(|slot| Digest::plain(&slot.to_be_bytes()).0);
+            let keys = keys.map(|key| GuestKeys { signing: key, exchange: key }).collect();
+            edits.insert(
+                0,
+                GuestEdit::Admit(keys, Some(Limits { value_bytes: 0, gap_ms: u32::MAX })),
+            );
+        }
         let follower = |id: NodeId| {
             let region = format!("region-{}", id as usize % regions);
             Follower {
