@@ -66,7 +66,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers | Lost to [tracers-both-ways](tracers-both-ways.md) |
 | [allowances](allowances.md) | What a node spends on answers | Stands |
 | [paged-views](paged-views.md) | Views and rosters lie in shared pages, and the log packs the values that settle | Stands |
-| [wide-ids](wide-ids.md) | How to pass 16,384 slots | Planned |
+| [wide-ids](wide-ids.md) | How to pass 16,384 slots, and which of them a follower is fed | 32 bits in memory, and a long form only for new numbers. The main slots, or all |
 | **Node and clients** | | |
 | [running-the-manual](running-the-manual.md) | Which commands of the manual have been run, and how | Stands |
 | [runtime](runtime.md) | One plain event loop drives the core | Partly replaced by [threads-and-cost](threads-and-cost.md) |

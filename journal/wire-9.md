@@ -12,7 +12,7 @@
 | Followers | Their entries travel in their gateway's bundles, and the feed is a guests' message | A new edit of the guests, refused under version 8 | As before | More slots | Planned |
 | Large changes | None | New edits for tables of labels and for amended pools, refused under version 8 | As before | As before | [Built](paged-views.md#the-roster) |
 | Packed values | None | A new kind of state, which no checkpoint has | As before | As before | [Built](paged-views.md#wear) |
-| Wider ids | An id past the old ones gets a long form | The same | A leaf names no id, so old proofs stay valid | [72 bits](weights.md) | [Planned](wide-ids.md) |
+| Wider ids | An id past the old ones gets a long form | The same | A leaf names no id, so old proofs stay valid | [72 bits](weights.md) | [Built](wide-ids.md) |
 
 Nothing changes the shape of a record that is written under version 8, so the disk format is still 5. A release of version 8 does not start under a roster of version 9.
 
