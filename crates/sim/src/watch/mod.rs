@@ -11,7 +11,7 @@ use bytes::Bytes;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::{Halt, Standing};
 use stillframe_core::lattice::{
-    Ballot, Body, Certificate, Entry, Height, Published, View, is_take_cell, slot_of,
+    Ballot, Body, Certificate, Entry, Height, Published, View, cells_of, is_take_cell, slot_of,
 };
 use stillframe_core::members::Members;
 use stillframe_core::roster::Limits;
@@ -334,6 +334,14 @@ impl Watch {
                 }
                 self.values.insert(entry.digest, value.clone());
             }
+        }
+        if let Some(part) = &snapshot.part {
+            let whole = self.views.get(&(number, ballot.weight));
+            let mut cells = part.slots.iter().flat_map(cells_of);
+            if whole.is_some_and(|it| cells.any(|cell| it.version(cell) != view.version(cell))) {
+                self.fail("fork", format!("{view:?} is no part of the view of {ballot:?}"));
+            }
+            return;
         }
         // A roster begins with an empty view, which no quorum has certified.
         if !certificate.votes.signers.is_empty()

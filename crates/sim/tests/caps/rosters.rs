@@ -6,6 +6,7 @@ use bytes::Bytes;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::handover::Note;
 use stillframe_core::kernel::Code;
+use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits};
 use stillframe_core::{Message, NodeId, Roster};
 use stillframe_sim::changes::Step;
@@ -107,7 +108,9 @@ fn a_shard_of_the_longest_entries_of_many_light_sites_fits_in_a_message() {
     let sites = (4..4004).map(|slot| (&SecretKeys::stand_in(slot, 0).public()).into()).collect();
     let limits = Limits { value_bytes: LIGHT_VALUE_BYTES_MAX, ..Limits::default() };
     let roster = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(sites, Some(limits))]).0;
-    // Claims take as much again as the value.
+    // In a pool, claims take as much again as the value.
+    let pool = roster.propose(vec![Terms::new("line", 1, 1).into()]);
+    let roster = roster.follow(&[pool.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
     let body = Bytes::from(vec![1; 2 * usize::from(LIGHT_VALUE_BYTES_MAX)]);
     let shard = Code::new(&roster).unwrap().encode(std::iter::repeat_n(&body, 4000), 0);
     assert!(shard.bytes.len() + 4096 < Message::bytes_max(&roster));
