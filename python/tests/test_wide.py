@@ -25,6 +25,7 @@ def test_every_call_takes_and_gives_a_wide_slot(tmp_path: Path) -> None:
             node.scan(slots=[WIDE_SLOT + 1])
 
         deal = home.bid([Leg("line", 7, [5, 6])])
-        assert deal and [it.slot for it in node.free("line", 8).sites] == [WIDE_SLOT]
+        assert deal
+        assert [it.slot for it in node.free("line", 8).sites] == [WIDE_SLOT]
         for saved in deal, node.scan(proof=True, slots=[WIDE_SLOT]):
             assert verify(fleet, saved.to_json())[0] == 0
