@@ -300,11 +300,10 @@ fn the_seeds_that_found_stalls_pass() {
     });
 }
 
-/// A folder's note (R24) stands still under wire version 8. Back under version 9, a process that has just
-/// started takes its own folder's value for a standby's. A change to the core may give each seed another course.
+/// A folder's note (R24) once stood still under wire version 8. Back under version 9, a process that had just
+/// started took its own folder's value for a standby's.
 #[test]
-#[should_panic(expected = ": displaced")]
-fn known_issue_a_restart_in_a_second_switch_fails_early_updates() {
+fn a_restart_in_a_second_switch_displaces_no_one() {
     for seed in [200_575, 200_083, 200_279, 200_280] {
         passes(&Plan::with_switches(seed));
     }

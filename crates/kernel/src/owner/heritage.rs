@@ -29,6 +29,11 @@ impl Heritage {
         self.note = Some(seq);
     }
 
+    /// Wire version 8 has no takes, so a note from before it moves to the folder's first entry under each roster.
+    pub fn note_own_entry(&mut self, seq: Seq) {
+        self.note = self.note.map(|note| if number_at(note) < number_at(seq) { seq } else { note });
+    }
+
     pub fn note_holder(&mut self, seq: Seq) {
         self.holder = self.holder.max(seq);
     }

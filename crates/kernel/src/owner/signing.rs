@@ -157,8 +157,10 @@ impl Owner {
         if kind != Kind::Both {
             self.hold.note_signed(entry);
         }
-        if kind == Kind::Take {
-            self.heritage.note_own_take(seq);
+        match kind {
+            Kind::Take => self.heritage.note_own_take(seq),
+            Kind::Both => self.heritage.note_own_entry(seq),
+            Kind::Value | Kind::Claims => {}
         }
         // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
         let is_unsafe = kind == Kind::Both

@@ -152,6 +152,23 @@ fn an_early_value_gives_way_only_to_one_from_another_folder() {
     assert_eq!([(true, true), (false, true), (false, false)].map(is_dropped), [true, false, false]);
 }
 
+/// Copy 0 has written under version 9. The fleet goes to version 8, one copy writes, and the fleet comes back.
+#[test]
+fn an_early_value_gives_way_to_one_of_version_8_only_if_that_is_from_another_folder() {
+    let is_dropped = |writer| {
+        let mut state = State::new(LAST, 2, 1, Left { restarts: 1, changes: 2, ..Left::PLENTY });
+        state.run(0, 8);
+        state.must(Step::Change);
+        state.save_value(writer);
+        state.run(writer, 8);
+        state.must(Step::Change);
+        state.must(Step::Restart(0, true));
+        state.run(0, 8);
+        state.copy(0).overtaken > 0
+    };
+    assert_eq!([0, 1].map(is_dropped), [false, true]);
+}
+
 #[test]
 fn only_a_take_has_an_odd_seq_and_two_at_one_seq_convict_nobody() {
     let takes = [1, 2].map(|life| Body::take(stillframe_kernel::crypto::Digest([life; 32])));

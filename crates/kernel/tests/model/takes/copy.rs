@@ -18,8 +18,8 @@ use crate::world::{self, LIAR, NOW};
 
 const QUORUM: [NodeId; 3] = [0, 1, LIAR];
 
-/// Rosters 1 to 4 have these wire versions.
-const VERSIONS: [u16; 4] = [8, 9, 9, 8];
+/// Rosters 1 to 5 have these wire versions.
+const VERSIONS: [u16; 5] = [8, 9, 9, 8, 9];
 
 /// Each with the kernels that make a quorum's tags.
 static ROSTERS: LazyLock<Vec<(Arc<Roster>, [Kernel; 3])>> = LazyLock::new(|| {
