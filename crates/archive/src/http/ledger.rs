@@ -40,6 +40,7 @@ const HEADINGS: [&str; 10] = [
 #[into_params(parameter_in = Query)]
 pub struct LedgerQuery {
     /// The first period.
+    #[param(format = "uint64")]
     from: u64,
     #[param(minimum = 1, maximum = 120_000)]
     count: u64,

@@ -39,6 +39,7 @@ impl App {
 #[into_params(parameter_in = Query)]
 pub struct ScanQuery {
     /// The first kept view of this round or a later one. Give this or `at`.
+    #[param(format = "uint64")]
     round: Option<u64>,
     /// The last view that was kept by then.
     at: Option<Time>,
@@ -139,6 +140,7 @@ fn gap_before(index: &Reading, place: Place) -> Result<Option<Gap>> {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct SaleQuery {
+    #[param(format = "uint64")]
     round: u64,
     /// As text, since a query cannot be parsed into so large a number.
     #[param(pattern = "^[0-9]{1,38}$")]

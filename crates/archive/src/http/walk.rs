@@ -21,6 +21,7 @@ pub struct SpanQuery {
     until: Option<Time>,
     /// The least time between two rows.
     #[serde(default)]
+    #[param(format = "uint64")]
     step_ms: u64,
     #[serde(default)]
     pub format: RowFormat,

@@ -99,7 +99,7 @@ fn a_day_that_is_dropped_counts_in_full_and_takes_no_new_bid() {
     assert_eq!(market.fleet.free(NOW), LIMIT / 2);
     // These leave it room, so that only the dropped period can refuse the next.
     assert_eq!(market.fleet.call(cancel(HOME, 8)), Kept(0));
-    assert_eq!(market.bid(HOME, 2, day(7).start..day(7).start + 48).1, Granted);
+    assert_eq!(market.bid(HOME, 2, day(7).start..day(7).start + 24).1, Granted);
     assert_eq!(
         market.fleet.call(bid(HOME, 99, &[(0, NOW - 1, &[1, 1])])),
         Refused(Refusal::Dropped)
@@ -141,6 +141,9 @@ fn one_bid_with_a_slip_in_its_period_drops_nothing_of_a_full_list() {
     let (mut market, open) = (Market::new(), NOW..NOW + 2 * DAY);
     (0..2).for_each(|_| assert_eq!(market.bid(HOME, 2, open.clone()).1, Granted));
     for from in [NOW + 1000, 10 * NOW] {
+        assert_eq!(market.bid(HOME, 2, from..from + 2 * DAY).1, Full);
+        // Nor does it if another site has made the same slip.
+        assert_eq!(market.bid(VOTER, 2, from..from + 2 * DAY).1, Granted);
         assert_eq!(market.bid(HOME, 2, from..from + 2 * DAY).1, Full);
     }
     market.assert_exact(open);

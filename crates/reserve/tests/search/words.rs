@@ -72,8 +72,8 @@ fn a_liars_wild_claim_holds_up_no_word_on_a_key() {
 fn an_old_pool_gets_a_horizon_beyond_its_sales_and_then_needs_no_word() {
     let mut fleet = market();
     assert_eq!(fleet.call(reserve(1, NOW, 0, 1)), Granted);
-    fleet.take(Step::Change(Rekey(2), None));
     assert!(submitted(&fleet, Open(LAST - 1), None).is_none());
+    fleet.take(Step::Change(Rekey(2), None));
     let mut fleet = submitted(&fleet, Open(LAST), None).unwrap();
     assert_eq!(fleet.call(reserve(0, LAST + 1, 1, 1)), Refused(Refusal::NotOpen));
     assert_eq!(fleet.call(reserve(0, LAST, 0, 4)), Granted);
