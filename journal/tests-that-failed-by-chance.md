@@ -5,7 +5,7 @@ so each failure was traced to its cause.
 
 ## Floors outlived the test
 
-`formats::any_quorum_of_format_5_has_every_claim_and_serves_its_guests` failed once in CI. The first guess was a race between a light site
+`formats::any_quorum_since_format_5_has_every_claim_and_serves_its_guests` failed once in CI. The first guess was a race between a light site
 and its voters. Run 160 times on one machine, it failed 147 times, nearly always towards the end, and always because a command had seen a later round.
 
 The commands keep their floors in the user's home, by address and cluster. A fixture is the same cluster each time that it is restored, and

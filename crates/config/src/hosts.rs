@@ -11,6 +11,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::NodeId;
 use stillframe_core::crypto::PublicKeys;
+use stillframe_core::ids::NARROW_SLOTS;
 use stillframe_core::roster::labels::Labels;
 use stillframe_core::roster::{Edit, Member, SLOTS_MAX};
 
@@ -104,10 +105,13 @@ fn port_after(first: u16, rank: u16) -> Result<u16> {
     first.checked_add(rank).with_context(|| format!("ports from {first} on run past 65535"))
 }
 
+/// The most voters, and the most nodes on one host, whose ports follow each other.
+const NODES_MAX: usize = NARROW_SLOTS;
+
 /// Gives each node its place, in slot order. A host's nodes take consecutive ports.
 pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
     let total = hosts.iter().fold(0, |total, host| host.nodes.saturating_add(total));
-    ensure!((1..=SLOTS_MAX).contains(&total), "a cluster has 1 to {SLOTS_MAX} nodes, not {total}");
+    ensure!((1..=NODES_MAX).contains(&total), "a cluster has 1 to {NODES_MAX} nodes, not {total}");
     let (mut ranks, mut taken, mut places) = (HashMap::new(), HashSet::new(), Vec::new());
     for host in hosts {
         let rank = ranks.entry(&host.name).or_insert(0);
@@ -158,6 +162,7 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
         hosts.iter().flat_map(|host| std::iter::repeat_n(host, host.nodes).enumerate())
     {
         let rank = ranks.entry(host.name.clone()).or_default();
+        ensure!(usize::from(*rank) < NODES_MAX, "{} can have at most {NODES_MAX} nodes", host.name);
         let address = Address { host: host.name.clone(), port: 0 };
         let labels = labels::of_node(&host.labels, index, host.nodes);
         places.push(Place {

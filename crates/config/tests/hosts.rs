@@ -1,6 +1,6 @@
 //! Host lists as people save them.
 
-use stillframe_config::hosts::{parse, places};
+use stillframe_config::hosts::{Host, add_guests, parse, places};
 
 fn read(text: &str) -> anyhow::Result<Vec<String>> {
     let places = places(&parse(text)?.hosts, 100)?;
@@ -202,4 +202,11 @@ fn an_accent_makes_one_region_however_it_is_encoded() {
 fn a_private_column_is_not_read_whatever_its_name() {
     let private = parse("host,_zone,_port,_count,_ip\na.example,secret,9,3,10.0.0.1").unwrap();
     assert_eq!(private.hosts, parse("host\na.example").unwrap().hosts);
+}
+
+#[test]
+fn a_host_has_no_more_guests_than_its_ports_can_number() {
+    let crowd = [Host::loopback(70_000)];
+    let refusal = add_guests(&mut Vec::new(), &crowd).unwrap_err();
+    assert!(refusal.to_string().contains("at most 16384 nodes"), "{refusal}");
 }
