@@ -28,8 +28,8 @@ No node has a clock that it may trust, and a site that sells only the next perio
 | Never drop | A home is refused for good after five days |
 | Guess that periods are quarters of an hour since 1970 | Right for most fleets, and silently wrong for the rest |
 | Drop 200 behind both the new bid and an earlier grant | Built next. Two far bids in a row still did it |
-| The site's grants must lead there with no hole of 200 | A site that bids a week ahead, day by day, drops today. One that was off for a week can drop nothing |
-| **Another site's grant must be 200 past it too. The rule of holes serves a site that sells alone** | Chosen. A site that outlasts all other sellers is refused once its list is full, until the pool has a calendar |
+| Another site's grant must be 200 past it too, if there is any | It also protected a site that bids a week ahead, day by day. But a model tester showed that one dead neighbour then stops a home's bids for good, from the tenth day |
+| **The site's grants must lead there with no hole of 200, or another site's must be past it** | Chosen. Only a clock could tell bids for ever later days from the passing of those days, so such a market needs a calendar |
 
 A bid first left only whole. A home with one bid for a month then could not list its daily bids, whose past stayed as merged amounts under the long one. Now a period leaves all bids at once.
 
@@ -58,7 +58,7 @@ At first an old pool could not get one, since that is the operator's word that n
 | Refuse one that is not past every listed claim | A thief's site may have been the first to sell tomorrow |
 | **It must be as far past the latest claim as the pool has periods on sale** | Chosen. A refusal names a period that will do, at the cost of up to two more days in doubt |
 
-A liar can push that period about two weeks out, since claims that far from a third of the sellers' are left out. What is left needs a thief or a disaster, a wrong word, and either the flag or a market in which nobody else has sold for two days.
+We first left out claims that were far from a third of the sellers', so that no liar could hold up a word. A model tester then oversold with sites that had long stopped selling, as with 0.4.1's first check. Now the highest claim counts, and a liar's wild one costs the operator the flag. What is left needs a thief or a disaster, a wrong word, and either the flag or a market in which nobody else has sold for two days.
 
 ## The queue
 

@@ -43,6 +43,12 @@ impl Shelf {
         self.losses.drain(..self.losses.len().saturating_sub(LOSSES_MAX));
     }
 
+    /// Whether the place may yet be listed again.
+    pub fn has(&self, place: Place) -> bool {
+        let lists = |it: &Claims| it.merged.contains_key(&place) || it.at(place).next().is_some();
+        self.losses.iter().any(|it| lists(&it.before))
+    }
+
     pub fn note_withdrawal(&mut self) {
         self.may_have_room = !self.losses.is_empty();
     }

@@ -1,4 +1,4 @@
-//! Where the rest of the fleet is selling. In a pool with no calendar, one site's slips then drop nothing.
+//! Whether a pool with no calendar has moved on, or one site has only made slips in its periods.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,8 +38,8 @@ impl<'a> Market<'a> {
 
     /// Whether it is a whole `window` past the place, for a site whose new bid ends at `front`.
     ///
-    /// Another site must have been granted a period so late, which is not wild. If none has been granted any,
-    /// the site's `own` grants must lead there in steps that a market could have made.
+    /// The site's `own` grants must lead there in steps that a market could have made. If it was away, another
+    /// site must have been granted a period so late, which is not wild.
     pub fn has_passed(
         &self,
         (pool, period): Place,
@@ -48,15 +48,11 @@ impl<'a> Market<'a> {
         own: &BTreeSet<Place>,
     ) -> bool {
         let end = period.saturating_add(window);
-        match self.fronts(pool).iter().filter(|it| is_near(front, **it)).max() {
-            Some(last) => *last >= end,
-            None => {
-                let later = own.range((pool, period)..=(pool, Period::MAX)).map(|it| it.1);
-                let later = later.filter(|it| *it > period);
-                let steps = [period].into_iter().chain(later.clone()).zip(later);
-                steps.take_while(|(last, next)| next - last < window).any(|(_, next)| next >= end)
-            }
-        }
+        let later = own.range((pool, period)..=(pool, Period::MAX)).map(|it| it.1);
+        let later = later.filter(|it| *it > period);
+        let steps = [period].into_iter().chain(later.clone()).zip(later);
+        steps.take_while(|(last, next)| next - last < window).any(|(_, next)| next >= end)
+            || self.fronts(pool).iter().any(|last| *last >= end && is_near(front, *last))
     }
 
     /// Whether another site is selling near the place.

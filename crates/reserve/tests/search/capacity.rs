@@ -151,7 +151,7 @@ fn one_bid_with_a_slip_in_its_period_drops_nothing_of_a_full_list() {
 
 #[test]
 fn far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow() {
-    for (has_rival, far) in [(false, NOW + 1000), (false, 10 * NOW), (true, NOW + 2 * DAY)] {
+    for (has_rival, far) in [(false, NOW + 1000), (false, 10 * NOW), (true, NOW + 1000)] {
         let (mut market, open) = (Market::new(), NOW..NOW + 2 * DAY);
         has_rival.then(|| market.bid(VOTER, 2, open.clone()));
         assert_eq!(market.bid(HOME, 2, open.clone()).1, Granted);
@@ -159,6 +159,16 @@ fn far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow() {
         let answers = Vec::from_iter((0..9).map(day));
         assert_eq!([answers[0], answers[3]], [Granted, Full]);
         market.assert_exact(open);
+    }
+}
+
+#[test]
+fn a_site_sells_on_for_weeks_although_the_only_other_seller_has_stopped() {
+    let mut market = Market::new();
+    assert_eq!(market.bid(VOTER, 2, NOW..NOW + DAY).1, Granted);
+    for today in (NOW..NOW + 20 * DAY).step_by(DAY as usize) {
+        assert_eq!(market.bid(HOME, 2, today + DAY..today + 2 * DAY).1, Granted);
+        market.assert_exact(today..today + 2 * DAY);
     }
 }
 

@@ -70,6 +70,25 @@ fn claims_that_are_refused_or_cancelled_push_nothing_off_a_full_list() {
     assert!(listed.into_iter().all(|it| fleet.free(it) == 996));
 }
 
+#[test]
+fn a_period_that_is_set_aside_counts_in_full_and_its_calls_wait() {
+    let (mut fleet, listed) = full_market();
+    for period in listed.end..listed.end + 96 {
+        fleet.take(reserve(1, period, 0, 600));
+    }
+    // Site 0 sees a later round, so its claims are the younger.
+    for step in [Step::Age(1), reserve(0, listed.end - 1, 0, 1), Step::Look(0)] {
+        fleet.take(step);
+    }
+    (listed.end..listed.end + 96).for_each(|it| _ = fleet.take(reserve(0, it, 0, 600)));
+    let back = fleet.take(give_back(0, listed.start, 0, 0));
+    fleet.wave();
+    assert_eq!(fleet.free(listed.start), 400);
+    fleet.finish();
+    assert_eq!(fleet.world.calls[&back].1, Some(Kept(0)));
+    assert!(listed.skip(1).all(|it| fleet.free(it) == 996));
+}
+
 /// So many are dropped that their spans are joined.
 #[test]
 fn periods_between_those_that_were_set_aside_are_open_again() {

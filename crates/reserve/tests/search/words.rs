@@ -61,11 +61,22 @@ fn a_word_that_only_a_thiefs_list_bears_out_is_not_taken() {
 }
 
 #[test]
-fn a_liars_wild_claim_holds_up_no_word_on_a_key() {
-    let mut fleet = Fleet::of(World::with_bids(5, terms()));
-    (0..4).for_each(|site| assert_eq!(fleet.call(reserve(site, NOW, 0, 1)), Granted));
-    assert_eq!(fleet.call(reserve(4, 1 << 60, 0, 1)), Granted);
-    assert!(submitted(&fleet, Rekey(0), Some(NOW + 200)).is_some());
+fn idle_sites_hide_no_other_sites_sale() {
+    let mut fleet = Fleet::of(World::with_bids(7, terms()));
+    (2..7).for_each(|site| assert_eq!(fleet.call(reserve(site, 7, 0, 1)), Granted));
+    assert_eq!(fleet.call(reserve(1, NOW, 0, 1)), Granted);
+    for (period, is_taken) in [(NOW, false), (NOW + 199, false), (NOW + 200, true)] {
+        assert_eq!(submitted(&fleet, Rekey(0), Some(period)).is_some(), is_taken);
+        assert_eq!(submitted(&fleet, Open(period - 1), None).is_some(), is_taken);
+    }
+}
+
+#[test]
+fn a_thiefs_wild_claim_holds_up_no_word_on_its_key() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(reserve(1, NOW, 0, 1)), Granted);
+    assert_eq!(fleet.call(reserve(0, 1 << 60, 0, 1)), Granted);
+    assert!(submitted(&fleet, Rekey(0), Some(LAST + 1)).is_some());
 }
 
 #[test]
