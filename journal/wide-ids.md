@@ -36,6 +36,12 @@ The sizes are worked out for 100,000 light sites.
 
 A voter may have a wide slot. The datagrams' header keeps its size, and has the high bits beside its kind. But each voter's tables then reach that far, so add voters first, or promote followers.
 
+## Guests of 0.4.1
+
+Only version 9 allows a wide slot, and the switch to it already names old guests. But one may have been off then. So `roster submit` asks the voters again.
+At first it asked just before the change that passes 16,384 slots. With two real guests of 0.4.1 it then refused nothing: a change of 922 KB in the same submission was longer than any message that they take. They hung up, and kept no connection for a voter to report.
+It now asks before the first change of a submission that has a wide slot or a large change. That too was tried with the release's program, and no test repeats it.
+
 ## Disk format 6
 
 Release 0.4.1 stops at a roster file that names version 9. But an operator who goes back in a hurry may restore the old file too. That release then takes a header or a record that it cannot read for an empty disk, sets a copy aside, and writes over the log.

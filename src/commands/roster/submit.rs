@@ -7,7 +7,7 @@ use stillframe_config::{note_refused, note_submitted, parse_certificate, read_ro
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::ids::NARROW_SLOTS;
-use stillframe_core::roster::{Edit, number_at};
+use stillframe_core::roster::{Edit, SMALL_CHANGE_BYTES_MAX, number_at};
 
 use super::signed::Signed;
 use super::{File, Operator, idle_guests, names, sales, version};
@@ -23,7 +23,7 @@ pub struct Args {
     /// bear it out. If it is wrong, power can be sold twice
     #[arg(long)]
     trust_free_from: bool,
-    /// Grow past 16,384 slots though guests that run an older release are connected. They then get no answers
+    /// Submit a large change, or grow past 16,384 slots, though guests that run an older release are connected. They then get no answers
     #[arg(long)]
     leave_guests: bool,
 }
@@ -57,6 +57,10 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
     // The node is always shown the last one, so that it can say why that is not the one in force.
     let Status { roster: in_force, hidden, .. } = client.status().await?;
     let first = last.min(in_force as usize);
+    if !waived.old_guests {
+        check_growth(&roster, &client).await?;
+    }
+    let waived = Waived { old_guests: true, ..waived };
     for signed in &roster.changes()[first..] {
         let number = signed.change.number;
         let next = roster.earlier(number).expect("it leads to the file's last");
@@ -150,21 +154,23 @@ async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
     })
 }
 
-/// H16: a guest of release 0.4.1 cannot even read a roster with a wide slot. It may have been left behind at the
-/// switch to version 9, or have been off then.
-async fn check_growth(next: &Roster, client: &Client) -> Result<()> {
-    let is_widened = |it: &&Roster| it.slots() <= NARROW_SLOTS && next.slots() > NARROW_SLOTS;
-    let Some(narrow) = next.previous().filter(is_widened) else { return Ok(()) };
-    if client.status().await?.roster >= next.number() {
+/// H16: a guest of release 0.4.1 cannot follow a wide slot, nor some large changes. It may have been left behind at the
+/// switch to version 9, or have been off then. Once stranded it keeps no connection, so ask before the first change.
+async fn check_growth(last: &Roster, client: &Client) -> Result<()> {
+    let is_large = |change| encode(change).len() > SMALL_CHANGE_BYTES_MAX;
+    if last.slots() <= NARROW_SLOTS && !last.changes().iter().any(is_large) {
         return Ok(());
     }
-    let old = version::old_guests(narrow, client).await?;
+    let Status { roster: number, slots, .. } = client.status().await?;
+    let strands = slots <= NARROW_SLOTS && last.slots() > NARROW_SLOTS
+        || last.changes().iter().skip(number as usize).any(is_large);
+    let Some(in_force) = strands.then(|| last.earlier(number)).flatten() else { return Ok(()) };
+    let old = version::old_guests(&in_force, client).await?;
     ensure!(
         old.is_empty(),
-        "roster {} has over {NARROW_SLOTS} slots, which these guests cannot follow, says a voter: {}. \
-         Upgrade them first, or run `stillframe roster submit --leave-guests`",
-        next.number(),
-        names::some_of(narrow, &old)
+        "these guests may be unable to follow so large a roster, says a voter: {}. Upgrade them first, or run \
+         `stillframe roster submit --leave-guests`. Nothing was submitted",
+        names::some_of(&in_force, &old)
     );
     Ok(())
 }
