@@ -1,0 +1,19 @@
+# The old finds on 0.5.0
+
+**Problem.** Model testers wrote 269 scripts against 0.2.0 to 0.4.1. Each shows one bug, or checks a load, on real processes. They are too slow for CI, and are kept outside the repository. Takes, bids, followers and the new MQTT bridge had landed without them.
+
+**Method.** All ran once on the release build of eef1c366, eight at a time, on a machine with about ten runnable threads a core. Each that did not hold was read. If a deliberate change had altered one of its steps, that step was changed in a copy, which ran on 6fe6f43c.
+
+**Result.** 236 held as they were. None of the other 33 shows a regression.
+
+| Scripts | Count | Why they did not hold | Then |
+|---|---|---|---|
+| `mqtt_exits_on_reconnection`, `mqtt_outage_erases_largest_topic`, `mqtt_last_message_withheld`, `mqtt_old_retained_message_returns`, `mqtt_ignores_message_that_broker_dropped`, `mqtt_ignores_retained_news`, `mqtt_cleared_message_stays`, `mqtt_downloads_retained_again`, `mqtt_frozen_topic_not_named`, `mqtt_shared_filter_loses_topics`, `mqtt_tls_to_ipv6_address` | 11 | The value's [new shape](mqtt-reports.md), which has an upgrade step | All hold with a reader that falls back on `retained`, and then on `before`. A cleared message must be neither present nor retained, and an old retained one must not be present. One cuts its line after a ping, since the bridge no longer subscribes every 5 s |
+| `changes_under_load`, `faults_under_load` | 2 | They want equal slots to have one id, and a take changes the id. The manual promises only that one id names one view | Both hold with that half alone |
+| `rival_blocks_both_lose`, `yesterdays_total_is_wrong` | 2 | They use single reservations, and `free` for the past | With bids, each of 20 contests had just one winner. With the archive, the totals of 30 days were right, though the nodes had dropped the first |
+| `twin_stops_original`, `restarted_standby_stops_original` | 2 | A copy that writes now takes the slot, and stops its original. The changelog says so | In each try just one of the two stopped |
+| `second_copy_erases_grant` | 1 | It holds up a claim, which now follows a take, and misses its case | `new_copy_erases_a_grant` and `copies_write_and_sell_under_faults` cover it in CI |
+| `salvage_erases_claims`, `agent_sells_after_give_back`, `refusal_is_below_floor`, `dead_rival_is_called_limit`, `guest_takes_mark_back`, `liar_lets_marked_light_site_write`, `second_begin_overwrites_log`, `withdrawn_change_comes_into_force` | 8 | They reach no verdict, as on 0.4.1. Mostly a fix refuses one of their steps | |
+| `stall_after_staggered_boot`, `restore_without_creation_times_is_believed` | 2 | They missed their case: the machine was too slow before the fault, and no inode number came again | Both held in a second run |
+| `read_token_blocks_upgrade`, `refused_version_stops_fleet_later`, `going_back_twice_goes_forward` | 3 | They need the make-believe next release | Not run |
+| `going_back_installs_0_3_0`, `marked_value_ruins_upgrade` | 2 | They need a build of 0.3.0 | Not run |
