@@ -21,9 +21,10 @@ from .plans import HOUR, PLANS, Plan
 from .roles import Roles
 from .rolling import Rolling
 from .sites import Fleet
+from .wide import Wide
 
 CASES = cases.CASES | guards.GUARDS
-OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling, "roles": Roles}
+OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling, "roles": Roles, "wide": Wide}
 # No process or mount of a run outlives it.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
@@ -40,6 +41,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
                 counts["failed"] += 1
     counts.update(f"bid {it.get('reason', 'granted')}" for it in events["bid"] if it["status"] == 200)
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
+    counts["all slots"] = sum("slots" in it and it.get("asks_all", 0) for it in events["scan"])
     counts["in a gap"] = sum(it["is_in_gap"] for it in events["kept"])
     counts["ledger rows"] = sum(len(it["rows"]) for it in events["ledger"])
     for log in fleet.folder.glob("node-*.log"):

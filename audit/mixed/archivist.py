@@ -53,15 +53,16 @@ class Archivist:
         (key, asked), has_proof = self.question(), self.rng.random() < 0.05
         event = self.load.begin(client="http", patient=False, role="archive")
         event[f"asked_{key}"] = moment(asked) if key == "at" else asked
-        slots = f"&slots={self.load.slots(event)}" * bool(event["choice"])
+        slots = f"&slots={self.load.slots(event)}" * bool(self.load.slots(event))
         status, headers, text = get(f"/v1/scan?{key}={asked}{slots}" + "&proof=true" * has_proof)
         event |= {"status": status, "end": now()}
+        self.load.narrow(event)
         if status != 200:
             self.load.fleet.record.add("not-kept", **event, error=text[:330])
             return time.sleep(0.2)
         view, seen_at = json.loads(text), headers["stillframe-seen-at"]
         event |= {"seen_at": moment(seen_at), "is_in_gap": "stillframe-gap" in headers}
-        self.load.fleet.record.add("kept", **event, **fields_of(view))
+        self.load.fleet.record.add("kept", **event | fields_of(view, event))
         self.shown.append((view["round"], seen_at))
         if has_proof and view["round"]:
             self.load.verify(view)

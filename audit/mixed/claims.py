@@ -42,7 +42,7 @@ class Claims:
         for call in events["reserve"] + events["give-back"]:
             self.periods[call["period"]][call["id"]].append(call)
         self.doubts_from = self.first_fault(DOUBTS)
-        self.other_terms_from = self.first_fault(DOUBTS | {"roster pool"})
+        self.other_terms_from = self.first_fault(DOUBTS | {"roster pool"}) * events["cast"][0]["is_rated"]
 
     def first_fault(self, kinds: set[str], after: float = 0) -> float:
         times = (it["end"] for it in self.events["fault"] if it["what"] in kinds and it["end"] > after)

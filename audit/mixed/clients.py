@@ -38,12 +38,17 @@ def whole(answer: Any, held: Any) -> Any:
     return answer | {"slots": [changed.get(row["slot"], row) for row in held["slots"]]}
 
 
-def fields_of(view: Any) -> Event:
-    rows = view["slots"]
+def fields_of(view: Any, call: Event) -> Event:
+    rows, more = view["slots"], {}
+    if call.get("asks_all") and not call["choice"]:
+        # The record would be too large with every slot that was never written.
+        assert [row["slot"] for row in rows] == list(range(len(rows))), "a slot is missing"
+        rows = [row for row in rows if row["seq"] or row["value"] or row["slot"] in call["whole"]]
+        more = {"whole": [row["slot"] for row in rows]}
     values = [None if row["value"] is None else base64.b64decode(row["value"]) for row in rows]
     slots = [(row["slot"], row["seq"], name_of(value)) for row, value in zip(rows, values, strict=True)]
     marked = [row["slot"] for row in rows if row.get("void") or row.get("equivocated")]
-    return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked}
+    return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked, **more}
 
 
 class Http(threading.local):

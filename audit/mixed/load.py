@@ -35,9 +35,11 @@ class Load:
             "rust": Rust(fleet.program),
             "commands": Commands(fleet.program),
         }
-        self.owners = range(self.plan.voters + self.plan.followers + self.plan.light)
-        self.choices = [None] * 4 + [sorted(self.rng.sample(self.owners, count)) for count in (1, 2, 4)]
+        self.choices = [None] * 4 + [sorted(self.rng.sample(self.owners(), count)) for count in (1, 2, 4)]
         self.claims: list[Event] = []
+
+    def owners(self) -> list[int]:
+        return [slot for slot in self.fleet.owners[:] if slot >= 0]
 
     def run(self) -> None:
         acts = [self.stamped, self.fenced] * 2 if self.plan.ranked else [self.update, self.late_update]
@@ -65,23 +67,34 @@ class Load:
         site, choice = self.site, self.rng.choice(self.choices)
         role = "light" if site.is_demoted.value else site.role
         how = {"client": client, "ms": ms, "patient": ms == PATIENT_MS, "choice": choice}
-        return {"site": site.name, "slot": site.slot, "role": role, **how, "start": now(), **fields}
+        event = {"site": site.name, "slot": site.slot, "role": role, **how, "start": now()}
+        if self.plan.wide:
+            event |= {"whole": self.owners(), "asks_all": not choice and self.rng.random() < 0.02}
+            event["choice"] = choice and sorted(self.rng.sample(self.owners(), len(choice)))
+        return event | fields
 
     def finish(self, kind: str, event: Event, reply: Reply) -> None:
         event |= {"status": reply[0], "end": now()}
+        self.narrow(event)
         if reply[0] != 200:
             event["error"] = reply[1][:330]
         elif kind in ("update", "scan", "watch"):
-            event |= fields_of(reply[1]) if "slots" in reply[1] else {}
+            event |= fields_of(reply[1], event) if "slots" in reply[1] else {}
             event |= {"ack": reply[1].get("update", reply[1])} if kind == "update" else {}
         else:
             event |= {key: reply[1][key] for key in MARKET_FIELDS if key in reply[1]}
         if not self.site.lie:
             self.fleet.record.add(kind, **event)
 
+    def narrow(self, event: Event) -> None:
+        """The slots that a call named are no whole view if a site has joined since."""
+        if self.plan.wide and not event["asks_all"] and event["whole"] != self.owners():
+            event["choice"] = event["choice"] or event["whole"]
+
     @staticmethod
     def slots(event: Event) -> str | None:
-        return ",".join(map(str, event["choice"])) if event["choice"] else None
+        slots = event["choice"] or (None if event.get("asks_all") else event.get("whole"))
+        return ",".join(map(str, slots)) if slots else None
 
     def value(self) -> bytes | None:
         if self.fleet.mood.value != Mood.USUAL or self.site.mute_until.value > now():
@@ -103,7 +116,8 @@ class Load:
         call = self.rng.choice(["update", "update", "update-then-scan"])
         event = self.begin(value=name_of(value), **{"choice": None} if call == "update" else {})
         event["patient"] &= self.site.role != "observer"
-        reply = self.clients[event["client"]].call(call, event["ms"], self.slots(event), value)
+        slots = None if call == "update" else self.slots(event)
+        reply = self.clients[event["client"]].call(call, event["ms"], slots, value)
         # A bare request that was given up has no place in the order.
         self.finish("update", event | {"placed_by": None if event["client"] == "http" else now()}, reply)
         time.sleep(2 * (self.site.role == "observer"))

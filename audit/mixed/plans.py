@@ -28,6 +28,7 @@ class Plan:
     from_release: bool = False  # The first program is the last release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     bidders: int = 0  # The same for bids, which have two pools of their own.
+    wide: bool = False  # Most slots are never written, so the rest stand for a whole view.
     totals: bool = False  # Values are JSON, and each site asks for totals of them.
     archives: int = 0  # So many correct sites have one, of each role in turn.
     asks_ages: bool = False  # Each site's status page is open.
@@ -140,6 +141,18 @@ PLANS = {
         archives=3,
         gap=0.15,
         needs="kept, in a gap, ledger rows, total, verified",
+    ),
+    "wide": Plan(
+        "kill restart pause cut wipe blackout wipe_guest wipe_guest old_guest move kill_archive",
+        voters=4,
+        followers=1,
+        light=1,
+        bidders=1,
+        wide=True,
+        totals=True,
+        archives=1,
+        gap=0.4,
+        needs="kept, total, bid granted, verified, all slots",
     ),
     "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
     "followers": Plan(

@@ -49,11 +49,12 @@ class Rules:
         self.fresh = self.acks + [it for it in events["scan"] if "slots" in it]
         self.past = events["watch"] + history.as_of_their_times(events)
         self.views = [it for it in self.fresh if "slots" in it] + self.past
-        slots = range(1 + max((max(view["slots"]) for view in self.views), default=0))
+        slots = sorted({slot for it in self.fresh + self.past for slot in seqs_of(it)})
+        self.places = {slot: at for at, slot in enumerate(slots)}
         rows = ((seqs_of(view), view) for view in self.views if not view["choice"])
         whole = {tuple(seqs.get(slot, 0) for slot in slots): view for seqs, view in rows}
         self.chain = sorted(whole.items(), key=lambda it: sum(it[0]))
-        self.columns = [[seqs[slot] for seqs, _ in self.chain] for slot in slots]
+        self.columns = {slot: [seqs[at] for seqs, _ in self.chain] for slot, at in self.places.items()}
         self.held: dict[int, dict[int, tuple[str | None, Event]]] = defaultdict(dict)
         # By slot: when each higher seq was first shown with its value.
         self.seqs_by: dict[int, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
@@ -79,7 +80,9 @@ class Rules:
         """What can be judged from one answer alone."""
         yield from ((it["rule"], it) for it in self.events["complaint"])
         for view in self.views:
-            if list(view["slots"]) != (view["choice"] or list(range(len(view["slots"])))):
+            if list(view["slots"]) != (
+                view["choice"] or view.get("whole") or list(range(len(view["slots"])))
+            ):
                 yield "shape", view
             if set(view["marked"]) - self.liars:
                 yield "slander", view
@@ -141,7 +144,9 @@ class Rules:
                 first = bisect_left(self.columns[slot], seq)
                 for seqs, view in self.chain[first : first + 1]:
                     yield from (
-                        ("causality", (by, call, view)) for s, (q, by) in known.items() if seqs[s] < q
+                        ("causality", (by, call, view))
+                        for s, (q, by) in known.items()
+                        if seqs[self.places[s]] < q
                     )
 
     def one_chain(self) -> Violations:

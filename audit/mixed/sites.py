@@ -184,6 +184,9 @@ class Fleet:
         self.is_withdrawing = multiprocessing.RawValue(ctypes.c_bool)
         roles = ["voter"] * plan.voters + ["follower"] * plan.followers
         roles += ["light"] * plan.light + ["observer"] * plan.observers
+        # The slots that calls may name, and then room for more.
+        count = len(roles) - plan.observers
+        self.owners = multiprocessing.RawArray(ctypes.c_int, [*range(count), *[-1] * SPARE_HOSTS])
         self.network = (SlowNetwork if plan.round_trip_ms else Network)(len(roles) + SPARE_HOSTS)
         if isinstance(self.network, SlowNetwork):
             self.network.usual, self.network.repeated = plan.round_trip_ms / 1000, plan.repeated
@@ -211,7 +214,7 @@ class Fleet:
         return [site for site in self.live(*roles) if not site.lie]
 
     def make_cluster(self) -> None:
-        flags: list[object] = [*POOL_FLAGS]
+        flags: list[object] = [POOL_FLAGS[0], "--rating=0"] if self.plan.wide else [*POOL_FLAGS]
         flags += [f"--pool={name}={LIMIT}" for name in BID_POOLS if self.plan.bidders]
         for role in "voter", "follower", "light", "observer":
             if rows := [f"{site.ip},r{site.slot % 2}\n" for site in self.live(role)]:
@@ -232,4 +235,4 @@ class Fleet:
                 self.sites[int(slot)].lie = lie
         for site, name in zip(reversed(self.live("light")), plan.hostile.split(), strict=False):
             site.lie = [f"--guest-lie={name}"]
-        self.record.add("cast", liars=[site.slot for site in self.sites if site.lie])
+        self.record.add("cast", liars=[site.slot for site in self.sites if site.lie], is_rated=not plan.wide)
