@@ -43,6 +43,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
     counts["all slots"] = sum("slots" in it and it.get("asks_all", 0) for it in events["scan"])
     counts["in a gap"] = sum(it["is_in_gap"] for it in events["kept"])
+    counts["partial rows"] = sum(row["partial"] for it in events["ledger"] for row in it["rows"])
     counts["ledger rows"] = sum(len(it["rows"]) for it in events["ledger"])
     for log in fleet.folder.glob("node-*.log"):
         text = log.read_text(errors="replace")

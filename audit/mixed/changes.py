@@ -28,6 +28,9 @@ class Changes(Faults):
                 getattr(self, deck.pop())()
                 self.wait(self.rng.choice([0.02, 0.1, 0.3, 0.6, 1.2, 2]))
             self.calm(has_victims=left > 0)
+        if self.shelved:
+            self.shelved.has_archive = True
+            self.shelved.start()
         if self.archives():
             self.fleet.mood.value = Mood.AT_REST
             self.wait(SETTLE_SECONDS)

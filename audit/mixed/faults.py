@@ -19,6 +19,7 @@ class Faults:
         self.live, self.correct = fleet.live, fleet.correct
         self.loads: list[BaseProcess] = []
         self.thinned: list[Site] = []
+        self.shelved: Site | None = None
 
     def load(self, site: Site) -> None:
         self.loads.append(multiprocessing.get_context("fork").Process(target=serve, args=(self.fleet, site)))
@@ -184,6 +185,12 @@ class Faults:
     def pause_archive(self) -> None:
         self.note("pause_archive", site := self.rng.choice(self.archives()))
         site.pause_archive()
+
+    def shelve_archive(self) -> None:
+        """One archive stays away for so long that light sites forget what they have sold."""
+        if len(self.archives()) == self.plan.archives:
+            self.shelved = self.kill_archive()
+            self.shelved.has_archive = False
 
     def drop_index(self) -> None:
         (self.kill_archive().folder / "history/index.redb").unlink(missing_ok=True)

@@ -82,19 +82,20 @@ def ledgers(events: Events) -> Violations:
 def one_row(row: Event, books: list[Calls], ledger: Event, faults: list[float]) -> Iterator[str]:
     if row["claimed"] != row["given_back"] + row["kept"] or row["doubtful"]:
         yield "ledger-sum"
-    if row["kept"] > sum(most(calls, ledger) for calls in books) or row["claimed"] > sum(map(asked, books)):
-        yield "ledger-excess"
     times = [call[end] for calls in books for call in calls for end in ("start", "end")]
     start, end = min(times, default=0), max(times, default=0) + OLDEST_SECONDS
-    if any(first < end and start < last for first, last in ledger["gaps"]):
+    is_in_gap = any(first < end and start < last for first, last in ledger["gaps"])
+    if is_in_gap and row["partial"]:
         return
+    if row["kept"] > sum(most(calls, ledger) for calls in books) or row["claimed"] > sum(map(asked, books)):
+        yield "ledger-excess"
     granted = sum(max(it["amount"] if it.get("granted") else 0 for it in calls) for calls in books)
     if row["kept"] + row["undecided"] < sum(least(calls, ledger) for calls in books) or (
         row["claimed"] + row["undecided"] < granted and not row["partial"]
     ):
         yield "ledger-short"
     # A site marks a grant after it has answered, so a fault can come between.
-    is_calm = not any(start < at < end for at in faults)
+    is_calm = not is_in_gap and not any(start < at < end for at in faults)
     if row["undecided"] and is_calm and all(call["status"] == 200 for calls in books for call in calls):
         yield "ledger-undecided"
 

@@ -142,6 +142,16 @@ PLANS = {
         gap=0.15,
         needs="kept, in a gap, ledger rows, total, verified",
     ),
+    "absent-archive": Plan(
+        "shelve_archive shelve_archive restart pause wipe_guest wipe_guest",
+        voters=4,
+        followers=1,
+        traders=3,
+        bidders=3,
+        archives=2,
+        storms=3,
+        needs="partial rows",
+    ),
     "wide": Plan(
         "kill restart pause cut wipe blackout wipe_guest wipe_guest old_guest move kill_archive",
         voters=4,
