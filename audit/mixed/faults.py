@@ -121,18 +121,21 @@ class Faults:
             if site.is_hidden:
                 site.run("conntrack", "-F").check_returncode()
 
-    def thin(self) -> None:
-        """A voter's link becomes thin, or a thin one recovers. It takes a node seconds to notice either."""
+    def thin(self, starves: bool = False) -> None:
+        """A voter's link becomes thin, or a slow one recovers. It takes a node seconds to notice either."""
         site = self.one("voter")
         if site in self.thinned:
             self.thinned.remove(site)
-            site.limit(0)
+            site.recover()
         elif len(self.thinned) < self.f() - self.plan.liars:
-            self.note("thin", site)
+            self.note("starve" if starves else "thin", site)
             self.thinned.append(site)
-            site.limit(self.plan.thin_kbit)
+            site.starve() if starves else site.limit(self.plan.thin_kbit)
         self.heal()
         self.wait(4)
+
+    def starve(self) -> None:
+        self.thin(starves=True)
 
     def wipe(self) -> None:
         if self.spare() > 0:
@@ -222,7 +225,7 @@ class Faults:
         self.heal()
         if self.thinned:
             while self.thinned:
-                self.thinned.pop().limit(0)
+                self.thinned.pop().recover()
             self.wait(SETTLE_SECONDS)
         if not self.until(lambda: not any(site.is_faulty for site in self.live()), 60):
             self.record.complain("stall", f"not ready: {[it.name for it in self.live() if it.is_faulty]}")

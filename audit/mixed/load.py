@@ -71,7 +71,15 @@ class Load:
         if self.plan.wide:
             event |= {"whole": self.owners(), "asks_all": not choice and self.rng.random() < 0.02}
             event["choice"] = choice and sorted(self.rng.sample(self.owners(), len(choice)))
+        if self.keeps_to_main_slots():
+            main = range(self.plan.voters + self.plan.followers)
+            event["choice"] = sorted(self.rng.sample(main, self.rng.choice([1, 3, len(main)])))
         return event | fields
+
+    def keeps_to_main_slots(self) -> bool:
+        """Half of the followers always do. The rest need all slots from some seconds after each start."""
+        is_early = self.site.slot % 2 == 0 or now() < self.site.mute_until.value + 6
+        return self.plan.main_slots and self.site.role == "follower" and is_early
 
     def finish(self, kind: str, event: Event, reply: Reply) -> None:
         event |= {"status": reply[0], "end": now()}
@@ -197,7 +205,7 @@ class Load:
 
     def market(self) -> None:
         time.sleep(self.rng.uniform(0, 0.1 if self.site.mute_until.value > now() else 1.2))
-        if self.fleet.mood.value >= Mood.AT_REST:
+        if self.fleet.mood.value >= Mood.AT_REST or self.keeps_to_main_slots():
             return
         rng, event = self.rng, self.begin(client="http", choice=None)
         claims = self.claims = [claim for claim in self.claims if claim["period"] >= period() - 1]

@@ -29,6 +29,7 @@ class Plan:
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     bidders: int = 0  # The same for bids, which have two pools of their own.
     wide: bool = False  # Most slots are never written, so the rest stand for a whole view.
+    main_slots: bool = False  # Followers are mostly asked only for the slots of voters and followers.
     totals: bool = False  # Values are JSON, and each site asks for totals of them.
     archives: int = 0  # So many correct sites have one, of each role in turn.
     asks_ages: bool = False  # Each site's status page is open.
@@ -95,6 +96,15 @@ PLANS = {
         gap=0.06,
         storm_seconds=40,
         needs="away",
+    ),
+    "starved": Plan(
+        "starve starve starve thin restart move cut blackout wipe",
+        followers=2,
+        light=1,
+        thin_kbit=400,
+        bidders=1,
+        storm_seconds=40,
+        needs="starve",
     ),
     "away": Plan(
         "change_while_away restart",
@@ -193,6 +203,20 @@ PLANS = {
         lying_followers=4,
         round_trip_ms=10,
         gap=0.2,
+        needs="at follower, lies",
+    ),
+    "main-slots": Plan(
+        "restart restart cut pause move blackout wipe_guest wipe_guest old_guest",
+        voters=4,
+        followers=5,
+        light=10,
+        liars=1,
+        lie="false-vote+phantom-vote+sign-anything",
+        feed_lie="mixed",
+        lying_followers=1,
+        main_slots=True,
+        totals=True,
+        gap=0.3,
         needs="at follower, lies",
     ),
     "roles": Plan(

@@ -10,6 +10,8 @@ import shutil
 import signal
 import struct
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 from ..fleet import Network, SlowNetwork
@@ -65,7 +67,7 @@ class Site:
         self.archive: subprocess.Popen[bytes] | None = None
         self.lie: list[str] = []  # The liar's arguments.
         self.started_at = 0.0
-        self.is_hidden = self.is_paused = False
+        self.is_hidden = self.is_paused = self.is_starved = False
         self.is_faulty = False  # It counts among the f until it is ready.
         self.is_gone, self.is_demoted = (multiprocessing.RawValue(ctypes.c_bool) for _ in range(2))
         self.is_upgraded = multiprocessing.RawValue(ctypes.c_bool)
@@ -147,6 +149,23 @@ class Site:
             with end.entered():
                 cap = f"rate {kbit}kbit burst 3000" if kbit else "rate 10gbit burst 1000000"
                 must(*f"tc qdisc replace dev {device} root tbf {cap} latency 300ms".split())
+
+    def starve(self) -> None:
+        """Lets it run for 4 ms in every 200, for as long as `is_starved`."""
+
+        def ration() -> None:
+            while self.is_starved:
+                for number, seconds in (signal.SIGSTOP, 0.196), (signal.SIGCONT, 0.004):
+                    if (process := self.process) and not self.is_paused:
+                        process.send_signal(number)
+                    time.sleep(seconds)
+
+        self.is_starved = True
+        threading.Thread(target=ration, daemon=True).start()
+
+    def recover(self) -> None:
+        self.is_starved = False
+        self.limit(0)
 
     def move_to_own_disk(self) -> None:
         must("truncate", "-s", "200M", self.disk)

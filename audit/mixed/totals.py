@@ -28,6 +28,8 @@ def value(load: "Load", size: int) -> bytes:
 
 def ask(load: "Load") -> None:
     owners = {site.slot for site in load.fleet.correct("voter", "follower", "light")} & set(load.owners())
+    if load.keeps_to_main_slots():
+        owners -= {site.slot for site in load.fleet.live("light")}
     lanes = {slot % LANES: slot for slot in load.rng.sample(sorted(owners), load.rng.randint(1, len(owners)))}
     event = load.begin(client="http", choice=sorted(lanes.values()))
     path = f"/v1/total?field=/kw&slots={load.slots(event)}&timeout_ms={event['ms']}"
