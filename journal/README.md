@@ -99,6 +99,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [the-manual](the-manual.md) | What the manual keeps, and where the rest went | Stands |
 | [checks-that-had-weakened](checks-that-had-weakened.md) | Ported tests are checked by breaking what they test | Stands |
 | [old-finds-on-0.5](old-finds-on-0.5.md) | Every earlier script of a bug is run again, and each failure sorted | Stands |
+| [audit-of-0.5](audit-of-0.5.md) | The audit covers archives, totals and wide slots, and what it found | Stands |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Each chance failure is traced to its cause, and none is retried | Stands |
 | [ci-time](ci-time.md) | Nearly all of CI runs side by side | Stands |
 | [checking-the-protocol](checking-the-protocol.md) | Seeds, scripted traces and models | Stands |

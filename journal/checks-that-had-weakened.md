@@ -219,3 +219,13 @@ Three more were changed after 0.4.1, and had no second reader.
 | "F1 was hardly used" moved from 32 followers at voters to 96 far down the feeds | As strict in its limit, on another workload | The old count passed for a wrong reason: a view that the follower held already counted as confirmed. The old workload keeps its limits on the waits. Nothing now shows that F1 is used next to a voter, where the certificate comes almost with the view |
 | The audit's **rolling** | Stricter | It has both switches and the second upgrade |
 | The audit's **light-sites** | Stricter | One copy must go on and serve |
+
+The same tester read the later changes as they landed.
+
+| Check | Verdict | Why |
+|---|---|---|
+| The two weaker checks of lists.rs, and the shelf's | Restored | Both are word for word those of 0.4.1 again. `periods_between_those_that_were_set_aside_are_open_again` and `claims_that_lose_to_rivals_push_nothing_off_a_full_list` stand for the unit tests |
+| Three scripts on a guest's marks, and one test of the cluster | As strict, for a new rule | A guest with no disk now shows no mark, so the scripts pass with none before or after. They still fail if it shows one and loses it. That it shows the mark once it can save it has a test of its own |
+| Fault tests that give `--trust-free-from` | As strict | They keep their words, which are true and as early as can be. A later word would have hidden an oversale |
+| `far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow` | Narrower than its first form, which no release had | One case walked ahead day by day, and now leaps. The walk is a stated limit of pools with no calendar |
+| The simulator's test of the longest shard gained a pool, and two parsers' too large slots rose to 1,000,000 | As strict | The first is set-up, and the second is the first number past the new limit |
