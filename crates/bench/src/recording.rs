@@ -111,14 +111,6 @@ pub(crate) struct Histogram {
 
 impl Recording {
     pub fn write(&self, out: impl Write) -> Result<()> {
-        if let Ok(path) = std::env::var("SAMPLES") {
-            let (it, mut out) = (&self.timings, BufWriter::new(std::fs::File::create(path)?));
-            writeln!(out, "{} {}", it.start, it.steal.first().map_or(0.0, |it| it.share))?;
-            for Sample { node, operation, due, lag, wait } in &it.samples {
-                let wait = wait.map_or(99999, |it| it / 1000);
-                writeln!(out, "{node} {} {} {} {wait}", *operation as u8, due / 1000, lag / 1000)?;
-            }
-        }
         let mut timings = postcard::to_stdvec(&self.timings)?;
         for reading in &self.timings.stages {
             timings = postcard::to_extend(reading, timings)?;

@@ -120,7 +120,6 @@ impl Publisher {
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
         let held = base.sign_update()?;
         self.ready = None;
-        crate::scratch::trace('E', &[held.entry().seq, 0]);
         stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)
     }

@@ -64,7 +64,6 @@ impl Stopwatch {
 
     /// Only a stage's first end in a round counts.
     pub fn end(&mut self, stage: Stage, at: Time) {
-        self.ended_at[stage as usize].is_none().then(|| crate::scratch::trace('s', &[stage as u64]));
         self.ended_at[stage as usize].get_or_insert(at);
     }
 

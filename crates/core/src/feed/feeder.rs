@@ -376,11 +376,9 @@ impl Feeder {
             if !self.is_allowed(now, seat.rank, work) {
                 return;
             }
-            crate::scratch::trace('x', &[]);
             let (last, is_whole) = (subscription.last(), subscription.is_whole);
             let difference = self.differences.between(&self.offer, last, &view, is_whole);
             let (receipt, bytes) = self.send_cells(id, &difference);
-            crate::scratch::trace('X', &[seat.guest as u64, bytes as u64 >> 10]);
             seat.window.note_sent(now, receipt, bytes);
             let sending =
                 Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);

@@ -106,7 +106,6 @@ impl Gateway {
     ) -> Result<Option<GatewayOutput>, ()> {
         let (wakes, whom) = match message {
             Up::Poll { nonce, effort, singly } => {
-                crate::scratch::trace('p', &[crate::scratch::short(&nonce)]);
                 let (thorough, guest) = (singly || effort > 0, Some(guest));
                 let request = Request { nonce, singly, thorough, idle: false, guest };
                 let poll = GuestPoll { request, effort, is_urgent: true };
@@ -136,7 +135,6 @@ impl Gateway {
         if seq > seq_of(self.board.witness.height().round + LIVE_ROUNDS) {
             return Some(false);
         }
-        crate::scratch::trace('e', &[slot as u64, seq]);
         let entries = &mut self.board.tray.lock().entries;
         // The node already waits for the wave that will take an earlier one.
         let is_first = entries.values().all(|it| it.entry().seq > seq);
@@ -165,7 +163,6 @@ impl Gateway {
             }
             let height = self.board.witness.height();
             let parts = poll.take_parts(self.roster().quorum(), height);
-            parts.is_some().then(|| crate::scratch::trace('t', &[crate::scratch::short(&nonce)]));
             messages.extend(parts.map(|parts| Down::Tags { nonce, parts, height }));
         }
         messages

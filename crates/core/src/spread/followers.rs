@@ -49,10 +49,7 @@ impl Followers {
         }
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         let sent = self.sends.1 * u32::from(self.sends.0 == round);
-        let has_missed = match crate::scratch::knob("late", 0) {
-            0 => sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, ready_at),
-            late => sent > SENDS_PER_ROUND_MAX || wave.cut_at.is_some() || wave.first_entry_at.is_some_and(|at| ready_at > at.max(wave.starts_at) + std::time::Duration::from_millis(late.into())),
-        };
+        let has_missed = sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, ready_at);
         let latest = ready_at + base.pace.patience();
         if !base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }) {
             return;
@@ -69,7 +66,6 @@ impl Followers {
         for (slot, held) in due {
             let (packer, last_seq) = self.packers.entry(slot).or_default();
             let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
-            crate::scratch::trace('f', &[slot as u64, held.entry().seq]);
             let pushed = packer.pack(base, &held, is_again);
             relay.add(base, pool, held, pushed);
         }

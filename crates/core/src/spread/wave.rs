@@ -67,7 +67,7 @@ pub(crate) fn period(cx: &Context, entries: usize, value_bytes: usize) -> Durati
     // Among thousands, some machine is always starved, and needs the lulls to keep up.
     let beyond = entries.min(cx.roster.voters().len()).saturating_sub(600);
     let gap = gap + cx.tuning.wave_gap_min * beyond as u32 / 90;
-    gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES) * crate::scratch::knob("pace", 100) / 100)
+    gap.max(cx.time_for(value_bytes + entries * ENTRY_OVERHEAD_BYTES))
 }
 
 /// That, or longer if scans would otherwise meet an open round too often, and the processors have no slack.
@@ -78,7 +78,7 @@ fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
 
 /// How much later than most a slow node finishes a round.
 fn rest(base: &Base) -> Duration {
-    base.pace.work() * crate::scratch::knob("rest", base.cx.tuning.rest_percent.into()) / 100
+    base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
 }
 
 /// A relay spreads its sends over this long, in a wave of so many bytes.

@@ -61,7 +61,6 @@ pub(super) struct Entries {
     polled_for: Option<Time>,
     to_end: Samples<9>,
     ended: u64,
-    links: Vec<LinkId>,
 }
 
 impl Entries {
@@ -76,7 +75,7 @@ impl Entries {
         if let Some(link) =
             link.filter(|_| self.sign_at > cx.now && cx.kernel.has_unsigned_update())
         {
-            self.sign(cx).then(|| self.send_new(cx, link));
+            self.sign(cx).then(|| self.send(cx, link));
         }
     }
 
@@ -88,7 +87,7 @@ impl Entries {
         (wave_in, period): (Duration, Duration),
         trip: Duration,
     ) {
-        let lead = trip + MARGIN + period * crate::scratch::knob("lead", 8) / 8 / JITTER_PARTS;
+        let lead = trip + MARGIN + period / JITTER_PARTS;
         let shown = cx.kernel.highest().map_or(0, |it| it.view.seq(cx.kernel.id()));
         let is_served = self.uncovered.as_ref().is_some_and(|it| it.entry().seq > shown);
         let is_close = wave_in < lead + period / 4;
@@ -128,9 +127,8 @@ impl Entries {
         let has_reason = cx.kernel.has_unsigned_update() || self.uncovered.is_none();
         let is_time = cx.is_due(self.sign_at);
         self.gateway = Some(link);
-        self.links = gateways.links().into();
         if has_reason && is_time && self.sign(cx) {
-            self.send_new(cx, link);
+            self.send(cx, link);
         }
         if self.wait.is_none() && (self.uncovered.is_some() || is_time && !awaits_poll) {
             self.uncovered.is_none().then(|| self.send(cx, link));
@@ -149,15 +147,6 @@ impl Entries {
         let overdue = began_at.filter(|_| began_at != self.polled_for).filter(is_due);
         self.polled_for = overdue.or(self.polled_for);
         overdue.is_some()
-    }
-
-    fn send_new(&self, cx: &mut Context, link: LinkId) {
-        let seq = self.uncovered.as_ref().unwrap().entry().seq;
-        crate::scratch::trace('E', &[seq, cx.links.voter(link).unwrap_or(0) as u64]);
-        self.send(cx, link);
-        for other in self.links.iter().filter(|it| **it != link && crate::scratch::knob("both", 0) > 0) {
-            cx.links.is_open(*other).then(|| self.send(cx, *other));
-        }
     }
 
     fn sign(&mut self, cx: &mut Context) -> bool {

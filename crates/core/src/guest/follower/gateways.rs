@@ -258,7 +258,6 @@ impl Gateways {
             .into_iter()
             .for_each(|it| cx.links.close(it));
         let is_first = self.dial_at == Time::ZERO;
-        crate::scratch::trace('G', &[self.ready.len() as u64, self.are_mute.into(), self.all.iter().map(|it| it.strikes).max().unwrap_or(0).into(), self.all.iter().map(|it| it.passed_over).max().unwrap_or(0).into()]);
         (self.ready.len() == KEPT).then(|| self.replacements.spend(cx.now, REPLACEMENT_COSTS));
         if !is_first || self.dial_near(cx).is_none() {
             cx.links.dial(cx.now, None);

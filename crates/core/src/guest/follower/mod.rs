@@ -200,10 +200,8 @@ impl Follower {
             }
             Down::Cells { cells, receipt } => {
                 receipt.inspect(|receipt| cx.send(link, Up::Received(*receipt)));
-                crate::scratch::trace('d', &[cells.len() as u64]);
                 let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
                 if let Some(Received { contents, difference, values }) = view {
-                    crate::scratch::trace('D', &[self.upstreams.member().unwrap_or(0) as u64]);
                     cx.kernel.expect(values);
                     self.serve_scans(cx);
                     let mut tray = self.tray.lock();
@@ -247,11 +245,9 @@ impl Follower {
         let is_awaited =
             certificate.height() == cx.kernel.height() && self.upstreams.has_chosen_anew();
         if certificate.height() > cx.kernel.height() || is_awaited {
-            crate::scratch::trace('c', &[]);
             self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
             let (wave_in, period) = self.upstreams.note_higher(cx, contents, beat);
-            crate::scratch::trace('C', &[snapshot.round(), snapshot.view.seq(cx.kernel.id()), wave_in.as_millis() as u64]);
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
             self.entries.note_beat(cx, (wave_in, period), self.gateways.trip());
         }

@@ -75,7 +75,7 @@ impl Polls {
     /// When the newest poll began that a view has settled since the last call.
     pub fn take_served(&mut self, now: Time, kernel: &dyn Host) -> Option<Time> {
         let settled = std::iter::from_fn(|| self.open.pop_front_if(|it| !kernel.is_open(it.nonce)));
-        let poll = settled.inspect(|it| crate::scratch::trace('S', &[crate::scratch::short(&it.nonce)])).last()?;
+        let poll = settled.last()?;
         (poll.is_answered && now > poll.answered_at + SLACK)
             .then(|| self.to_settle.add(now - poll.answered_at));
         Some(poll.began_at)
@@ -111,7 +111,6 @@ impl Polls {
                 false if poll.is_doubled => poll.began_at,
                 false => poll.since,
             };
-            crate::scratch::trace('T', &[crate::scratch::short(&nonce), cx.links.voter(link).unwrap_or(0) as u64]);
             let took = cx.now - asked_at;
             let was_late = cx.now > poll.asked_at + self.to_answer.usual();
             self.to_answer.add(took);
@@ -153,7 +152,7 @@ impl Polls {
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
-                is_doubled: gateways.least_trip() > NEAR_TRIP_MAX || crate::scratch::knob("double", 0) > 0,
+                is_doubled: gateways.least_trip() > NEAR_TRIP_MAX,
                 singly,
                 since: cx.now,
                 repeats: 0,
@@ -163,7 +162,6 @@ impl Polls {
             };
             let links = gateways.links().iter().filter(|link| poll.is_doubled || **link == gateway);
             links.for_each(|link| cx.send(*link, poll.message(0)));
-            crate::scratch::trace('P', &[crate::scratch::short(&nonce), cx.links.voter(gateway).unwrap_or(0) as u64]);
             self.open.push_back(poll);
             self.is_wanted = false;
         }
@@ -195,7 +193,7 @@ impl Polls {
     fn hedge(&mut self, cx: &mut Context, gateways: &mut Gateways) {
         let usual = if self.to_answer.is_empty() { FIRST_GUESS } else { self.to_answer.usual() };
         let is_spent = self.hedges.ready_at(HEDGE_COSTS * HEDGES_SAVED) > cx.now;
-        let wait = (usual * crate::scratch::knob("hedge", 150) / 100 + Duration::from_millis(crate::scratch::knob("hslack", 20).into())) * if is_spent { 4 } else { 1 };
+        let wait = (usual * 3 / 2 + SLACK) * if is_spent { 4 } else { 1 };
         let oldest = self.open.iter_mut().rev().take_while(|it| !it.is_answered).last();
         let Some(poll) = oldest else { return };
         let Some(repeats) = poll.repeat_if_late(cx, wait) else { return };
@@ -204,7 +202,6 @@ impl Polls {
         (!is_spent).then(|| self.hedges.spend(cx.now, HEDGE_COSTS));
         let newest = self.open.back_mut().expect("it has an oldest");
         newest.since = cx.now;
-        crate::scratch::trace('H', &[crate::scratch::short(&newest.nonce)]);
         gateways.links().iter().for_each(|link| cx.send(*link, newest.message(repeats - 1)));
     }
 
@@ -216,7 +213,6 @@ impl Polls {
         if let Some(repeats) = poll.repeat_if_late(cx, wait) {
             cx.send(gateway, poll.message(repeats - 1));
             cx.send(gateway, Up::CallRound);
-            crate::scratch::trace('R', &[]);
             gateways.strike(gateway, if repeats >= BLAMED_FROM { STRIKES_MAX } else { 0 });
         }
     }

@@ -379,7 +379,6 @@ impl Upstreams {
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
         self.lost_race = None;
         self.races.spend(cx.now, RACE_COSTS);
-        crate::scratch::trace('A', &[]);
         let allowed = LAG_SLACK + patience.max(self.standard.newest() * 2) + earned_max;
         let (began_at, ends_at) =
             (cx.now, cx.now + doubled(allowed, self.failed_rivals / 2, RACE_MAX));
