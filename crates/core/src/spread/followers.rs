@@ -1,7 +1,7 @@
 //! Sends the entries of this voter's followers with its own, so that they reach the same cut.
 //!
-//! They leave as the wave begins, and once more for those that were just too late. No round waits for a follower: an
-//! entry that misses the wave is kept for the next, since it would otherwise reach some voters before the cut and some after it.
+//! They leave as the wave begins, and then those that can still reach the cut. No round waits for a follower: a later
+//! entry is kept for the next wave, since it would reach some voters before the cut and some after it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,9 @@ use crate::read::Board;
 use crate::{NodeId, Time};
 
 /// Each costs a message to every row mate, whose relays may then send one more bundle.
-const SENDS_PER_ROUND_MAX: u32 = 2;
+const SENDS_PER_ROUND_MAX: u32 = 3;
+/// The cutter waits about this many lingers for a late voter, so a follower may be as late for nothing.
+const LATE_LINGERS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Followers {
@@ -49,7 +51,8 @@ impl Followers {
         }
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         let sent = self.sends.1 * u32::from(self.sends.0 == round);
-        let has_missed = sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, ready_at);
+        let excused_at = ready_at.saturating_sub(base.pace.linger() * LATE_LINGERS);
+        let has_missed = sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, excused_at);
         let latest = ready_at + base.pace.patience();
         if !base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }) {
             return;
