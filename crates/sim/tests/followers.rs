@@ -194,6 +194,47 @@ fn a_thin_link_skips_views_and_queues_none() {
     assert!(scan < ms(1500) && update < ms(2500), "{scan:?} and {update:?}");
 }
 
+#[test]
+fn a_load_that_begins_sends_no_view_twice_over_a_thin_link() {
+    let idle = Load { updates_per_second: 0.0, ..MAIN_JOB };
+    let mut world = fleet(16, Crowd { followers_load: idle, ..crowd(48) }, u64::MAX);
+    world.clients.loads.fill(Load::default());
+    let thin = visitors(&mut world).next().unwrap();
+    (thin.one_way, thin.downlink) = (ms(75), Line::new(0.3, 0.0));
+    warm_up(&mut world);
+    world.clients.loads.fill(MAIN_JOB);
+    world.guests.as_mut().unwrap().crowd.followers_load = MAIN_JOB;
+    run(&mut world, ms(3000));
+    // The first values take the link for about a second, and a rival would send them again.
+    assert!(longest(&world, WARM_UP) < ms(2800), "{:?}", longest(&world, WARM_UP));
+}
+
+#[test]
+fn on_a_full_machine_followers_keep_their_voters() {
+    let (mut world, mut rng) = (fleet(7, crowd(36), u64::MAX), fastrand::Rng::with_seed(0));
+    let mut voters = [Time::ZERO; 7];
+    warm_up(&mut world);
+    let mut dials_after = |span: Duration| {
+        let until = world.now() + span;
+        while world.now() < until {
+            let now = world.now();
+            // Each runs for a moment, and then waits for up to 100 ms.
+            let mut pause = |until: &mut Time| {
+                (*until + ms(4) < now).then(|| *until = now + ms(100).mul_f64(rng.f64().powi(3)));
+            };
+            visitors(&mut world).for_each(|it| pause(&mut it.paused_until));
+            for (pid, until) in voters.iter_mut().enumerate() {
+                pause(until);
+                world.set_paused(pid, now < *until);
+            }
+            world.run_for(ms(2)).unwrap();
+        }
+        guests(&world).visitors.iter().map(|it| it.dials).sum::<usize>()
+    };
+    let [before, after] = [ms(1000), ms(5000)].map(&mut dials_after);
+    assert!(after - before < 18, "{} dials", after - before);
+}
+
 /// The seed once took 5.03 s. It has had another course since, and the cause was never traced.
 #[test]
 fn no_voters_call_is_late_after_faults_among_followers() {

@@ -14,11 +14,11 @@ use crate::gateway::GuestReport;
 use crate::lattice::{Ballot, Certificate};
 use crate::{NodeId, Roster, Snapshot, Time};
 
-/// A follower that moves is a few views behind, and gets all values again if its base has been forgotten. One that is
+/// A follower that moves is up to three seconds behind on a thin link, and gets all values again if its base has been forgotten. One that is
 /// referred to another follower is not behind.
-const RECENT_AT_VOTER: usize = 12;
+const RECENT_AT_VOTER: usize = 24;
 const RECENT_AT_FOLLOWER: usize = 3;
-const RECENT_BYTES_MAX: usize = 16 << 20;
+const RECENT_BYTES_MAX: usize = 32 << 20;
 /// The feeder takes them at its next turn, so this is reached only if its thread hangs.
 const REPORTS_MAX: usize = 1024;
 

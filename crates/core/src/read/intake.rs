@@ -114,3 +114,61 @@ impl Intake {
         Some(Gathered { polls, relayed })
     }
 }
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::crypto::SecretKeys;
+    use crate::message::Nonce;
+    use crate::read::proxy::gathering;
+    use crate::roster::{Follower, GuestEdit};
+    use crate::{Message, Output, Roster, Tuning};
+
+    #[test]
+    fn hubs_that_are_short_of_time_drop_no_poll_of_569_followers() {
+        let follower = |id| Follower {
+            keys: (&SecretKeys::stand_in(id, 0).public()).into(),
+            location: Default::default(),
+        };
+        let edit = GuestEdit::Follow((31..600).map(follower).collect());
+        let roster = Arc::new(Roster::stand_in_with(31, 1, vec![edit]).0);
+        let voter = |id| {
+            let cx = Context::new(roster.clone(), id, Tuning::default(), [0; 32], Time::ZERO);
+            (Context { strain: Duration::from_millis(200), ..cx }, Intake::default())
+        };
+        let mut voters = Vec::from_iter((0..31).map(voter));
+        let (rota, trips) = (Rota::new(&voters[0].0), RoundTrips::default());
+        let (mut sent, mut asked, mut under_way) = (0, 0, Vec::new());
+        for millis in 0..2000 {
+            voters.iter_mut().for_each(|(cx, _)| cx.now = Time::from_millis(millis.into()));
+            // Each polls five times, through its own gateway.
+            for guest in (31..600).filter(|id| millis < 1000 && id % 200 == millis % 200) {
+                let (cx, nonce) = (&voters[guest as usize % 31].0, Nonce(Default::default()));
+                let (singly, thorough, idle) = Default::default();
+                let request = Request { nonce, singly, thorough, idle, guest: Some(guest) };
+                let tick = rota.next_tick(cx, trips, 0, gathering(cx, trips));
+                let poll = Poll { scanner: cx.me, tick, hops: 0, request };
+                under_way.push((cx.me, rota.hub(cx, 0, tick), poll));
+                sent += 1;
+            }
+            for (from, hub, poll) in under_way.drain(..) {
+                let (cx, intake) = &mut voters[hub as usize];
+                intake.handle_poll(cx, (&rota, trips), from, poll);
+            }
+            for (cx, intake) in &mut voters {
+                asked += intake.take_due(cx).map_or(0, |it| it.polls.len());
+                let to_others = cx.outputs.drain(..).flat_map(|it| match it {
+                    Output::Send { to, message } => Some((to[0], message)),
+                    _ => None,
+                });
+                for (hub, message) in to_others.chain(cx.loopback.drain(..).map(|it| (cx.me, it))) {
+                    let Message::Read(Read::Poll(poll)) = message else { continue };
+                    under_way.push((cx.me, hub, poll));
+                }
+            }
+        }
+        assert_eq!((sent, asked), (569 * 5, 569 * 5));
+    }
+}

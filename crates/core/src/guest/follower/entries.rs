@@ -25,12 +25,10 @@ const JITTER_PARTS: u32 = 8;
 /// An upstream can put an entry off by no more than this.
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 const SLACK: Duration = Duration::from_millis(150);
-const POLL_SLACK: Duration = Duration::from_millis(20);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
 /// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
+/// A far follower allows one more.
 const PASSED_OVER_AFTER: u32 = 4;
-/// Further off, views take a while to come as well, so one more is allowed.
-const NEAR_TRIP_MAX: Duration = Duration::from_millis(30);
 
 /// A wait for the slot to rise, or else for the round to end.
 #[derive(Clone, Copy)]
@@ -136,14 +134,14 @@ impl Entries {
             self.wait =
                 Some(Wait { seq, round, began_at, views: 0, repeated_at, repeats: 0, link });
         }
-        self.is_overdue(cx) | self.repeat(cx, gateways, link)
+        self.is_overdue(cx, gateways.slack()) | self.repeat(cx, gateways, link)
     }
 
     /// True once for a wait that is half as long again as usual. A poll costs far less than a repeat, and a site
     /// that only writes has no other way to find that its upstream lags.
-    fn is_overdue(&mut self, cx: &mut Context) -> bool {
+    fn is_overdue(&mut self, cx: &mut Context, slack: Duration) -> bool {
         let began_at = self.wait.map(|it| it.began_at).filter(|_| !self.to_end.is_empty());
-        let is_due = |at: &Time| cx.is_due(*at + self.to_end.usual() * 3 / 2 + POLL_SLACK);
+        let is_due = |at: &Time| cx.is_due(*at + self.to_end.usual() * 3 / 2 + slack);
         let overdue = began_at.filter(|_| began_at != self.polled_for).filter(is_due);
         self.polled_for = overdue.or(self.polled_for);
         overdue.is_some()
@@ -165,8 +163,7 @@ impl Entries {
         let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
         let Some(wait) = &mut self.wait else { return false };
         let is_lost = !cx.links.is_open(wait.link);
-        let is_passed_over =
-            wait.views >= PASSED_OVER_AFTER + 2 * u32::from(gateways.trip() > NEAR_TRIP_MAX);
+        let is_passed_over = wait.views >= PASSED_OVER_AFTER + 2 * u32::from(gateways.is_far());
         // Only a large value may have to wait for its turn. For others, no gateway can teach a longer wait.
         let is_small =
             self.uncovered.as_ref().is_some_and(|it| it.value().len() <= LARGE_BYTES_MIN);

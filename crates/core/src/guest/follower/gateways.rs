@@ -9,6 +9,8 @@ use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
 use crate::context::{Budget, doubled};
+use crate::guest::pace::WAIT_MAX;
+use crate::lateness::Lateness;
 use crate::lattice::Round;
 use crate::message::Position;
 use crate::message::feed::Up;
@@ -19,9 +21,7 @@ const KEPT: usize = 2;
 /// Pings time the way to a voter, keep it open through NAT, and show whether the upstream lags.
 const PING_EVERY: Duration = Duration::from_secs(2);
 const SILENCE_MAX: Duration = Duration::from_secs(8);
-/// More voters are dialled after this long and the trips of a handshake. With one link, the follower looks for
-/// a second ever more rarely.
-const DIAL_AFTER: Duration = Duration::from_millis(150);
+/// More voters are dialled after the time for a handshake. With one link, the follower looks for a second ever more rarely.
 const HANDSHAKE_TRIPS: u32 = 4;
 /// A gateway is replaced once it has failed this many times more than it has served.
 pub(super) const STRIKES_MAX: u32 = 3;
@@ -31,7 +31,12 @@ const REPLACEMENT_COSTS: Duration = Duration::from_secs(1);
 const REPLACEMENTS_SAVED: u32 = 6;
 /// What a poll should take beyond the way to the gateway, until gateways have shown otherwise.
 const POLL_GUESS: Duration = Duration::from_millis(50);
-const POLL_SLACK: Duration = Duration::from_millis(10);
+/// What an answer may be late by, on machines that have time to spare.
+const SLACK: Duration = Duration::from_millis(20);
+/// About how many turns, here or elsewhere, lie between a question and its answer.
+const TURNS_AN_ANSWER: u32 = 8;
+/// Further off, a lost packet costs more than a whole poll does, and views take a while to come.
+const NEAR_TRIP_MAX: Duration = Duration::from_millis(40);
 /// Until it has timed a trip, it allows this long for each.
 const TRIP_GUESS: Duration = Duration::from_millis(75);
 /// A follower with a far voter dials a near one after this long, and then ever more rarely.
@@ -68,6 +73,7 @@ pub(super) struct Gateways {
     /// The links of those whose handshakes have ended.
     ready: Vec<LinkId>,
     trips: Samples<5>,
+    pub lateness: Lateness,
     dial_at: Time,
     dials: u32,
     replacements: Budget,
@@ -109,6 +115,16 @@ impl Gateways {
         self.trips.least()
     }
 
+    pub fn is_far(&self) -> bool {
+        self.least_trip() > NEAR_TRIP_MAX
+    }
+
+    /// What an answer may be late by. A follower on a full processor cannot tell whose fault that is, and
+    /// every hedge, race and handshake would fill it further. No peer can stretch this.
+    pub fn slack(&self) -> Duration {
+        SLACK + (self.lateness.mean() * TURNS_AN_ANSWER).min(WAIT_MAX / 2)
+    }
+
     fn find(&mut self, link: LinkId) -> Option<&mut Gateway> {
         self.all.iter_mut().find(|it| it.link == link)
     }
@@ -116,7 +132,7 @@ impl Gateways {
     /// How long a dial should take, up to its first pong.
     fn handshake(&self) -> Duration {
         let trip = if self.trips.is_empty() { TRIP_GUESS } else { self.least_trip() };
-        DIAL_AFTER + trip * HANDSHAKE_TRIPS
+        (trip + self.slack() * 2) * HANDSHAKE_TRIPS
     }
 
     fn has_failed(&self, link: LinkId) -> bool {
@@ -154,7 +170,7 @@ impl Gateways {
 
     /// Neither voter has answered a poll that is this old.
     pub fn note_unanswered(&mut self, age: Duration) {
-        self.are_mute |= age > self.longest * 3 / 2;
+        self.are_mute |= age > self.longest * 3 / 2 + self.slack();
     }
 
     /// A poll has its answer. If none came for long, the fleet was down, and those that were left are not to blame.
@@ -170,9 +186,8 @@ impl Gateways {
         self.longest = took.max(self.longest * 15 / 16);
         self.note_answered();
         let expected = self.standard.expected(now, POLL_GUESS + self.trip() * 2);
-        let is_link_full = self.is_link_full;
+        let is_slow = !self.is_link_full && took > expected * 2 + self.slack();
         let Some(Gateway { strikes, polls, .. }) = self.find(link) else { return };
-        let is_slow = !is_link_full && took > expected * 2 + POLL_SLACK;
         *strikes = if is_slow { STRIKES_MAX.min(*strikes + 1) } else { strikes.saturating_sub(1) };
         polls.add(took);
         let Some(usual) = (polls.len() >= STRIKES_MAX as usize).then(|| polls.usual()) else {

@@ -81,6 +81,8 @@ pub(crate) struct Follower {
     wants_poll: bool,
     /// What it offers to the followers below it.
     tray: SharedTray,
+    /// When its next timer is due.
+    due_at: Time,
 }
 
 impl Follower {
@@ -92,7 +94,17 @@ impl Follower {
         let (gateways, polls, entries, closed, wants_poll) = Default::default();
         let scope = Scope::new(&tray.lock().offer.roster);
         let upstreams = Upstreams::new(scope.chosen());
-        Self { gateways, upstreams, scope, polls, entries, closed, wants_poll, tray }
+        Self {
+            gateways,
+            upstreams,
+            scope,
+            polls,
+            entries,
+            closed,
+            wants_poll,
+            tray,
+            due_at: Time::MAX,
+        }
     }
 
     /// G4: begins again under `roster`.
@@ -261,7 +273,7 @@ impl Follower {
 
     /// When the newest poll began that a view has settled since the last call. Call it before each turn.
     pub fn take_served(&mut self, cx: &Context) -> Option<Time> {
-        self.polls.take_served(cx.now, cx.kernel)
+        self.polls.take_served(cx.now, cx.kernel, self.gateways.slack())
     }
 
     /// `wants_poll`: there is use for a poll, though no scan may wait.
@@ -272,14 +284,17 @@ impl Follower {
         }
         let Self { gateways, upstreams, polls, entries, closed, .. } = self;
         self.wants_poll |= wants_poll;
+        cx.now.checked_sub(self.due_at).into_iter().for_each(|it| gateways.lateness.note_timer(it));
         gateways.advance(cx, upstreams);
         upstreams.advance(cx, gateways, std::mem::take(closed));
         if let Some(gateway) = gateways.choose(cx, upstreams) {
             self.wants_poll |= may_write && entries.advance(cx, gateways, gateway);
             // Only a poll shows whether the upstream withholds the view that has its entry.
-            self.wants_poll |=
-                entries.work().0 && !upstreams.is_skipping() && upstreams.take_overdue(cx);
+            self.wants_poll |= entries.work().0
+                && !upstreams.is_skipping()
+                && upstreams.take_overdue(cx, gateways);
             polls.advance(cx, gateways, gateway, std::mem::take(&mut self.wants_poll));
         }
+        self.due_at = *cx.deadline;
     }
 }

@@ -9,13 +9,13 @@ use stillframe_kernel::Nonce;
 
 use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, Host, LinkId};
-use crate::Time;
 use crate::context::{Budget, doubled};
 use crate::guest::pace::WAIT_MAX;
 use crate::guest::{TAGS_PER_VOTER_MAX, WARY_FOR};
 use crate::message::Tags;
 use crate::message::feed::Up;
 use crate::samples::Samples;
+use crate::{Roster, Time};
 
 /// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
 const POLL_COSTS: Duration = Duration::from_millis(20);
@@ -24,17 +24,21 @@ const POLLS_SAVED: u32 = 2;
 const UNANSWERED_MAX: usize = 8;
 /// An answered poll stays open until its view has come, which takes a second on a thin link.
 const OPEN_MAX: usize = 32;
-const SLACK: Duration = Duration::from_millis(20);
 const FIRST_GUESS: Duration = Duration::from_millis(200);
 /// A vote that was open when the voters answered has its certificate well within this.
 const VIEW_SLACK: Duration = Duration::from_millis(150);
 /// When the whole fleet is slow, most polls are late. Beyond this budget, each waits four times as long for its hedge.
 const HEDGE_COSTS: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: u32 = 4;
-/// Further off, a lost packet costs more than a whole poll does. So each poll goes to both voters at once.
-const NEAR_TRIP_MAX: Duration = Duration::from_millis(40);
+/// Each poll goes to both voters at once, so that neither's pause delays it, if there are no more followers than
+/// this for each voter. Among more, only far followers' polls do.
+const DOUBLED_PER_VOTER_MAX: usize = 5;
 /// From this call for a round on, each counts against the gateway, even if no other does better.
 const BLAMED_FROM: u32 = 3;
+
+fn have_voters_room(roster: &Roster) -> bool {
+    roster.followers() <= roster.voters().len() * DOUBLED_PER_VOTER_MAX
+}
 
 struct Poll {
     nonce: Nonce,
@@ -73,10 +77,10 @@ impl Polls {
     }
 
     /// When the newest poll began that a view has settled since the last call.
-    pub fn take_served(&mut self, now: Time, kernel: &dyn Host) -> Option<Time> {
+    pub fn take_served(&mut self, now: Time, kernel: &dyn Host, slack: Duration) -> Option<Time> {
         let settled = std::iter::from_fn(|| self.open.pop_front_if(|it| !kernel.is_open(it.nonce)));
         let poll = settled.last()?;
-        (poll.is_answered && now > poll.answered_at + SLACK)
+        (poll.is_answered && now > poll.answered_at + slack)
             .then(|| self.to_settle.add(now - poll.answered_at));
         Some(poll.began_at)
     }
@@ -152,7 +156,7 @@ impl Polls {
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
-                is_doubled: gateways.least_trip() > NEAR_TRIP_MAX,
+                is_doubled: gateways.is_far() || have_voters_room(cx.kernel.roster()),
                 singly,
                 since: cx.now,
                 repeats: 0,
@@ -193,7 +197,7 @@ impl Polls {
     fn hedge(&mut self, cx: &mut Context, gateways: &mut Gateways) {
         let usual = if self.to_answer.is_empty() { FIRST_GUESS } else { self.to_answer.usual() };
         let is_spent = self.hedges.ready_at(HEDGE_COSTS * HEDGES_SAVED) > cx.now;
-        let wait = (usual * 3 / 2 + SLACK) * if is_spent { 4 } else { 1 };
+        let wait = (usual * 3 / 2 + gateways.slack()) * if is_spent { 4 } else { 1 };
         let oldest = self.open.iter_mut().rev().take_while(|it| !it.is_answered).last();
         let Some(poll) = oldest else { return };
         let Some(repeats) = poll.repeat_if_late(cx, wait) else { return };

@@ -20,10 +20,9 @@ use crate::guest::pace::WAIT_MAX;
 use crate::lattice::{Height, Round};
 use crate::message::Nonce;
 use crate::message::feed::{Beat, Cell, Up};
-use crate::samples::Samples;
+use crate::samples::{SLOW_BY, Samples};
 use crate::{NodeId, Time};
 
-const LAG_SLACK: Duration = Duration::from_millis(50);
 /// The time in which a view is arriving may be the link's, and a rival would only share that. Thin links are
 /// long ones, so this many round trips of it are no lag. A view of one piece cannot be seen to arrive, but
 /// skipped rounds tell the same.
@@ -37,6 +36,11 @@ const RACE_MAX: Duration = Duration::from_secs(600);
 const BAD_FOLLOWER_COSTS: Duration = Duration::from_secs(60);
 /// One that never began may be behind NAT, and has cost no wait.
 const VAIN_DIAL_COSTS: Duration = Duration::from_secs(5);
+
+/// A view takes more work than an answer does.
+fn lag_slack(gateways: &Gateways) -> Duration {
+    gateways.slack() * 5 / 2
+}
 
 struct Upstream {
     link: LinkId,
@@ -160,9 +164,9 @@ impl Upstreams {
     }
 
     /// Says once that the next round's view is overdue.
-    pub fn take_overdue(&mut self, cx: &mut Context) -> bool {
+    pub fn take_overdue(&mut self, cx: &mut Context, gateways: &Gateways) -> bool {
         let (round, ended_at) = self.round;
-        cx.is_due(ended_at + self.periods.usual() * 3 / 2 + LAG_SLACK)
+        cx.is_due(ended_at + self.periods.usual() * 3 / 2 + lag_slack(gateways))
             && std::mem::replace(&mut self.overdue_after, round) < round
     }
 
@@ -368,9 +372,14 @@ impl Upstreams {
         let Some(link) = others.min_by_key(|link| *link != claim.link) else { return };
         let (trip, expected) =
             (gateways.least_trip(), self.standard.expected(cx.now, Duration::ZERO));
-        let (patience, earned_max) = (LAG_SLACK + (trip + expected) * 2, trip * ARRIVING_TRIPS_MAX);
+        let (slack, earned_max) = (lag_slack(gateways), trip * ARRIVING_TRIPS_MAX);
+        // On a very long link a view takes as long again to begin, for the last one's receipt and TCP's slow start.
+        let to_begin =
+            if trip > SLOW_BY * 2 { earned_max.min(WAIT_MAX / 3) } else { Duration::ZERO };
+        let patience = slack + (trip + expected) * 2;
         let arrived_for = self.arriving().saturating_sub(claim.arriving);
-        let earned = if self.is_skipping { earned_max } else { arrived_for.min(earned_max) };
+        let earned =
+            (to_begin + arrived_for.min(earned_max)).max(earned_max * u32::from(self.is_skipping));
         let was_late = self.lost_race.is_some();
         let due_at = (claim.at + (patience + earned) * u32::from(!was_late))
             .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
@@ -379,11 +388,11 @@ impl Upstreams {
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
         self.lost_race = None;
         self.races.spend(cx.now, RACE_COSTS);
-        let allowed = LAG_SLACK + patience.max(self.standard.newest() * 2) + earned_max;
+        let allowed = slack + patience.max(self.standard.newest() * 2) + to_begin + earned_max;
         let (began_at, ends_at) =
             (cx.now, cx.now + doubled(allowed, self.failed_rivals / 2, RACE_MAX));
         let (upstream, goal) = (self.subscribe(cx, link, voter), claim.height(cx));
-        let fair_at = cx.now + LAG_SLACK + trip * 2;
+        let fair_at = cx.now + slack + trip * 2;
         self.rival = Some(Rival { upstream, goal, began_at, fair_at, ends_at });
         cx.is_due(ends_at);
     }
