@@ -31,6 +31,19 @@ async fn upstream(cluster: &Cluster, node: usize) -> usize {
 }
 
 #[tokio::test]
+async fn an_idle_follower_gives_its_status_as_soon_as_its_poll_is_answered() {
+    let cluster = running().await;
+    // By then each has to poll again.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let mut ages = Vec::new();
+    for node in 4..LIGHT {
+        ages.push(cluster.client(node).status().await.unwrap().quorum_heard_ago_ms.unwrap());
+    }
+    ages.sort_unstable();
+    assert!(ages[ages.len() - 2] < 500, "the polls began {ages:?} ms before their statuses");
+}
+
+#[tokio::test]
 async fn a_follower_takes_every_call_that_a_voter_does() {
     let cluster = running().await;
     let status = cluster.client(4).status().await.unwrap();

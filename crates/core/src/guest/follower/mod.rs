@@ -176,12 +176,18 @@ impl Guest {
         if self.follow(now, |it, cx| it.handle_message(cx, link, message)).is_none() {
             self.links.close(link);
         }
+        // A status may wait for this, and no timer need follow.
+        self.note_served(now);
     }
 
-    pub(super) fn advance_fed(&mut self, now: Time) {
+    fn note_served(&mut self, now: Time) {
         let mut served_at = self.served_at;
         self.follow(now, |it, cx| served_at = served_at.max(it.take_served(cx)));
         self.served_at = served_at;
+    }
+
+    pub(super) fn advance_fed(&mut self, now: Time) {
+        self.note_served(now);
         self.note_rejoined();
         // R17: watches get only what a recent poll dates.
         let idle = if self.kernel.has_watches() { DATE_HOLDS_FOR / 2 } else { IDLE_POLL_EVERY };
