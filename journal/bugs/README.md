@@ -177,6 +177,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [follower-never-ready](follower-never-ready.md) | An idle follower took a second over each status, so a check of 100 gave up |
 | [abandoned-opening](abandoned-opening.md) | An opening that was given up on undid a later sale |
 | [agent-sells-after-give-back](agent-sells-after-give-back.md) | The example agent sold a claim for which it had sent a give-back |
 | [agent-stops-with-no-successor](agent-stops-with-no-successor.md) | An agent took itself for replaced, and its site was left with none |
@@ -396,7 +397,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hand-over-of-takes-alone](hand-over-of-takes-alone.md) | A change of the roster stalls in a fleet that has takes and no value yet |
-| [follower-never-ready](follower-never-ready.md) | A follower did not become ready in a calm fleet of 131 |
 | [offers-fill-a-thin-link](offers-fill-a-thin-link.md) | A voter on a thin link never fetched a hand-over, since its peers kept offering it |
 | [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
