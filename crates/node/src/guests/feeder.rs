@@ -32,6 +32,8 @@ use crate::transport::Tls;
 const TO_FEEDER_BYTES_MAX: usize = BODY_BYTES_MAX + 1024;
 /// A follower that leaves this many turns' messages unread is closed. At most two of them have views.
 const UNSENT_TURNS_MAX: usize = 256;
+/// A follower's calls wait for its next voter, and hostile ones all dial at once. This allows 70 handshakes a second.
+const HANDSHAKE_SHARES: u32 = 4;
 const MESSAGES_PER_WRITE_MAX: usize = 16;
 /// Followers that send faster than the feeder reads are held back by TCP.
 const EVENTS_MAX: usize = 256;
@@ -116,6 +118,7 @@ impl FeederThread {
             metrics,
             meddling: Meddling::new(meddler),
         });
+        links.porch.set_shares(HANDSHAKE_SHARES);
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut news) = (0, Vec::new());
         loop {

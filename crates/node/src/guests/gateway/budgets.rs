@@ -29,12 +29,16 @@ pub struct Turns {
     taken_at: Cell<Instant>,
     /// How long the budget takes to fill.
     filling: Duration,
+    /// So many turns share each of the budget's, and so many of the last are left.
+    pub shares: Cell<u32>,
+    left: Cell<u32>,
 }
 
 impl Turns {
     pub fn new(saved: u32, gap: Duration) -> Self {
         let (now, budget) = (Instant::now(), Budget::new(saved, gap).into());
-        Self { began: now.into(), budget, taken_at: now.into(), filling: gap * saved }
+        let (shares, left) = (1.into(), 0.into());
+        Self { began: now.into(), budget, taken_at: now.into(), filling: gap * saved, shares, left }
     }
 
     /// No turn has become due during `rest`. Its part before the last turn has earned one full budget at most,
@@ -45,9 +49,10 @@ impl Turns {
 
     pub async fn take(&self) {
         let mut budget = self.budget.lock().await;
-        while !budget.take(self.began.get().elapsed()) {
+        while self.left.get() == 0 && !budget.take(self.began.get().elapsed()) {
             sleep_until(self.began.get() + budget.ready_at()).await;
         }
+        self.left.update(|it| it.checked_sub(1).unwrap_or(self.shares.get() - 1));
         self.taken_at.set(Instant::now());
     }
 }

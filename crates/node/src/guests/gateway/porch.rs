@@ -115,6 +115,11 @@ impl Porch {
         Self { tls, knock, silent, line: Room::new(sockets / 4, Loses::Newest), turns, shaking }
     }
 
+    /// It begins so many times as many handshakes.
+    pub fn set_shares(&self, shares: u32) {
+        self.turns.shares.set(shares);
+    }
+
     pub async fn greet(
         &self,
         id: SeatId,
