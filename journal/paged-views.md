@@ -79,4 +79,4 @@ These count records, not the blocks that the device writes for them.
 
 ## The benchmark's width
 
-In `crates/kernel`, make `NodeId` a `u32` and `SLOTS_MAX` 131,072. Replace `usize::from(` by a function that takes any integer, and `.into()` by `as usize` where the compiler asks. That changes every encoding, so it serves only to measure. [wide-ids](wide-ids.md) has the real way.
+Ids are [wide now](wide-ids.md). Before that, the figures for 100,000 slots took this patch. In `crates/kernel`, make `NodeId` a `u32` and `SLOTS_MAX` 131,072. Replace `usize::from(` by a function that takes any integer, and `.into()` by `as usize` where the compiler asks. That changes every encoding, so it serves only to measure. [wide-ids](wide-ids.md) has the real way.

@@ -60,13 +60,23 @@ A follower that is fed every view gets every home's value, though it scans only 
 The plan had each draft bring its weight, which a part cannot show. It need not: the quorum's answers name the weight, and the hash alone binds the values.
 A follower keeps all slots for a minute after their last use. By then their changes have cost about what it takes to fetch them again.
 
-MEASURED
+One run of the simulator had 7 voters and 8 followers with the main job's load, among 100,000 light slots. Of those, 700 took 3,500 updates of 128 random bytes a second. Over 3 s, a follower received:
 
-**Left.** While the first whole view comes, a follower's other scans wait. The part could grow by a range in each view instead, which would also let a whole follower start sooner.
+| Its clients scan | KB a second |
+|---|---|
+| All slots, which is what every follower was fed before | 403 |
+| The main slots | 45 |
+
+The difference of 2.9 Mbit/s is the whole of a thin link, and nearly doubles what a follower of 600 sites receives. Its processor time and memory were not measured.
+
+**Left.** While the first whole view comes, a follower's other scans wait. The part could grow by a range in each view instead, which would also let a whole follower start sooner. The kernel would then have to release a poll's scans apart.
+No fixture has a wide slot, since its roster alone would take 2 MB. And each answer lists every retired slot, chosen or not, which will count once thousands of homes have left.
 
 ## How it was checked
 
 - Four seeds of the simulator, with changes, guests and followers, gave the same 78,874 lines of trace before and after the type was widened, but for 6 among lies and writes. Three earlier comparisons had "passed" on a usage error.
+- 127 seeds of `--followers --feed-lies --homes` passed, from 100 on and with up to 11 voters.
+- Two voters, a light site and an observer of 0.4.1 ran beside the same of this build under version 8. Each build verified the other's proofs and receipts.
 - `wide_slots_are_written_scanned_proved_sold_and_added_up` has real sites in slots 16,384, 65,535 and 65,536, and then needs a voter in 65,537 for its quorum.
 - The compiler finds `usize::from`, but not a test that decodes a tuple with an inferred id. Three did.
 - To cut the table of peers at the last voter would have panicked: a cutter asks when it last heard from any owner. Reads past the end now give the default.
