@@ -87,6 +87,14 @@ Merging bids into the old list would have lost their ids.
 The scans' p99 was 1.34, 0.99 and 1.20 times as long with bids held, and its medians differ by 2%. The first run waited most for its host. Three runs cannot tell that from noise, and the case with bids always came second.
 On 0.4.1 a day took 192 calls and 19.5 MB of receipts. Its one receipt is now 253 KB, nearly all of it the other sites' lists.
 
+### Three days by the manual
+
+`scripts/bench/market.py` makes only the manual's calls, at 7 voters and 93 followers on four lines with a calendar and a horizon. Periods last 2 s. Each site bids for tomorrow, revises that three times, and closes today's periods as they come.
+In one run of a debug build on a crowded machine, 878 grants and 334 refusals blocked no period. At each of 36 checks, what was taken equalled the sites' own books, and so did every row of an archive's ledger at the end.
+The first run failed on a true refusal for a site's rating, which the script had not allowed for.
+
+With clocks that were 10 hours, and 400 days each way, off at three of four real nodes, bids were refused and nothing was oversold, also after a new key and after a restart: `test_wrong_clocks_refuse_bids_and_oversell_nothing`.
+
 ## Wrong at first
 
 - What stayed of an unsure bid after a give-back was listed as `kept`, although it may never have been granted. A model tester found that by reading. The list now says which it was.
