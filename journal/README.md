@@ -37,8 +37,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [changing-roles](changing-roles.md) | A promoted or demoted site keeps its key, and starts again by itself | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
-| [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Stands |
-| [follower-mode](follower-mode.md) | A voter that cannot keep up runs a follower with its own kernel | Reverted: it fails on a real slow link |
+| [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Replaced by [follower-mode](follower-mode.md) |
+| [follower-mode](follower-mode.md) | A voter that cannot keep up runs a follower with its own kernel | Stands |
 | [archive](archive.md) | A client of one node keeps views as changed cells, and a ledger of what sites listed | Stands |
 | **Speed** | | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead | Stands, but [hubs](hubs.md) replaced its portals |

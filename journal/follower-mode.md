@@ -1,9 +1,6 @@
 # A voter that cannot keep up takes the feed
 
-**Not in the tree.** It is 7fedf7d9, which was reverted. On real processes, `stillframe-chaos --nodes 16 slow-link` failed in three runs of four, with seeds 0 and 1: the slow voter left the rounds, and then heard no quorum for 30 s.
-The commit before passed with both seeds, and a draft had passed too. The cause is not traced. The rest of this page describes that commit, and the lifeline still serves such voters.
-
-**Design.** Such a voter runs the [follower](followers.md) with its own kernel, over tunnels among the peers' messages. That replaces the [lifeline](thin-voters.md), which fetched one whole view at a time from a sponsor.
+**Decision.** Such a voter runs the [follower](followers.md) with its own kernel, over tunnels among the peers' messages. That replaces the [lifeline](thin-voters.md), which fetched one whole view at a time from a sponsor.
 
 ## The problem
 

@@ -16,7 +16,7 @@ Nothing proves the kept values until a whole view matches its certificate. If on
 
 Real nodes then finished a scan after 20, 25, 27 and 32 s, with the first two fixes. With all three, a voter that left took 27 s, and 51 s on 130 kbit/s.
 
-**Tests.** The three named `large_values_*` in the simulator's `mended_links.rs`, one for each row, and `one_that_leaves_false_values_behind_spoils_only_one_further_view`. Each fails without its fix.
+**Tests.** The three named `large_values_*` in the simulator's `mended_links.rs`, one for each row, and `one_that_leaves_false_values_behind_spoils_no_further_view`. Each fails without its fix.
 The simulator's link serves one message at a time, so there the first row only took 24 s in place of under 20.
 
 **Cost.** A voter that is away may hold a few more views' worth of values. A lying sponsor can waste one further view. After a view has been given up, dead peers lengthen the waits for the next.

@@ -8,7 +8,7 @@
 | 1086 | A voter left the rounds just as its outage ended, since it counted all that time as spent behind | A second with no message at all begins the count again | `one_that_was_behind_as_an_outage_began_does_not_leave_as_it_ends` |
 | 672 | A needed voter came back with no view, and left again for the rounds that had ended while it was away | So does a return | `one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it` |
 | 1019 | An outage took the pieces of a voter's first view, and it waited 10 s for them | After 1.5 s of silence it asks again for the last piece. If that comes first, it asks for the rest | `pieces_that_a_blip_has_taken_are_soon_asked_for_again` |
-| 1238 | A voter asked a sponsor that was away itself, which cost 1.25 s | It asks those last | `a_peer_that_is_away_too_is_not_asked_to_sponsor` |
+| 1238 | A voter asked a sponsor that was away itself, which cost 1.25 s | It asks those last | `a_peer_that_is_away_too_is_asked_for_nothing_more` |
 
 Each test was seen to fail without its fix.
 

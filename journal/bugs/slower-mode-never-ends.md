@@ -10,6 +10,6 @@
 
 **Fix.** A node tries the waves again after 8 s, whatever it has measured. It tries the rounds after a minute if round trips explain its views' time, and otherwise after an hour. Each trial that fails doubles the wait, up to a minute and an hour. It takes another sponsor each minute.
 
-**Test.** `a_distant_one_votes_again_after_each_outage`, `one_whose_sponsor_is_distant_votes_again` and `one_whose_link_stays_thin_is_spared_an_early_trial`.
+**Test.** `a_distant_one_votes_again_after_each_outage`, `one_whose_upstream_is_distant_votes_again` and `one_whose_link_stays_thin_is_spared_an_early_trial`.
 
 **Cost.** Once an hour, calls at a voter whose link stays thin can time out for the seconds that it takes to leave again.

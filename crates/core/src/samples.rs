@@ -61,6 +61,10 @@ impl<const KEPT: usize> Samples<KEPT> {
         self.kept.front().map_or(Duration::ZERO, |(sample, _)| self.limit.min(*sample))
     }
 
+    pub fn most(&self) -> Duration {
+        self.kept.iter().map(|(sample, _)| *sample).max().unwrap_or_default()
+    }
+
     pub fn least(&self) -> Duration {
         self.kept.iter().map(|(sample, _)| *sample).min().unwrap_or_default()
     }

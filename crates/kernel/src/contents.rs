@@ -27,6 +27,10 @@ impl Contents {
         Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view, part: None }))
     }
 
+    pub fn of(snapshot: &Snapshot) -> Self {
+        Self::join_batches(snapshot, std::iter::empty())
+    }
+
     /// `snapshot` joined with `seals`.
     pub(crate) fn join<'a>(snapshot: &Snapshot, seals: impl Iterator<Item = &'a Sealed>) -> Self {
         Self::join_batches(snapshot, seals.map(|sealed| &**sealed.filled()))

@@ -30,7 +30,8 @@ impl Post {
     pub fn send(&mut self, now: Time, to: Vec<NodeId>, message: &Message) -> Option<Parcel> {
         let (lane, kind, bytes) = (message.lane(), message.kind(), message.encode());
         let sender = self.0.as_mut().filter(|_| lane != Lane::Bulk && Sender::can_carry(&bytes));
-        let is_detour = sender.is_some();
+        // A voter that is away dials for no detour, but it may have no other way to its feed.
+        let is_detour = sender.is_some() && !matches!(message.bare(), Message::Tunnel(_));
         let to = sender.map(|sender| sender.send(now, &to, kind, &bytes)).unwrap_or(to);
         let writer = match Nat::within(message) {
             Some(Nat::Forwarded { from, .. }) => Some(*from),

@@ -3,7 +3,8 @@
 use stillframe_core::crypto::Signature;
 use stillframe_core::handover::Note;
 use stillframe_core::lattice::{Certificate, Published, Seq};
-use stillframe_core::message::{Goods, Lifeline, Share};
+use stillframe_core::message::feed::Up;
+use stillframe_core::message::{Frame, Goods, Lifeline, Share};
 use stillframe_core::nat::Nat;
 use stillframe_core::{Message, NodeId};
 
@@ -55,6 +56,10 @@ pub fn carried(message: &Message) -> impl Iterator<Item = Carried<'_>> {
         Message::Bundle(pushed) => (pushed, &[]),
         Message::Supply { goods: Goods::Entries(entries), .. } => (&[], entries),
         Message::Plea(entry) => (&[], std::slice::from_ref(entry)),
+        Message::Tunnel(it) => match &it.frame {
+            Frame::Up(_, Up::Publish(entry)) => (&[], std::slice::from_ref(&**entry)),
+            _ => (&[], &[]),
+        },
         Message::Lifeline(it) => match &**it {
             Lifeline::Ask { entry, .. } => (&[], entry.as_slice()),
             Lifeline::Entry(entry) => (&[], std::slice::from_ref(entry)),

@@ -1,14 +1,16 @@
-//! A thin voter whose link or sponsor fails, and what it does afterwards. Times are simulated.
+//! A thin voter whose link or upstream fails, and what it does afterwards. Times are simulated.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use rayon::prelude::*;
-use stillframe_core::message::{Lane, Lifeline};
+use stillframe_core::message::feed::Up;
+use stillframe_core::message::{Frame, Lane, Lifeline};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::process::Parcel;
 use stillframe_sim::stalls::links::{
-    THIN, cut_off, first_wait_after_a_restart, scan_after_large_values, with_new_thin_link as fleet,
+    THIN, cut_off, first_wait_after_a_restart, frame, is_piece, scan_after_large_values,
+    with_new_thin_link as fleet,
 };
 use stillframe_sim::{Verdict, World, ms};
 
@@ -38,12 +40,12 @@ fn leaves(message: &Message) -> bool {
     matches!(message, Message::Away(true))
 }
 
-fn asks(message: &Message) -> bool {
-    matches!(message, Message::Lifeline(it) if matches!(**it, Lifeline::Ask { .. }))
+fn subscribes(message: &Message) -> bool {
+    matches!(frame(message), Some(Frame::Up(_, Up::Subscribe { .. })))
 }
 
-fn asks_for_pieces(message: &Message) -> bool {
-    matches!(message, Message::Lifeline(it) if matches!(**it, Lifeline::More { .. }))
+fn polls(message: &Message) -> bool {
+    matches!(frame(message), Some(Frame::Up(_, Up::Poll { .. })))
 }
 
 #[test]
@@ -66,16 +68,10 @@ fn pieces_that_a_blip_has_taken_are_soon_asked_for_again() {
     (0..4).into_par_iter().for_each(|seed| {
         let mut world = fleet(seed);
         // Its first view, which it has the most patience for.
-        world.transport.lost = Some(Box::new(|it| asks_for_pieces(&it.message)));
+        world.transport.lost = Some(Box::new(|it| is_piece(&it.message)));
         world.transport.log = Some(Vec::new());
-        let has_asked = |world: &World| {
-            world
-                .transport
-                .log
-                .iter()
-                .flat_map(|it| it.last())
-                .any(|it| asks_for_pieces(&it.message))
-        };
+        let has_asked =
+            |world: &World| world.transport.log.iter().flatten().any(|it| is_piece(&it.message));
         assert!(world.run_until(ms(20_000), has_asked).unwrap());
         (world.transport.lost, world.transport.log) = (None, None);
         world.set_link_rate(THIN, None);
@@ -86,21 +82,24 @@ fn pieces_that_a_blip_has_taken_are_soon_asked_for_again() {
 }
 
 #[test]
-fn a_peer_that_is_away_too_is_not_asked_to_sponsor() {
+fn a_peer_that_is_away_too_is_asked_for_nothing_more() {
     let mut world = fleet(0);
     world.run_for(ms(15_000)).unwrap();
-    let sponsor = next(&mut world, 5000, asks).unwrap();
-    world.send(sponsor as usize, &[THIN as NodeId], Message::Away(true));
-    assert_ne!(next(&mut world, 5000, asks).unwrap(), sponsor);
+    let gateway = next(&mut world, 5000, polls).unwrap();
+    world.send(gateway as usize, &[THIN as NodeId], Message::Away(true));
+    world.run_for(ms(100)).unwrap();
+    let sent = record(&mut world);
+    world.run_for(ms(5000)).unwrap();
+    let asked =
+        Vec::from_iter(sent.take().into_iter().filter(|(it, _)| polls(it) || subscribes(it)));
+    assert!(!asked.is_empty() && asked.iter().all(|(_, to)| *to != gateway));
 }
 
 #[test]
 fn one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it() {
     let mut world = fleet(0);
-    let is_piece = |it: &Lifeline| matches!(it, Lifeline::Answer(it) if it.len() > 1500);
-    world.transport.lost = Some(Box::new(move |parcel| match &parcel.message {
-        Message::Lifeline(it) => is_piece(it),
-        message => matches!(message, Message::Want { .. }) && parcel.from as usize == THIN,
+    world.transport.lost = Some(Box::new(|Parcel { from, message, .. }| {
+        is_piece(message) || matches!(message, Message::Want { .. }) && *from as usize == THIN
     }));
     world.run_for(ms(15_000)).unwrap();
     world.set_link_rate(THIN, None);
@@ -111,7 +110,7 @@ fn one_that_is_called_back_without_a_view_stays_while_a_quorum_needs_it() {
 
 /// Disks are slow, so an entry takes over a second to be certified.
 #[test]
-fn a_sponsor_waits_for_a_slow_entry_where_a_further_view_would_take_longer() {
+fn an_entry_that_is_slow_to_be_certified_costs_it_no_more_than_a_further_view() {
     let mut world = fleet(0);
     world.run_for(ms(15_000)).unwrap();
     (0..13).for_each(|pid| world.set_disk(pid, ms(450), false));
@@ -124,15 +123,16 @@ fn a_sponsor_waits_for_a_slow_entry_where_a_further_view_would_take_longer() {
 }
 
 #[test]
-fn a_call_shortens_its_wait_for_a_sponsor_that_has_gone_deaf_in_mid_view() {
+fn it_soon_leaves_an_upstream_that_has_gone_deaf_in_mid_view() {
     let mut world = fleet(0);
     // Its first view, which it has the most patience for.
-    let sponsor = next(&mut world, 20_000, asks_for_pieces).unwrap();
+    let upstream = next(&mut world, 20_000, subscribes).unwrap();
     world.run_for(ms(50)).unwrap();
-    world.transport.lost = Some(Box::new(|it| asks_for_pieces(&it.message)));
+    let is_deaf = move |it: &Parcel| it.from == upstream && frame(&it.message).is_some();
+    world.transport.lost = Some(Box::new(is_deaf));
     world.run_for(ms(1000)).unwrap();
-    world.send(if sponsor == 0 { 2 } else { 0 }, &[THIN as NodeId], Lifeline::Needed.into());
-    assert!(next(&mut world, 2000, asks).is_some_and(|it| it != sponsor));
+    world.send(if upstream == 0 { 2 } else { 0 }, &[THIN as NodeId], Lifeline::Needed.into());
+    assert!(next(&mut world, 2000, subscribes).is_some_and(|it| it != upstream));
 }
 
 /// Its log has only shards of the values, so it needs a whole view, which never gets past the rounds' messages.
@@ -159,14 +159,14 @@ fn large_values_that_come_too_late_for_their_requests_are_still_a_gain() {
     assert!(took.iter().all(|it| *it < ms(20_000)), "{took:?}");
 }
 
-/// With further rounds it leaves, and no sponsor can send the whole view before it is late.
+/// With further rounds it leaves, and no upstream can send the whole view before it is late.
 #[test]
 fn large_values_of_an_unfinished_view_are_not_fetched_again() {
     let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 200_000, 8..10));
     assert!(took.iter().all(|it| *it < ms(30_000)), "{took:?}");
 }
 
-/// This link needs 22 s for a view, and one sponsor must send all of it.
+/// This link needs 22 s for a view, and one upstream must send all of it.
 #[test]
 fn large_values_that_keep_changing_come_one_at_a_time() {
     let took = [0, 1, 2, 3].map(|seed| scan_after_large_values(seed, 130_000, 2..8));
@@ -174,9 +174,7 @@ fn large_values_that_keep_changing_come_one_at_a_time() {
 }
 
 #[test]
-#[should_panic(expected = "a scan took")]
-fn known_issue_a_view_of_large_values_takes_twice_its_links_time() {
+fn a_view_of_large_values_takes_little_more_than_its_links_time() {
     let took = scan_after_large_values(0, 200_000, 2..8);
-    assert!(took < ms(60_000), "the known issue has grown to {took:?}");
     assert!(took < ms(20_000), "a scan took {took:?}");
 }

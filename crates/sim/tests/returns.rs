@@ -78,7 +78,7 @@ fn scans_finish_although_its_word_that_it_is_back_was_lost() {
 }
 
 #[test]
-fn one_whose_sponsor_is_distant_votes_again() {
+fn one_whose_upstream_is_distant_votes_again() {
     let geography = Geography { regions: 4, round_trip_near: ms(2), round_trip_far: ms(300) };
     let thin = [3, 7, 11, 15];
     let mut world = fleet(Setup { geography, ..Setup::new(16) }, &thin);

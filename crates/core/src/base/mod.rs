@@ -66,6 +66,11 @@ impl Base {
         Some(held)
     }
 
+    /// Whether that slot's entries come in other voters' bundles: a follower's, or a voter's that is away.
+    pub fn is_following(&self, slot: NodeId) -> bool {
+        self.cx.roster.is_follower(slot) || self.cx.away.contains(slot)
+    }
+
     pub fn last_entry(&self) -> Option<(Arc<Held>, Time)> {
         self.last_entry.clone()
     }

@@ -61,6 +61,8 @@ impl Feed {
 struct Seat {
     key: SigningKey,
     guest: NodeId,
+    /// It is a voter in follower mode, and comes through its peer's node.
+    is_voter: bool,
     /// The roster that its messages are under, and the newest that it has been shown.
     roster: Option<u32>,
     shown_roster: u32,
@@ -79,7 +81,7 @@ struct Seat {
 
 impl Seat {
     fn is_listed_in(&self, roster: &Roster) -> bool {
-        roster.guest(self.guest).is_some_and(|it| it.keys.signing == self.key)
+        roster.guest(self.guest).map_or(self.is_voter, |it| it.keys.signing == self.key)
     }
 
     fn is_served_under(&self, offer: &Offer) -> bool {
@@ -116,6 +118,17 @@ impl Feeder {
     ) -> Self {
         let feeder = Self::at_follower(board.tray.clone(), &tuning, waker, entropy);
         Self { gateway: Some(Gateway::new(board, tuning)), ..feeder }
+    }
+
+    /// For the voters that are away. It runs in the node's own turns, and refers no one.
+    pub(crate) fn for_voters(board: Arc<Board>, tuning: Tuning, entropy: [u8; 32]) -> Self {
+        let tray = board.voters_tray.clone();
+        let feeder = Self::at_voter(board, tuning, Waker::noop().clone(), entropy);
+        Self { tray, bytes_per_second: u32::MAX.into(), ..feeder }
+    }
+
+    pub(crate) fn handle_voter(&mut self, id: SeatId, voter: NodeId) {
+        self.seats.insert(id, Seat { guest: voter, is_voter: true, ..Seat::default() });
     }
 
     pub(crate) fn at_follower(

@@ -113,7 +113,9 @@ impl Gateway {
                 (wakes, GatewayOutput::WakeReader)
             }
             // As at a gateway, an observer starts no round. Voters end by themselves each that they have voted in.
-            _ if !self.roster().is_follower(guest) => return Ok(None),
+            _ if !self.roster().is_follower(guest) && !self.roster().voters().contains(guest) => {
+                return Ok(None);
+            }
             Up::Publish(entry) => (self.publish(guest, *entry).ok_or(())?, GatewayOutput::WakeSite),
             _ => {
                 let (round, mut desk) = (self.board.witness.height().round + 1, self.board.desk());

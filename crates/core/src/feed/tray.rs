@@ -59,6 +59,11 @@ impl SharedTray {
         Self::new(roster, recent_max)
     }
 
+    /// It is offered views only while a voter has a seat.
+    pub fn for_voters(roster: Arc<Roster>) -> Self {
+        Self::new(roster, RECENT_AT_VOTER)
+    }
+
     pub fn at_follower(roster: Arc<Roster>) -> Self {
         Self::new(roster, RECENT_AT_FOLLOWER)
     }

@@ -11,6 +11,8 @@ use crate::Time;
 
 /// Fewer bytes say more about the round trip than about the link's rate.
 const TIMED_BYTES_MIN: usize = 8 << 10;
+/// On a link that is always full, even the quickest receipt has queued.
+const TRIP_MAX: Duration = Duration::from_millis(400);
 /// A follower is fit to feed others if it is this near, and its link carries 32 Mbit/s.
 const QUICK_TRIP_MAX: Duration = Duration::from_millis(30);
 const QUICK_PER_KIB_MAX: Duration = Duration::from_micros(250);
@@ -51,7 +53,7 @@ impl Window {
         let took = now.saturating_sub(sent.at);
         let least = *self.least_trip.insert(took.min(self.least_trip.unwrap_or(took)));
         if sent.bytes >= TIMED_BYTES_MIN {
-            let sample = (took - least) / (sent.bytes >> 10) as u32;
+            let sample = (took - least.min(TRIP_MAX)) / (sent.bytes >> 10) as u32;
             self.per_kib = Some((sample + self.per_kib.unwrap_or(sample)) / 2);
         }
     }

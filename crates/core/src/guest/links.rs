@@ -117,6 +117,16 @@ impl Links {
             .for_each(|id| self.close(id));
     }
 
+    /// For a voter, which tries the others from the lowest `rank` on.
+    pub fn rank<T: Ord>(&mut self, mut rank: impl FnMut(NodeId) -> T) {
+        self.order.retain(|id| *id != self.me);
+        self.order.make_contiguous().sort_by_cached_key(|id| rank(*id));
+    }
+
+    pub fn order(&self) -> VecDeque<NodeId> {
+        self.order.clone()
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = LinkId> + '_ {
         self.open.iter().map(|link| link.id)
     }

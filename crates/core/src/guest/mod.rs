@@ -20,11 +20,10 @@ use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, Filled, GuestKernel, Hel
 
 use self::coming::Ended;
 pub(crate) use self::coming::{add_shown, can_hold};
-use self::follower::Follower;
+pub(crate) use self::follower::{Context as FollowerContext, Follower, Host};
 use self::job::Job;
-use self::links::Links;
 pub use self::links::{DIALLED_MAX, LinkId};
-pub(crate) use self::links::{distance, order_of};
+pub(crate) use self::links::{Links, distance, order_of};
 pub(crate) use self::pace::poll_gathering;
 use self::pace::{Pace, WAIT_MAX};
 use crate::context::Budget;

@@ -277,7 +277,7 @@ impl Router {
         });
         if !relays.is_empty() {
             self.cx.now = now;
-            let is_lifeline = matches!(message.bare(), Message::Lifeline(_));
+            let is_lifeline = matches!(message.bare(), Message::Lifeline(_) | Message::Tunnel(_));
             let message = Bytes::from(message.encode());
             for (relay, to) in relays {
                 self.forward(relay, &to, is_bulk, &message, is_lifeline);

@@ -11,6 +11,9 @@ impl Node {
         let wave = &self.stock.wave;
         let beat = (wave.starts_at, wave.period().max(wave.round_time()));
         self.board.tray.lock().offer_snapshot(self.snapshot.clone(), beat);
+        // A voter has no use for drafts, since R18 allows it only the one that it has voted for.
+        let mut tray = self.board.voters_tray.lock();
+        tray.is_wanted().then(|| tray.offer_snapshot(self.snapshot.clone(), beat));
     }
 
     /// Offers the view of the round's cut, once this node has its values. Followers then get them while the

@@ -30,7 +30,7 @@ pub(super) struct Slowness {
     /// Whether it has said that only once, and whether it spoke as one that cannot keep up.
     is_new: bool,
     is_laggard: bool,
-    /// A quorum needs it on a thin link: see `lifeline/draft.rs`.
+    /// A quorum needs it on a thin link: see `follower_mode/degraded.rs`.
     is_drafted: bool,
     /// That link seems full, which may not have been borne out yet.
     is_full: bool,

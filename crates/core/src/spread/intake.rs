@@ -9,7 +9,7 @@ use crate::message::Pushed;
 pub(super) fn entries_max(base: &Base, from: NodeId) -> usize {
     let row = base.cx.grid.row_of(from);
     let voters = if row == base.cx.row() { 1 } else { base.cx.grid.row_members(row).len() };
-    voters + base.cx.roster.followers()
+    voters + base.cx.roster.followers() + base.cx.away.len()
 }
 
 /// A row mate may push only its own entry, and a source only those of its row. Either may push any follower's.
@@ -17,7 +17,7 @@ pub(super) fn may_push(base: &Base, wave: &Wave, from: NodeId, pushed: &Pushed) 
     let (slot, grid) = (pushed.slot, &base.cx.grid);
     let row = grid.row_of(from);
     let is_its = || if row == base.cx.row() { slot == from } else { grid.row_of(slot) == row };
-    (base.cx.roster.is_follower(slot) || base.cx.roster.voters().contains(slot) && is_its())
+    (base.is_following(slot) || base.cx.roster.voters().contains(slot) && is_its())
         && may_spread(base, wave, slot, pushed.seq, pushed.bytes.len())
 }
 

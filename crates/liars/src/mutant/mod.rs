@@ -66,6 +66,7 @@ fn kind_of(message: &Message) -> Kind {
         Message::Handover(_) | Message::Read(_) | Message::Lifeline(_) | Message::Nat(_) => {
             [bytes[0], bytes[1]]
         }
+        Message::Tunnel(_) => [bytes[0], bytes[1 + size_of::<u64>()]],
         Message::Want { job, .. } | Message::Supply { job, .. } => {
             [bytes[0], bytes[1 + job.0.len()]]
         }

@@ -3,7 +3,8 @@
 use stillframe_core::crypto::Statement;
 use stillframe_core::handover::Note;
 use stillframe_core::lattice::{Equivocation, Published};
-use stillframe_core::message::{Goods, Lifeline, Nonce, Proof, Read, Share};
+use stillframe_core::message::feed::Up;
+use stillframe_core::message::{Frame, Goods, Lifeline, Nonce, Proof, Read, Share};
 use stillframe_core::{Message, NodeId};
 
 use crate::context::Context;
@@ -33,6 +34,11 @@ pub(super) fn sign(
             if let Lifeline::Ask { entry: Some(entry), .. } | Lifeline::Entry(entry) =
                 &mut **lifeline
             {
+                sign_entry(cx, entry);
+            }
+        }
+        Message::Tunnel(tunnel) => {
+            if let Frame::Up(_, Up::Publish(entry)) = &mut tunnel.frame {
                 sign_entry(cx, entry);
             }
         }

@@ -1,10 +1,11 @@
-//! Takes a seat at every sponsor, and has each pass on entries of the largest size that can raise no view.
+//! Takes a seat at every sponsor and a tunnel to every voter, and has each pass on entries of the largest size that can raise no view.
 
 use std::time::Duration;
 
 use stillframe_core::lattice::Published;
-use stillframe_core::message::Lifeline;
+use stillframe_core::message::feed::Up;
 use stillframe_core::message::guest::{Ask, Errand};
+use stillframe_core::message::{Frame, Lifeline, Tunnel};
 use stillframe_core::{Message, NodeId, VALUE_BYTES_MAX};
 
 use crate::context::Context;
@@ -34,10 +35,13 @@ impl Lie for Sponge {
             let (roster, errand) = (cx.roster.number(), Errand::Reach(0));
             let ask = Ask { number: self.turns, roster, errand, slots, held, marked };
             cx.tell(cx.everyone(), Lifeline::Ask { ask, entry: None, piece_bytes: 0 }.into());
+            cx.tell(cx.everyone(), Tunnel { id: 0, frame: Frame::Open }.into());
             println!("sponge: asked for seats");
         }
         self.turns += 1;
         let entry = self.entry.get_or_insert_with(|| cx.entry_of(2, VALUE_BYTES_MAX)).clone();
+        let frame = Frame::Up(None, Up::Publish(entry.clone().into()));
+        cx.tell(cx.everyone(), Tunnel { id: 0, frame }.into());
         cx.tell(cx.everyone(), Lifeline::Entry(entry).into());
     }
 }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use stillframe_core::NodeId;
+use stillframe_core::message::Frame;
+use stillframe_core::message::feed::Down;
+use stillframe_core::{Message, NodeId};
 
 use crate::load::{Load, ValueKind};
 use crate::{Setup, Verdict, World, ms};
@@ -13,9 +15,23 @@ pub const THIN: usize = 1;
 /// A view of 16 values of 2 KB takes 2 s at this rate.
 pub const THIN_BITS: u64 = 130_000;
 
+/// What the message carries of the feed between voters.
+pub fn frame(message: &Message) -> Option<&Frame> {
+    if let Message::Tunnel(tunnel) = message.bare() { Some(&tunnel.frame) } else { None }
+}
+
+/// Whether that is a piece of a view.
+pub fn is_piece(message: &Message) -> bool {
+    matches!(frame(message), Some(Frame::Down(_, Down::Cells { .. })))
+}
+
 /// 16 busy members, of whom one has been on a thin link for 15 s.
 pub fn with_settled_thin_link(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(16) });
+    settle_thin_link(Setup { seed, ..Setup::new(16) })
+}
+
+pub fn settle_thin_link(setup: Setup) -> World {
+    let mut world = World::new(setup);
     let values = ValueKind::Random(2048);
     let load = Load { updates_per_second: 20.0, scans_per_second: 5.0, values, impatience: 0.0 };
     world.clients.loads.fill(load);

@@ -160,6 +160,7 @@ impl Entries {
     /// Sends it to both voters. Says whether it was late.
     fn repeat(&mut self, cx: &mut Context, gateways: &mut Gateways, gateway: LinkId) -> bool {
         let usual = if self.to_end.is_empty() { FIRST_GUESS } else { self.to_end.usual() };
+        let usual = usual.max(cx.kernel.link_delay().min(WAIT_MAX * 2));
         let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
         let Some(wait) = &mut self.wait else { return false };
         let is_lost = !cx.links.is_open(wait.link);

@@ -3,6 +3,7 @@
 //! Each has its own kernel, which checks all that the follower passes on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stillframe_kernel::{Contents, Filled, Held, LastVote, Nonce, Taken};
 
@@ -24,6 +25,11 @@ pub(crate) trait Host {
     /// A voter needs whole views.
     fn is_served_by(&self, _slots: &Members) -> bool {
         false
+    }
+
+    /// How long it knows its own link to hold things up just now, for which no one else is to blame.
+    fn link_delay(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Values that the next view will probably have.

@@ -27,7 +27,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rand_chacha::rand_core::Rng;
-use stillframe_kernel::{Chosen, DATE_HOLDS_FOR};
+use stillframe_kernel::{Chosen, Contents, DATE_HOLDS_FOR};
 
 use self::entries::Entries;
 use self::gateways::Gateways;
@@ -42,7 +42,7 @@ use crate::lattice::Certificate;
 use crate::message::Position;
 use crate::message::feed::{Beat, Down, Up};
 use crate::message::guest::ToGateway;
-use crate::{NodeId, Roster, Time, Tuning};
+use crate::{NodeId, Roster, Snapshot, Time, Tuning};
 
 /// What the follower's components share during one call.
 pub(crate) struct Context<'a> {
@@ -88,6 +88,23 @@ pub(crate) struct Follower {
 impl Follower {
     pub fn new(roster: Arc<Roster>) -> Self {
         Self::with(SharedTray::at_follower(roster))
+    }
+
+    /// For a member that holds `snapshot` already.
+    pub fn with_view(roster: Arc<Roster>, snapshot: &Snapshot) -> Self {
+        let mut follower = Self::new(roster);
+        follower.upstreams.set_base(Contents::of(snapshot).into());
+        follower
+    }
+
+    /// The voter or the follower that feeds it.
+    pub fn upstream(&self) -> Option<NodeId> {
+        self.upstreams.member()
+    }
+
+    /// Whether that link brings views, or is racing the one that does.
+    pub fn is_feeding(&self, link: LinkId) -> bool {
+        self.upstreams.is_feeding(link)
     }
 
     fn with(tray: SharedTray) -> Self {
@@ -142,7 +159,7 @@ impl Guest {
 
     /// The voter or the follower that feeds it.
     pub fn upstream(&self) -> Option<NodeId> {
-        self.follower.as_ref()?.upstreams.member()
+        self.follower.as_ref()?.upstream()
     }
 
     /// How it is fed, if it takes the feed.

@@ -214,6 +214,7 @@ impl Polls {
     fn call_round(&mut self, cx: &mut Context, gateways: &mut Gateways, gateway: LinkId) {
         let Some(poll) = self.open.iter_mut().find(|it| it.is_answered) else { return };
         let wait = VIEW_SLACK + self.to_answer.usual() + self.to_settle.usual() * 3;
+        let wait = wait.max(cx.kernel.link_delay().min(WAIT_MAX * 4));
         if let Some(repeats) = poll.repeat_if_late(cx, wait) {
             cx.send(gateway, poll.message(repeats - 1));
             cx.send(gateway, Up::CallRound);

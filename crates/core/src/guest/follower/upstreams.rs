@@ -220,6 +220,10 @@ impl Upstreams {
         }
     }
 
+    pub fn set_base(&mut self, contents: Arc<Contents>) {
+        (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
+    }
+
     /// The follower has taken `contents` as its highest view. Returns when the next wave leaves and how far apart
     /// waves are, but no more of `beat` than the last rounds bear out.
     pub fn note_higher(
@@ -228,7 +232,7 @@ impl Upstreams {
         contents: Arc<Contents>,
         beat: Beat,
     ) -> (Duration, Duration) {
-        (self.base_bytes, self.base, self.overflows) = (bytes_of(&contents), Some(contents), 0);
+        self.set_base(contents);
         self.has_chosen_anew = false;
         let (round, (last, ended_at)) = (cx.kernel.height().round, self.round);
         if round > last {
@@ -347,7 +351,8 @@ impl Upstreams {
         gone.into_iter().for_each(|link| self.leave(cx, link));
         let own = cx.kernel.height();
         self.claim.take_if(|it| it.height(cx) <= own);
-        if let Some(rival) = self.rival.take_if(|it| cx.is_due(it.ends_at)) {
+        if let Some(rival) = self.rival.take_if(|it| cx.is_due(it.ends_at + cx.kernel.link_delay()))
+        {
             self.give_up(cx, rival);
             return cx.go_on_soon();
         }
@@ -381,8 +386,9 @@ impl Upstreams {
         let earned =
             (to_begin + arrived_for.min(earned_max)).max(earned_max * u32::from(self.is_skipping));
         let was_late = self.lost_race.is_some();
-        let due_at = (claim.at + (patience + earned) * u32::from(!was_late))
-            .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
+        let due_at =
+            (claim.at + cx.kernel.link_delay() + (patience + earned) * u32::from(!was_late))
+                .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
         let Some(voter) = cx.links.voter(link).filter(|_| cx.is_due(due_at)) else { return };
         // A referral, perhaps to the dead, must not stand in the way.
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));

@@ -57,7 +57,7 @@ impl Absences {
         }
     }
 
-    /// Call this at each look. Those that are away would be slow to find out, with dead sponsors to try.
+    /// Call this at each look. Those that are away would be slow to find out, with dead upstreams to try.
     /// `lacks_quorum`: polls go unanswered too, so the round is not merely slow.
     pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>, lacks_quorum: bool) {
         let looks = self.open.filter(|(round, _)| Some(*round) == open).map_or(0, |it| it.1) + 1;

@@ -42,7 +42,7 @@ struct Wait {
 }
 
 #[derive(Default)]
-pub(super) struct Departure {
+pub(super) struct LagDetector {
     looked_at: Time,
     /// The round of the best certificate, and when it came.
     newest: (Round, Time),
@@ -54,7 +54,7 @@ pub(super) struct Departure {
     pub heard_at: Time,
 }
 
-impl Departure {
+impl LagDetector {
     /// Begins afresh, on the same link.
     pub fn afresh(&self) -> Self {
         Self { trip: self.trip, ..Self::default() }
@@ -90,7 +90,7 @@ impl Departure {
         // A full processor makes looks late, which no link can.
         wait.idle = (wait.idle + LOOK_EVERY).saturating_sub(late_by * 4);
         wait.looks += 1;
-        // A node that hears no more is cut off, and no sponsor could help it.
+        // A node that hears no more is cut off, and no upstream could help it.
         if now > self.newest.1 + STARVED_FOR {
             return None;
         }
@@ -123,7 +123,7 @@ mod tests {
 
     /// The first verdict on a node that gets no view, with its time in milliseconds.
     fn verdict(look_ms: u64, round_ms: u64, is_clogged: bool) -> Option<(Cause, u64)> {
-        let mut departure = Departure::default();
+        let mut lag = LagDetector::default();
         (0..40).map(|look| look * look_ms).find_map(|at| {
             let signs = Signs {
                 held: 0,
@@ -132,8 +132,8 @@ mod tests {
                 has_joined: true,
                 trip: Duration::ZERO,
             };
-            departure.heard_at = Time::from_millis(at);
-            Some((departure.look(Time::from_millis(at), signs, false)?, at))
+            lag.heard_at = Time::from_millis(at);
+            Some((lag.look(Time::from_millis(at), signs, false)?, at))
         })
     }
 

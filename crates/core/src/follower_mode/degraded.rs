@@ -1,11 +1,12 @@
-//! A voter is **drafted** while a quorum needs it, on a link that has no room for the rounds' usual pace.
+//! A voter is in **degraded mode** while a quorum needs it, on a link that has no room for the rounds' usual pace.
 //!
 //! It says that it is slow, so that all wait for it. Their repeats would otherwise keep its link full. To try the
-//! usual pace on a link that is still thin would stall the fleet, so it first times some [`ballast`].
+//! usual pace on a link that is still thin would stall the fleet, so it first makes a [`Probe`].
 
 use std::time::Duration;
 
-use super::{AWAY_FOR, ERRANDS_ON_END, HEADER_WITHIN, ballast};
+use super::probe::{Limits, Probe};
+use super::{AWAY_FOR, STARVED_FOR};
 use crate::base::Base;
 use crate::read::LOOK_EVERY;
 use crate::samples::LAPSE_AFTER;
@@ -15,27 +16,19 @@ use crate::{NodeId, Time};
 const HEARD_MIN: usize = 3;
 
 #[derive(Default)]
-pub(crate) struct Draft {
+pub(crate) struct Degraded {
     until: Time,
     /// Even the slower pace has filled the link, so it also answers fewer questions.
     is_sparing: bool,
     /// Its pings go unanswered. It spares the link at once, but says nothing, since they may only be lost.
     is_suspect: bool,
     are_pings_late: bool,
-    test: Option<Test>,
+    test: Option<Probe>,
     /// When the next test is due.
     test_at: Time,
 }
 
-/// Ballast that is on its way.
-struct Test {
-    peer: NodeId,
-    step: u32,
-    bytes_left: usize,
-    due_at: Time,
-}
-
-impl Draft {
+impl Degraded {
     pub fn is_on(&self, now: Time) -> bool {
         now < self.until
     }
@@ -64,10 +57,13 @@ impl Draft {
         (self.until, self.test_at) = (now + AWAY_FOR / 6, now + LAPSE_AFTER);
     }
 
-    /// The link may be thin. Ballast from `peer` will show that.
+    /// The link may be thin. Zeros from `peer` will show that.
     pub(super) fn test(&mut self, base: &mut Base, peer: Option<NodeId>) {
         self.test_at = base.cx.now + LAPSE_AFTER;
-        self.test = peer.map(|peer| Test::begin(base, peer, 1));
+        // The round trip may still be that of a queue which has drained since.
+        let trip = base.pace.trips.far.max(base.pace.trips.least).min(STARVED_FOR * 2 / 3);
+        let limits = Limits { trip, slack: LOOK_EVERY * 3 / 4, bytes_a_second: f64::INFINITY };
+        self.test = peer.map(|peer| Probe::begin(base, peer, limits, true));
     }
 
     /// `trip` is the link's quickest round trip of late, and `clear_trip` the same with no queue.
@@ -78,7 +74,7 @@ impl Draft {
         if if self.is_on(now) { base.needs_slow() } else { has_failed } {
             self.until = now + AWAY_FOR / 6;
         }
-        self.is_sparing = self.is_on(now) && (self.is_sparing || is_full || trip > HEADER_WITHIN);
+        self.is_sparing = self.is_on(now) && (self.is_sparing || is_full || trip > STARVED_FOR);
         if (self.is_on(now) || (is_bare && is_full)) && now >= self.test_at {
             let fit = base.cx.others().filter(|id| !base.peers.is_passed_over(*id, now));
             let peer = base.pick_peer(Vec::from_iter(fit).into_iter());
@@ -86,26 +82,9 @@ impl Draft {
         }
     }
 
-    pub(super) fn note_ballast(&mut self, base: &mut Base, from: NodeId) {
-        let now = base.cx.now;
-        let Some(test) = self.test.as_mut().filter(|it| it.peer == from && now <= it.due_at) else {
-            return;
-        };
-        test.bytes_left = test.bytes_left.saturating_sub(ballast::CONTENT.len());
-        match (test.bytes_left, test.step + 1) {
-            (0, ERRANDS_ON_END) => *self = Self { test_at: now + AWAY_FOR / 6, ..Self::default() },
-            (0, step) => *test = Test::begin(base, from, step),
-            _ => {}
+    pub(super) fn handle_zeros(&mut self, base: &mut Base, from: NodeId) {
+        if self.test.as_mut().is_some_and(|it| it.handle_zeros(base, from)) {
+            *self = Self { test_at: base.cx.now + AWAY_FOR / 6, ..Self::default() };
         }
-    }
-}
-
-impl Test {
-    fn begin(base: &mut Base, peer: NodeId, step: u32) -> Self {
-        let bytes_left = ballast::bytes_to_show(step);
-        base.cx.send(peer, ballast::ask(0, bytes_left));
-        // The round trip may still be that of a queue which has drained since.
-        let trip = base.pace.trips.far.max(base.pace.trips.least).min(HEADER_WITHIN * 2 / 3);
-        Self { peer, step, bytes_left, due_at: base.cx.now + trip * step + LOOK_EVERY * 3 / 4 }
     }
 }

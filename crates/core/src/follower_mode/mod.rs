@@ -1,0 +1,357 @@
+//! Follower mode: serves the clients of a voter that cannot keep up with the rounds, for want of a link or of a processor.
+//!
+//! Such a node goes **away**: it tells all to send it nothing unasked, and takes the [feed](crate::feed) from other
+//! voters, as a follower does. Each view becomes its snapshot, so its kernel checks, dates and acknowledges as ever.
+//! It comes back once its link has room, or a quorum needs it. `journal/follower-mode.md` has the design.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `lag`, `headroom`, `probe` | when it leaves, and when it could come back |
+//! | `session`, `host`, `roll_call`, `link_delay` | runs the follower, with this voter's kernel |
+//! | `upstream`, `absences` | what the other voters do for it |
+//! | `ordering` | makes a stream of the messages between those two |
+//! | `degraded` | slows the fleet down while a quorum needs it on a thin link |
+//! | `sponsored` | serves it among voters of 0.4.1 |
+
+mod absences;
+mod degraded;
+mod headroom;
+mod host;
+mod lag;
+mod link_delay;
+mod ordering;
+pub(crate) mod probe;
+mod roll_call;
+mod session;
+mod sponsored;
+mod upstream;
+
+use std::time::Duration;
+
+use self::absences::announce;
+pub(crate) use self::absences::{AWAY_FOR, Absences};
+use self::degraded::Degraded;
+use self::headroom::Headroom;
+pub(crate) use self::lag::Signs;
+use self::lag::{Cause, LagDetector};
+use self::session::Session;
+pub(crate) use self::upstream::Upstream;
+use crate::base::Base;
+use crate::context::doubled;
+use crate::lattice::Round;
+use crate::members::Members;
+use crate::message::Tunnel;
+use crate::read::{Board, LOOK_EVERY};
+use crate::{Message, NodeId, Time};
+
+/// A node is starved once its snapshot is this far behind the certificates that it sees.
+pub(crate) const STARVED_FOR: Duration = LOOK_EVERY.saturating_mul(4);
+/// It comes back if neither values nor a quorum's answers have come for this long, since the rest may need it.
+/// Once they call it, it waits no longer than this for their view.
+const SILENCE_MAX: Duration = STARVED_FOR.saturating_mul(3);
+/// It tries the rounds after this long, whatever it has measured. On a thin link that costs its clients seconds.
+const TRIAL_AFTER: Duration = AWAY_FOR.saturating_mul(60);
+
+#[derive(Default)]
+pub(crate) struct FollowerMode {
+    lag: LagDetector,
+    away: Option<Away>,
+    /// It last went only for want of processor time.
+    has_good_link: bool,
+    pub degraded: Degraded,
+    /// When it last went or came back, and how often it has said so.
+    moved: Option<(Time, u32)>,
+    said_at: Time,
+    /// How often it has gone again soon after it came back of its own accord, and whether it last did so.
+    relapses: u32,
+    chose_return: bool,
+}
+
+#[derive(Default)]
+struct Away {
+    /// There is none until its first turn under this roster.
+    session: Option<Session>,
+    began_at: Time,
+    first_round: Round,
+    headroom: Headroom,
+    /// Those who had signed the best certificate when it went, and those that say that they are away too.
+    signers: Members,
+    others: Members,
+    /// Those that have said that no round ends without it, and when the last did.
+    callers: Members,
+    called_at: Option<Time>,
+    /// Since when they have been more than may lie.
+    needed_at: Option<Time>,
+    /// When it last got what peers had sent before they heard that it is away. The feed queues behind that.
+    stale_at: Time,
+    /// Those from whom any of that has come since it last reminded them, and when that was.
+    unaware: Members,
+    reminded_at: Time,
+    /// How many upstreams it has left only because their feed filled the link.
+    rotations: u32,
+}
+
+impl FollowerMode {
+    pub fn is_away(&self) -> bool {
+        self.away.is_some()
+    }
+
+    /// Since when a quorum has needed it, if it is away.
+    pub fn called_since(&self) -> Option<Time> {
+        self.away.as_ref().and_then(|it| it.needed_at.or(it.called_at))
+    }
+
+    /// How much longer than usual it may go without a quorum's answers.
+    pub fn poll_gap(&self) -> Duration {
+        let session = self.away.as_ref().and_then(|it| it.session.as_ref());
+        session.map_or(Duration::ZERO, |it| STARVED_FOR + it.poll_takes() * 2)
+    }
+
+    /// Call this for each message from a peer.
+    pub fn note_message(&mut self, now: Time, from: NodeId, message: &Message) {
+        self.lag.heard_at = now;
+        match (&mut self.away, message) {
+            (None, Message::Bundle(_)) => self.lag.fed_at = now,
+            (Some(away), Message::Away(true)) => {
+                away.others.insert(from);
+                away.session.iter_mut().for_each(|it| it.leave(from));
+            }
+            (Some(away), Message::Away(false)) => away.others.remove(from),
+            (Some(away), _) if !message.passes_while_away() => {
+                away.stale_at = now;
+                away.unaware.insert(from);
+            }
+            _ => {}
+        }
+    }
+
+    /// Goes on under the roster of `base`, on the same link.
+    pub fn succeed(self, base: &Base) -> Self {
+        let away = self.away.map(|Away { others, session, .. }| {
+            let signers = session.map(|it| it.voters()).unwrap_or_default();
+            Away {
+                others,
+                signers,
+                began_at: base.cx.now,
+                first_round: base.round(),
+                ..Away::default()
+            }
+        });
+        Self { away, lag: self.lag.afresh(), ..self }
+    }
+
+    /// Call this at each look, unless it is away. `signers` have signed the best certificate.
+    pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
+        let cause = self.lag.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
+        self.degraded.look(base, signs.trip, self.lag.trip);
+        // One that rebuilds is behind whatever its processor. But a full link would never bring it a view.
+        let cause = cause.filter(|it| *it == Cause::Link || !base.kernel.is_rebuilding());
+        if cause.is_some_and(|it| !is_common(base, it)) {
+            self.has_good_link = cause == Some(Cause::Processor);
+            self.leave(base, signers.clone());
+        }
+    }
+
+    fn has_just_moved(&self, now: Time) -> bool {
+        self.moved.is_some_and(|(at, _)| now < at + AWAY_FOR)
+    }
+
+    fn leave(&mut self, base: &Base, signers: Members) {
+        let (now, others) = (base.cx.now, base.cx.away.clone());
+        self.relapses =
+            if self.chose_return && self.has_just_moved(now) { self.relapses + 1 } else { 0 };
+        self.away = Some(Away {
+            signers,
+            others,
+            began_at: now,
+            first_round: base.round(),
+            reminded_at: now,
+            ..Away::default()
+        });
+        (self.moved, self.degraded) = (Some((now, 0)), Degraded::default());
+    }
+
+    fn come_back(&mut self, base: &mut Base, board: &Board, is_needed: bool) {
+        let (Some(away), now) = (self.away.take(), base.cx.now) else { return };
+        if is_needed && !self.has_good_link {
+            // A feed that has stopped says nothing of the link as it is now.
+            let is_flowing =
+                away.session.as_ref().is_some_and(|it| now < it.link_delay.flows_until());
+            match away.headroom.has_room(now).filter(|_| is_flowing) {
+                Some(true) => {}
+                Some(false) => self.degraded.begin(now),
+                None => self.degraded.test(base, away.session.as_ref().and_then(Session::upstream)),
+            }
+        }
+        away.session.into_iter().for_each(|it| it.end(base));
+        self.moved = Some((now, 0));
+        // The rounds that ended while it was away do not show that a quorum can do without it now.
+        self.lag = self.lag.afresh();
+        base.cx.away = Members::default();
+        announce(&mut base.cx, board, Members::default());
+    }
+
+    /// A word may be lost, or wait in a queue. One that it is away must also be renewed.
+    fn tell_all(&mut self, base: &mut Base) {
+        let is_away = self.is_away();
+        let Some((_, times)) = self.moved.as_mut().filter(|(_, times)| is_away || *times < 3)
+        else {
+            return;
+        };
+        let gap = doubled(STARVED_FOR / 2, *times, AWAY_FOR / 3);
+        if *times == 0 || base.cx.is_due(self.said_at + gap) {
+            (*times, self.said_at) = (*times + 1, base.cx.now);
+            base.cx.broadcast(Message::Away(is_away));
+        }
+    }
+
+    /// Call this while no quorum answers. Peers that missed its return drop all that they have for it.
+    pub fn say_again_that_it_is_back(&mut self, base: &mut Base) {
+        let now = base.cx.now;
+        if self.has_just_moved(now) && now >= self.said_at + STARVED_FOR {
+            self.said_at = now;
+            base.cx.broadcast(Message::Away(false));
+        }
+    }
+
+    pub fn handle_frame(&mut self, base: &mut Base, board: &Board, from: NodeId, frame: Tunnel) {
+        let Some(Away { session: Some(session), headroom, callers, .. }) = &mut self.away else {
+            return;
+        };
+        let round = base.round();
+        let pieces = session.handle_frame(base, board, (from, frame));
+        pieces.into_iter().for_each(|piece| headroom.note_piece(base.cx.now, piece));
+        if base.round() > round {
+            *callers = Members::default();
+        }
+    }
+
+    pub fn handle_answer(&mut self, base: &mut Base, board: &Board, from: NodeId, packed: &[u8]) {
+        match &mut self.away {
+            None if packed == probe::ZEROS => self.degraded.handle_zeros(base, from),
+            Some(away) if packed == probe::ZEROS => away.headroom.handle_zeros(base, from),
+            Some(Away { session: Some(it), .. }) => it.handle_sponsor(base, board, from, packed),
+            _ => {}
+        }
+    }
+
+    /// `from` says that no round ends without this node.
+    pub fn handle_call(&mut self, base: &Base, from: NodeId) {
+        let (Some(away), roster) = (&mut self.away, &base.cx.roster) else { return };
+        away.callers.insert(from);
+        away.called_at = Some(base.cx.now);
+        if away.callers.len() > roster.voters().len() - roster.quorum() {
+            away.needed_at.get_or_insert(base.cx.now);
+        }
+    }
+
+    /// `needs_rounds`: it has started, and needs further rounds before it may vote or sign.
+    pub fn advance(&mut self, base: &mut Base, board: &Board, needs_rounds: bool) {
+        if self.is_away() && !base.cx.is_away() {
+            base.cx.away = base.cx.roster.voters().to_members();
+            let all = base.cx.away.clone();
+            announce(&mut base.cx, board, all);
+        }
+        self.tell_all(base);
+        let Some(away) = &mut self.away else { return };
+        away.remind(base, board);
+        let drained_at = away.drained_at();
+        let session = away.session.get_or_insert_with(|| {
+            Session::new(base, board, &away.signers, &away.others, self.lag.trip)
+        });
+        session.advance(base, board, needs_rounds);
+        session.fall_back(base, board, drained_at);
+        let is_behind =
+            away.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
+        is_behind.then(|| away.headroom.note_behind(base.cx.now));
+        session.link_delay.is_queued().then(|| away.headroom.note_queue(base.cx.now));
+        let is_fresh =
+            base.kernel.fresh_at().is_some_and(|at| at + STARVED_FOR / 4 > away.began_at);
+        (base.round() > away.first_round || is_fresh).then(|| away.headroom.note_view(base));
+        let left_at = self.moved.map_or(base.cx.now, |(at, _)| at);
+        // Each move is told to every voter, so in a large fleet they must be rare.
+        let least = STARVED_FOR * (1 + base.cx.roster.voters().len() as u32 / 32);
+        if base.cx.is_due(left_at + doubled(least, self.relapses * 2, AWAY_FOR)) {
+            away.headroom.advance(base, session.link_delay.clear_trip(), &away.others);
+        }
+        away.rotate(base);
+        let now = base.cx.now;
+        if away.is_needed(base, self.has_good_link) {
+            let was_called = away.called_at.is_some_and(|at| now < at + AWAY_FOR / 6);
+            let is_in_touch = away.session.as_ref().is_some_and(|it| !it.voters().is_empty());
+            self.come_back(base, board, was_called || is_in_touch);
+            self.chose_return = false;
+        } else if away.headroom.has_room(now) == Some(true) || now >= left_at + TRIAL_AFTER {
+            self.come_back(base, board, false);
+            self.chose_return = true;
+        }
+        self.tell_all(base);
+    }
+}
+
+impl Away {
+    /// When the rounds' last messages came. A liar can send those for ever.
+    fn drained_at(&self) -> Time {
+        self.stale_at.clamp(self.began_at, self.began_at + AWAY_FOR)
+    }
+
+    /// Whether the rest have called it, or may be unable to. A thin link brings their view sooner by the feed.
+    fn is_needed(&self, base: &mut Base, has_good_link: bool) -> bool {
+        let Some(session) = &self.session else { return false };
+        let is_behind =
+            self.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
+        let wait = SILENCE_MAX * u32::from(is_behind && !has_good_link);
+        // One caller is believed once the feed bears it out, since the others may not reach this node.
+        let is_called = self
+            .called_at
+            .is_some_and(|at| at > base.pace.round_at && base.cx.now < at + STARVED_FOR * 2);
+        if is_called
+            && !is_behind
+            && session.progress_at.is_some()
+            && base.cx.is_due(base.pace.round_at + STARVED_FOR)
+        {
+            return true;
+        }
+        let stops_at = session.link_delay.flows_until();
+        // Only its first view can be behind what is stale.
+        let drained_at =
+            (base.round() == self.first_round).then(|| self.drained_at() + STARVED_FOR);
+        let silent_at = session.progress_at.max(drained_at).unwrap_or(self.began_at) + SILENCE_MAX;
+        self.needed_at.is_some_and(|at| base.cx.is_due((at + wait).min(stops_at).max(at)))
+            || base.cx.is_due(silent_at + session.poll_takes())
+    }
+
+    /// An upstream that doles views out can make a good link look thin. So it tries another, ever more rarely.
+    fn rotate(&mut self, base: &Base) {
+        let most = doubled(AWAY_FOR / 2, self.rotations, Duration::MAX);
+        if base.cx.now >= self.began_at + most * 2
+            && self.headroom.take_doubt(base.cx.now, most)
+            && let Some(session) = &mut self.session
+        {
+            self.rotations += 1;
+            session.upstream().into_iter().for_each(|it| session.leave(it));
+        }
+    }
+
+    /// Tells those again who may not have heard. They may also have dialled again, and filled those connections.
+    fn remind(&mut self, base: &mut Base, board: &Board) {
+        if self.unaware.is_empty() || !base.cx.is_due(self.reminded_at + STARVED_FOR) {
+            return;
+        }
+        let unaware = std::mem::take(&mut self.unaware);
+        let used = self.session.as_ref().map(Session::voters).unwrap_or_default();
+        announce(&mut base.cx, board, unaware.iter().filter(|id| !used.contains(*id)).collect());
+        base.cx.send_all(unaware.iter().collect(), Message::Away(true));
+        self.reminded_at = base.cx.now;
+    }
+}
+
+/// Whether so many others are behind that the whole fleet must be overloaded. Upstreams would then only have more
+/// work. Those that have gone for good reason do not keep a node from leaving a link that is full.
+/// Each is taken at its word, so it takes more than may lie.
+fn is_common(base: &Base, cause: Cause) -> bool {
+    let others = base.peers.skipping.iter().filter(|id| *id != base.cx.me);
+    let skipping = others.filter(|id| !base.cx.away.contains(*id)).count();
+    let away = if cause == Cause::Link { 0 } else { base.cx.away.len() };
+    skipping + away > base.cx.roster.faults().max(32)
+}
