@@ -62,9 +62,8 @@ pub struct Process {
     pub rejoined_in: Option<Round>,
     /// The last round in which it has sent a vouch or a vote.
     pub(crate) shared_in: Round,
-    /// Whether its last word was that it has left the rounds, and the waves.
+    /// Whether its last word was that it has left the rounds.
     pub(crate) is_away: bool,
-    pub(crate) is_skipping: bool,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -118,7 +117,6 @@ impl Process {
             rejoined_in: None,
             shared_in: 0,
             is_away: false,
-            is_skipping: false,
             outputs_left: None,
             machine: None,
             reader: None,

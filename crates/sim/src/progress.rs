@@ -69,7 +69,7 @@ impl World {
             if self.now() >= end {
                 // Liars can keep cuts or values from a voter, and end each round before it has fetched them.
                 // It must not have left for that, and must vote as soon as they stop.
-                let has_left = |it: &Process| it.is_away || it.is_skipping;
+                let has_left = |it: &Process| it.is_away;
                 if out.iter().any(|pid| has_left(&self.processes[**pid])) || !self.stop_liars() {
                     let what = format!("node {first} has not voted since round {round}");
                     return Err(Violation { kind: "absent", ..self.stall(&what) });

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stillframe_core::members::Members;
-use stillframe_core::message::Lane;
-use stillframe_core::{Message, NodeId, Time};
+use stillframe_core::{Message, NodeId};
 
 use crate::process::{Input, Parcel, Pid};
 use crate::world::{Event, World};
@@ -44,9 +43,6 @@ pub struct Transport {
     pub lost: Option<Loss>,
     filter: Option<Filter>,
     held: Vec<(NodeId, Arc<Parcel>)>,
-    /// Until when the bulk between two members is lost, because one has said that it skips and the
-    /// other resets their connection. The lower id comes first.
-    resets: BTreeMap<(NodeId, NodeId), Time>,
 }
 
 impl World {
@@ -72,10 +68,7 @@ impl World {
         match parcel.message.bare() {
             Message::Share(it) => process.shared_in = it.subject.round().max(process.shared_in),
             Message::Away(is_away) => process.is_away = *is_away,
-            Message::Skipping => process.is_skipping = true,
-            Message::Subscribe { on: true } => {
-                (process.is_away, process.is_skipping) = (false, false)
-            }
+            Message::Subscribe { on: true } => process.is_away = false,
             _ => {}
         }
         let members = self.setup.members;
@@ -133,10 +126,6 @@ impl World {
         if verdict != Verdict::Pass || !is_open {
             return;
         }
-        if matches!(parcel.message, Message::Skipping) {
-            let until = self.now + self.network.round_trip(from, to);
-            self.transport.resets.insert((from.min(to), from.max(to)), until);
-        }
         let machine = self.machine_of(sender);
         if sender != recipient && machine == self.machine_of(recipient) {
             self.hint(recipient, from, true);
@@ -152,11 +141,6 @@ impl World {
 
     pub(crate) fn arrive(&mut self, pid: Pid, parcel: Arc<Parcel>) {
         self.hint(pid, parcel.from, true);
-        let (from, to) = (parcel.from, self.processes[pid].id);
-        let reset = self.transport.resets.get(&(from.min(to), from.max(to)));
-        if parcel.lane == Lane::Bulk && reset.is_some_and(|until| self.now < *until) {
-            return;
-        }
         let machine = self.machine_of(pid);
         match self.processes[machine].downlink.pass(self.now, parcel.lane, parcel.bytes) {
             Some(at) if at == self.now => self.feed(pid, Input::Message(parcel)),

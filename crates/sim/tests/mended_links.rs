@@ -9,10 +9,10 @@ use stillframe_core::message::{Frame, Lane, Lifeline};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::process::Parcel;
 use stillframe_sim::stalls::links::{
-    THIN, cut_off, first_wait_after_a_restart, frame, is_piece, scan_after_large_values,
-    with_new_thin_link as fleet,
+    THIN, cut_off, first_wait_after_a_restart, frame, is_piece, new_thin_link,
+    scan_after_large_values, with_new_thin_link as fleet,
 };
-use stillframe_sim::{Verdict, World, ms};
+use stillframe_sim::{Setup, Verdict, World, ms};
 
 /// Each message of the thin voter's, with its recipient.
 type Sent = Rc<RefCell<Vec<(Message, NodeId)>>>;
@@ -177,4 +177,19 @@ fn large_values_that_keep_changing_come_one_at_a_time() {
 fn a_view_of_large_values_takes_little_more_than_its_links_time() {
     let took = scan_after_large_values(0, 200_000, 2..8);
     assert!(took < ms(20_000), "a scan took {took:?}");
+}
+
+/// A router that queues each flow apart holds seconds of the rounds' datagrams, and lets a new connection pass.
+#[test]
+fn it_serves_while_all_datagrams_are_stuck_behind_those_of_the_rounds() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = new_thin_link(Setup { seed, wire_version: 9, ..Setup::new(13) });
+        next(&mut world, 20_000, leaves).unwrap();
+        world.transport.lost =
+            Some(Box::new(|it| it.lane != Lane::Bulk && frame(&it.message).is_some()));
+        let calls = [world.update(THIN), world.scan(THIN)];
+        let are_done = |world: &World| calls.iter().all(|it| world.clients.answer(*it).is_some());
+        assert!(world.run_until(ms(10_000), are_done).unwrap(), "seed {seed}");
+        assert_eq!(next(&mut world, 20_000, |it| matches!(it, Message::Away(false))), None);
+    });
 }

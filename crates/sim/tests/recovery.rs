@@ -82,7 +82,7 @@ fn a_subscription_that_was_lost_is_renewed() {
 }
 
 #[test]
-fn the_first_nodes_back_from_a_blackout_neither_skip_nor_leave_their_sources() {
+fn the_first_nodes_back_from_a_blackout_leave_neither_the_rounds_nor_their_sources() {
     let mut world = busy(16, ValueKind::Random(16 << 10));
     (0..16).for_each(|pid| world.crash(pid));
     world.transport.log = Some(Vec::new());
@@ -92,7 +92,7 @@ fn the_first_nodes_back_from_a_blackout_neither_skip_nor_leave_their_sources() {
     let count =
         |is_it: fn(&Message) -> bool| log.iter().filter(|sent| is_it(&sent.message)).count();
     assert!(count(|message| matches!(message, Message::Want { want: Want::Shard(_), .. })) > 0);
-    assert_eq!(count(|message| matches!(message, Message::Skipping)), 0);
+    assert_eq!(count(|message| matches!(message, Message::Away(true))), 0);
     assert_eq!(count(|message| matches!(message, Message::Subscribe { on: false })), 0);
 
     world.start_all();

@@ -1,6 +1,7 @@
-//! A voter that has left the rounds, or the waves, returns once it can or must. Times are simulated.
+//! A voter that has left the rounds returns once it can or must. Times are simulated.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -99,11 +100,14 @@ fn a_distant_one_votes_again_after_each_outage() {
         for outage in 0..3 {
             world.set_link_rate(6, Some(600_000));
             world.processes[6].downlink.queue = ms(3000);
-            let skips = |it: &Message| matches!(it, Message::Skipping);
-            assert!(sends_within(&mut world, 6, skips, ms(10_000)), "seed {seed}");
+            let leaves = |it: &Message| matches!(it, Message::Away(true));
+            assert!(sends_within(&mut world, 6, leaves, ms(10_000)), "seed {seed}");
             world.set_link_rate(6, None);
-            let asks = |it: &Message| matches!(it, Message::Subscribe { on: true });
-            assert!(sends_within(&mut world, 6, asks, ms(75_000)), "seed {seed}, outage {outage}");
+            let returns = |it: &Message| matches!(it, Message::Away(false));
+            assert!(
+                sends_within(&mut world, 6, returns, ms(75_000)),
+                "seed {seed}, outage {outage}"
+            );
             assert!(votes_within(&mut world, 6, ms(75_000)), "seed {seed}, outage {outage}");
             world.run_for(ms(5000)).unwrap();
         }
@@ -220,4 +224,24 @@ fn one_whose_modest_link_can_carry_the_rounds_votes_again_after_a_blip() {
             "it left again among {members}"
         );
     });
+}
+
+/// A scan can count a vote (R18), so the simulator's checks must see it sent.
+#[test]
+fn a_vote_is_sent_although_all_of_its_collectors_have_just_gone_away() {
+    let mut world = World::new(Setup::new(16));
+    world.clients.loads.fill(load(5.0));
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    (2..16).for_each(|pid| world.send(pid, &[0], Message::Away(true)));
+    world.transport.log = Some(Vec::new());
+    let first = world.status(0).unwrap().round + 2;
+    world.run_for(ms(3000)).unwrap();
+    let own = world.transport.log.take().unwrap().into_iter().filter(|it| it.from == 0);
+    let rounds = BTreeSet::from_iter(own.flat_map(|it| match it.message.bare() {
+        Message::Share(share) => Some(share.subject.round()),
+        _ => None,
+    }));
+    let last = world.status(0).unwrap().round;
+    assert!(last > first + 8 && (first..last).all(|it| rounds.contains(&it)), "{rounds:?}");
 }

@@ -401,3 +401,24 @@ fn known_issue_a_thin_voter_takes_its_slot_slowly_when_the_roster_changes() {
 fn a_quorum_that_needs_it_keeps_that_pace_under_wire_version_9() {
     goes_at_a_pace_that_its_link_can_carry(need(fleet_with_takes()));
 }
+
+/// 600 voters and 3 Mbit/s, in small: the link has a twelfth of that rate, for a twelfth of the values.
+#[test]
+#[should_panic(expected = "a first call took")]
+fn known_issue_a_call_can_time_out_when_a_load_begins() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let setup = Setup { seed, wire_version: 9, disk_latency: ms(30), ..Setup::new(50) };
+        let mut world = World::new(setup);
+        (world.network.lag[THIN], world.network.packet_loss[THIN]) = (ms(75), 0.01);
+        world.start_all();
+        world.run_for(ms(3000)).unwrap();
+        world.set_link_rate(THIN, Some(300_000));
+        let values = ValueKind::Telemetry;
+        let load =
+            Load { updates_per_second: 20.0, scans_per_second: 5.0, values, impatience: 0.0 };
+        world.clients.loads.fill(load);
+        (0..50).for_each(|pid| world.begin_load(pid));
+        let longest = longest_wait(&mut world, ms(3000), |pid| pid == THIN);
+        assert!(longest < ms(4750), "seed {seed}: a first call took {longest:?}");
+    });
+}

@@ -245,7 +245,7 @@ fn an_owner_that_is_cut_off_from_a_standing_cutter_is_not_left_out() {
     });
 }
 
-/// A peer that wakes may read a member's `Skipping` after the `Subscribe` that followed it.
+/// A peer that wakes may read the `Skipping` of a voter of 0.4.1 after the `Subscribe` that followed it.
 #[test]
 fn a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order() {
     assert_quick(|seed| {

@@ -20,7 +20,7 @@ use crate::{GatewayOutput, NodeId, Roster, Time, Tuning};
 /// A correct follower polls half as often, which leaves room for its hedges.
 const POLL_COSTS: Duration = Duration::from_millis(10);
 /// Reports on a follower's earlier polls are dropped.
-const POLLS_MAX: usize = 8;
+pub(crate) const POLLS_MAX: usize = 8;
 
 struct Poll {
     nonce: Nonce,

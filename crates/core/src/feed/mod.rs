@@ -25,5 +25,6 @@ mod tray;
 mod window;
 
 pub use feeder::Feeder;
+pub(crate) use gateway::POLLS_MAX;
 pub(crate) use stream::{Received, Stream, bytes_of};
 pub(crate) use tray::{SharedTray, draft_of};

@@ -14,7 +14,7 @@ use crate::{NodeId, Snapshot, Time};
 const PINS_MAX: usize = 8;
 /// A quick peer needs no pin.
 const RECENT_MAX: usize = 3;
-/// A slow one has a pin at only one of the peers that it fetches from.
+/// A slow one may need an older one, to fetch from or to be fed from.
 const RECENT_FOR_SLOW_MAX: usize = 8;
 /// Liars can fill their slots with the largest values, so fewer of each are kept beyond this.
 const BYTES_MAX: usize = 16 << 20;
@@ -86,13 +86,6 @@ impl Pins {
         let pins = self.pins.iter_mut().filter(|pin| pin.snapshot.certificate.ballot.view == view);
         let used_at = pins.filter_map(|pin| pin.holders.get_mut(&peer)).next();
         used_at.map(|at| *at = now).is_some()
-    }
-
-    /// Whether `job` is a further stripe of a view that this node holds. Only skippers have any.
-    pub fn is_stripe(&self, base: &Base, job: Digest) -> bool {
-        let mut all = self.snapshots(true).chain([base.kernel.snapshot()]);
-        let is_of = |view: Digest| view != job && view.0[1..] == job.0[1..];
-        all.any(|it| is_of(it.certificate.ballot.view))
     }
 
     /// Their values have no signatures, which a batch may need, so the oldest serve only views.

@@ -9,6 +9,8 @@ use crate::read::LOOK_EVERY;
 
 /// Rounds that take no longer than this show that a quorum has time to spare.
 const BRISK_ROUND: Duration = LOOK_EVERY.saturating_mul(3);
+/// A bundle is stale if it comes this many rounds late.
+const STALE_ROUNDS: Round = 3;
 
 /// What a node knows of itself at one look.
 #[derive(Clone, Copy)]
@@ -16,8 +18,10 @@ pub(crate) struct Signs {
     /// The rounds of its snapshot, and of the best certificate that it has seen.
     pub held: Round,
     pub certified: Round,
-    /// Its bundles come rounds late, or its polls or pings get no answer in time.
+    /// Its polls or pings get no answer in time.
     pub is_clogged: bool,
+    /// Its round trips are far longer than the fleet's.
+    pub is_slow: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
     /// Its quickest round trip.
@@ -41,12 +45,22 @@ struct Wait {
     idle: Duration,
 }
 
+/// A time in which the node has been behind, and its snapshot has not risen.
+#[derive(Default)]
+struct Standstill {
+    held: Round,
+    /// How many punctual looks have seen that, and how many more stale entries than others have come.
+    looks: u32,
+    stale_entries: isize,
+}
+
 #[derive(Default)]
 pub(super) struct LagDetector {
     looked_at: Time,
     /// The round of the best certificate, and when it came.
     newest: (Round, Time),
     wait: Option<Wait>,
+    standstill: Standstill,
     /// The link's round trip without the queue that the rounds build up when they overfill it.
     pub trip: Duration,
     /// When values last came, and when anything did.
@@ -58,6 +72,29 @@ impl LagDetector {
     /// Begins afresh, on the same link.
     pub fn afresh(&self) -> Self {
         Self { trip: self.trip, ..Self::default() }
+    }
+
+    /// Certificates overtake bundles that queue for the link. `newest` is the round of the bundle's newest entry.
+    pub fn note_bundle(&mut self, entries: usize, newest: Round, certified: Round) {
+        let sign = if newest + STALE_ROUNDS <= certified + 1 { 1 } else { -1 };
+        self.standstill.stale_entries += sign * entries as isize;
+    }
+
+    /// Whether the waves that it has missed are still queueing for its link, so that it will miss the next too.
+    /// Many connections share a real link, and then no bundle ends soon enough to show that. So a link that is slow
+    /// anyway needs no proof. Any other node needs the waves to catch up.
+    fn is_flooded(&mut self, signs: Signs, is_punctual: bool, is_fed: bool) -> bool {
+        let (Signs { held, certified, .. }, it) = (signs, &mut self.standstill);
+        if held != it.held || held >= certified || !is_punctual {
+            *it = Standstill { held, ..Standstill::default() };
+        }
+        let lasted = LOOK_EVERY * it.looks;
+        it.looks += u32::from(held < certified);
+        // A node that has missed one wave needs a few round trips to fetch the view.
+        let patience = (self.trip * 3).max(LOOK_EVERY * 2);
+        let is_proven = it.stale_entries > 0 && lasted >= patience;
+        let is_likely = signs.is_slow && lasted >= patience + self.trip.max(LOOK_EVERY);
+        certified >= held + STALE_ROUNDS && is_fed && (is_proven || is_likely)
     }
 
     /// Call this at each look. Returns why the node should go, if it should.
@@ -77,6 +114,7 @@ impl LagDetector {
             self.trip += (signs.trip - self.trip) / 8;
         }
         let is_fed = now < self.fed_at + STARVED_FOR;
+        let is_flooded = self.is_flooded(signs, late_by < LOOK_EVERY / 2, is_fed);
         // Behind a standing queue, old views still come, but the node does not catch up.
         let is_queued = is_fed && signs.trip > self.trip + LOOK_EVERY / 2 && certified > held + 1;
         self.wait.take_if(|it| held >= it.certified && !is_queued);
@@ -101,9 +139,8 @@ impl LagDetector {
         let patience = (self.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
         // One that has started on a full link has never seen it without its queue.
         let patience = if signs.has_joined || !signs.is_clogged { patience } else { STARVED_FOR };
-        if (signs.is_clogged || is_queued)
-            && rounds > Round::from(has_just_returned)
-            && wait.idle + LOOK_EVERY > patience
+        let is_full = (signs.is_clogged || is_queued) && wait.idle + LOOK_EVERY > patience;
+        if (is_full || is_flooded && !has_just_returned) && rounds > Round::from(has_just_returned)
         {
             return Some(Cause::Link);
         }
@@ -129,6 +166,7 @@ mod tests {
                 held: 0,
                 certified: 1 + at / round_ms,
                 is_clogged,
+                is_slow: false,
                 has_joined: true,
                 trip: Duration::ZERO,
             };

@@ -38,9 +38,9 @@ use self::session::Session;
 pub(crate) use self::upstream::Upstream;
 use crate::base::Base;
 use crate::context::doubled;
-use crate::lattice::Round;
+use crate::lattice::{Round, round_of};
 use crate::members::Members;
-use crate::message::Tunnel;
+use crate::message::{Pushed, Tunnel};
 use crate::read::{Board, LOOK_EVERY};
 use crate::{Message, NodeId, Time};
 
@@ -125,6 +125,12 @@ impl FollowerMode {
         }
     }
 
+    /// `certified` is the round of the best certificate.
+    pub fn note_bundle(&mut self, bundle: &[Pushed], certified: Round) {
+        let newest = bundle.iter().map(|pushed| round_of(pushed.seq)).max();
+        newest.into_iter().for_each(|newest| self.lag.note_bundle(bundle.len(), newest, certified));
+    }
+
     /// Goes on under the roster of `base`, on the same link.
     pub fn succeed(self, base: &Base) -> Self {
         let away = self.away.map(|Away { others, session, .. }| {
@@ -146,7 +152,7 @@ impl FollowerMode {
         self.degraded.look(base, signs.trip, self.lag.trip);
         // One that rebuilds is behind whatever its processor. But a full link would never bring it a view.
         let cause = cause.filter(|it| *it == Cause::Link || !base.kernel.is_rebuilding());
-        if cause.is_some_and(|it| !is_common(base, it)) {
+        if cause.is_some() {
             self.has_good_link = cause == Some(Cause::Processor);
             self.leave(base, signers.clone());
         }
@@ -259,7 +265,7 @@ impl FollowerMode {
         let session = away.session.get_or_insert_with(|| {
             Session::new(base, board, &away.signers, &away.others, self.lag.trip)
         });
-        session.advance(base, board, needs_rounds);
+        session.advance(base, board, needs_rounds, &away.others);
         session.fall_back(base, board, drained_at);
         let is_behind =
             away.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
@@ -313,10 +319,9 @@ impl Away {
             return true;
         }
         let stops_at = session.link_delay.flows_until();
-        // Only its first view can be behind what is stale.
-        let drained_at =
-            (base.round() == self.first_round).then(|| self.drained_at() + STARVED_FOR);
-        let silent_at = session.progress_at.max(drained_at).unwrap_or(self.began_at) + SILENCE_MAX;
+        // A poll's answers can be behind what is stale even after a view has passed that.
+        let heard_at = session.progress_at.unwrap_or_default().max(self.drained_at() + STARVED_FOR);
+        let silent_at = heard_at + SILENCE_MAX;
         self.needed_at.is_some_and(|at| base.cx.is_due((at + wait).min(stops_at).max(at)))
             || base.cx.is_due(silent_at + session.poll_takes())
     }
@@ -344,14 +349,4 @@ impl Away {
         base.cx.send_all(unaware.iter().collect(), Message::Away(true));
         self.reminded_at = base.cx.now;
     }
-}
-
-/// Whether so many others are behind that the whole fleet must be overloaded. Upstreams would then only have more
-/// work. Those that have gone for good reason do not keep a node from leaving a link that is full.
-/// Each is taken at its word, so it takes more than may lie.
-fn is_common(base: &Base, cause: Cause) -> bool {
-    let others = base.peers.skipping.iter().filter(|id| *id != base.cx.me);
-    let skipping = others.filter(|id| !base.cx.away.contains(*id)).count();
-    let away = if cause == Cause::Link { 0 } else { base.cx.away.len() };
-    skipping + away > base.cx.roster.faults().max(32)
 }

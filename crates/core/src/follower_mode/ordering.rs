@@ -66,7 +66,7 @@ impl Sender {
     /// `None` if the other end has long taken nothing.
     pub fn push(&mut self, message: Down) -> Option<()> {
         match message {
-            Down::Pong(_) => self.unsent.push_front(message),
+            Down::Pong(_) | Down::Tags { .. } => self.unsent.push_front(message),
             _ => self.unsent.push_back(message),
         }
         (self.unsent.len() + self.in_flight.len() <= UNACKNOWLEDGED_MAX).then_some(())

@@ -11,7 +11,7 @@ use super::link_delay::{LinkDelay, OpenPings, PING_EVERY};
 use super::ordering::Receiver;
 use super::roll_call::RollCall;
 use super::sponsored::Sponsored;
-use super::upstream::send;
+use super::upstream::{ping, send};
 use crate::base::{Base, Chore};
 use crate::context::Budget;
 use crate::guest::{Follower, FollowerContext, Links};
@@ -19,7 +19,7 @@ use crate::lattice::{Height, Round};
 use crate::members::Members;
 use crate::message::feed::{Down, Up};
 use crate::message::guest::ToGateway;
-use crate::message::{Frame, Tunnel};
+use crate::message::{Frame, Tunnel, Way};
 use crate::read::{Board, LOOK_EVERY};
 use crate::{GuestOutput, LinkId, NodeId, Time};
 
@@ -27,14 +27,19 @@ use crate::{GuestOutput, LinkId, NodeId, Time};
 const OPEN_TRIES: u32 = 3;
 const OPEN_AGAIN_AFTER: Duration = LOOK_EVERY.saturating_mul(2);
 const OPEN_COSTS: Duration = Duration::from_millis(200);
+/// A reset or a slow handshake can lose a request in the stream, so that is made once a second, this often.
+const STREAM_TRIES: u32 = 6;
 const PINGS_MAX: usize = 16;
 /// A view waits for an entry for at most this part of its own time.
 const PAUSE_SHARE: u32 = 6;
 
+#[derive(Default)]
 struct Link {
     voter: NodeId,
     /// When it last asked for the tunnel, and how often it has.
     dialled: (Time, u32),
+    /// How many of those requests went in the stream.
+    stream_tries: u32,
     /// What waits for the voter to accept.
     waiting: Option<Vec<Up>>,
     sent: u32,
@@ -46,6 +51,8 @@ struct Link {
     pinged_at: Time,
     /// Its quickest round trip.
     least_trip: Duration,
+    /// The last tags came in the stream, so datagrams may be stuck.
+    streams_polls: bool,
 }
 
 pub(super) struct Session {
@@ -65,6 +72,8 @@ pub(super) struct Session {
     roll_call: RollCall,
     /// When it last had a tunnel, or began.
     linked_at: Time,
+    /// When it last asked for one in the stream, and how often it has.
+    streamed: (Time, u32),
     sponsored: Sponsored,
     /// When values, or a quorum's answers, last came.
     pub progress_at: Option<Time>,
@@ -104,6 +113,7 @@ impl Session {
             held: None,
             roll_call: RollCall::new(board),
             linked_at: cx.now,
+            streamed: Default::default(),
             progress_at: None,
         }
     }
@@ -169,16 +179,19 @@ impl Session {
         let (link, now, mut pieces) = (id.wrapping_sub(self.first_id), base.cx.now, Vec::new());
         let is_its = |it: &&mut Link| it.voter == from && self.dialler.is_open(link);
         let Some(it) = self.links.get_mut(&link).filter(is_its) else {
-            matches!(frame, Frame::Open | Frame::Down(Some(_), _))
+            matches!(frame, Frame::Open(_) | Frame::Down(Some(_), _))
                 .then(|| send(&mut base.cx, from, id, Frame::Close));
             return pieces;
         };
-        if matches!(frame, Frame::Accept | Frame::Down(..))
+        if matches!(frame, Frame::Accept(_) | Frame::Down(..))
             && let Some(waiting) = it.waiting.take()
         {
             it.least_trip = now - it.dialled.0;
             waiting.into_iter().for_each(|message| it.send(base, id, message));
             self.dialler.note_answered(link);
+        }
+        if let Frame::Down(number, Down::Tags { .. }) = frame {
+            it.streams_polls = number.is_some();
         }
         let messages = match frame {
             Frame::Down(number, message) => it.receiver.take(now, number, message),
@@ -248,7 +261,7 @@ impl Session {
     }
 
     /// `needs_rounds` is as in [`HostState`].
-    pub fn advance(&mut self, base: &mut Base, board: &Board, needs_rounds: bool) {
+    pub fn advance(&mut self, base: &mut Base, board: &Board, needs_rounds: bool, away: &Members) {
         self.host.needs_rounds = needs_rounds;
         let open = self.ping(base);
         self.host.link_delay = self.link_delay.at(base.cx.now, open);
@@ -267,14 +280,15 @@ impl Session {
         });
         self.note_view(base);
         self.carry_out(base);
-        self.open(base);
+        self.open(base, away);
+        self.open_in_stream(base);
     }
 
     /// Pongs show a queue at the link, and a message that was lost.
     fn ping(&mut self, base: &mut Base) -> OpenPings {
         for (link, it) in self.links.iter_mut().filter(|(_, it)| it.waiting.is_none()) {
             if it.pings.len() < PINGS_MAX && base.cx.is_due(it.pinged_at + PING_EVERY) {
-                let ping = Up::Ping { roster: base.cx.roster.number() };
+                let ping = ping(&base.cx);
                 it.send(base, self.first_id.wrapping_add(*link), ping);
                 it.pings.back_mut().into_iter().for_each(|it| it.1 = false);
             }
@@ -301,7 +315,8 @@ impl Session {
         let Some(nonce) = links.first().and_then(|_| self.roll_call.begin(&mut base.cx)) else {
             return false;
         };
-        let poll = ToGateway::Feed(Up::Poll { nonce, effort: 0, singly: true });
+        let effort = self.roll_call.is_late().into();
+        let poll = ToGateway::Feed(Up::Poll { nonce, effort, singly: true });
         self.dialler.send(links[self.roll_call.count % links.len()], poll);
         true
     }
@@ -333,21 +348,7 @@ impl Session {
             match output {
                 GuestOutput::Dial { link, voter } => {
                     let (dialled, waiting) = ((base.cx.now, 0), Some(Vec::new()));
-                    let (sent, receiver, height, pings, pinged_at, least_trip) = Default::default();
-                    self.links.insert(
-                        link,
-                        Link {
-                            voter,
-                            dialled,
-                            waiting,
-                            sent,
-                            receiver,
-                            height,
-                            pings,
-                            pinged_at,
-                            least_trip,
-                        },
-                    );
+                    self.links.insert(link, Link { voter, dialled, waiting, ..Link::default() });
                 }
                 GuestOutput::Send { link, message: ToGateway::Feed(it) } => {
                     let is_awaited =
@@ -378,15 +379,35 @@ impl Session {
     }
 
     /// The follower dials ever more voters until one answers. On a full link, their answers would only fill it further.
-    fn open(&mut self, base: &mut Base) {
+    /// Those that have said that they are `away` come last.
+    fn open(&mut self, base: &mut Base, away: &Members) {
         let is_open = |it: &Link| it.waiting.is_some() && it.dialled.1 < OPEN_TRIES;
         for (link, it) in self.links.iter_mut().rev().filter(|(_, it)| is_open(it)) {
             let (at, tries) = it.dialled;
             let paid_at = self.openings.ready_at(Budget::SAVED);
-            if base.cx.is_due(paid_at.max(at + OPEN_AGAIN_AFTER * tries)) {
+            let turns = tries + OPEN_TRIES * u32::from(away.contains(it.voter));
+            if base.cx.is_due(paid_at.max(at + OPEN_AGAIN_AFTER * turns)) {
                 self.openings.spend(base.cx.now, OPEN_COSTS);
-                it.dialled = (base.cx.now, tries + 1);
-                send(&mut base.cx, it.voter, self.first_id.wrapping_add(*link), Frame::Open);
+                it.ask(base, self.first_id.wrapping_add(*link), Way::Datagram);
+            }
+        }
+    }
+
+    /// While no datagram has brought a tunnel, it asks in the stream too. Handshakes are dear, so it adds only one
+    /// voter every second time, and the follower must leave each its time.
+    fn open_in_stream(&mut self, base: &mut Base) {
+        let (at, count) = self.streamed;
+        let is_served = self.accepted().next().is_some() || self.sponsored.is_serving();
+        if is_served || !base.cx.is_due(self.linked_at.max(at) + STARVED_FOR) {
+            return;
+        }
+        self.streamed = (base.cx.now, count + 1);
+        let mut may_add = count.is_multiple_of(2);
+        for (link, it) in self.links.iter_mut().filter(|(_, it)| it.stream_tries < STREAM_TRIES) {
+            if it.stream_tries > 0 || std::mem::take(&mut may_add) {
+                it.stream_tries += 1;
+                self.dialler.note_heard(base.cx.now, *link);
+                it.ask(base, self.first_id.wrapping_add(*link), Way::Stream);
             }
         }
     }
@@ -405,6 +426,11 @@ impl Session {
 }
 
 impl Link {
+    fn ask(&mut self, base: &mut Base, id: u64, way: Way) {
+        self.dialled = (base.cx.now, self.dialled.1 + 1);
+        send(&mut base.cx, self.voter, id, Frame::Open(way));
+    }
+
     fn send(&mut self, base: &mut Base, id: u64, message: Up) {
         if let Some(waiting) = &mut self.waiting {
             return waiting.push(message);
@@ -413,7 +439,10 @@ impl Link {
             self.pings.push_back((base.cx.now, true));
             self.pinged_at = base.cx.now;
         }
-        let number = (!matches!(message, Up::Poll { .. })).then_some(self.sent);
+        // Roll calls show when datagrams pass again.
+        let is_datagram =
+            matches!(message, Up::Poll { effort: 0, singly, .. } if singly || !self.streams_polls);
+        let number = (!is_datagram).then_some(self.sent);
         self.sent = self.sent.wrapping_add(number.is_some().into());
         send(&mut base.cx, self.voter, id, Frame::Up(number, message));
     }

@@ -49,6 +49,10 @@ impl Sponsored {
         self.request.as_ref().and(self.order.front().copied())
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.request.is_some() && !self.takes.is_zero()
+    }
+
     pub fn stop(&mut self) {
         self.request = None;
     }

@@ -1,6 +1,6 @@
 //! Feeds a few voters that are away, and is their gateway. A [`Feeder`] does the work, as for followers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stillframe_kernel::Held;
@@ -8,12 +8,12 @@ use stillframe_kernel::Held;
 use super::ordering::{Receiver, Sender};
 use crate::base::Base;
 use crate::context::{Budget, Context};
-use crate::feed::Feeder;
+use crate::feed::{Feeder, POLLS_MAX};
 use crate::gateway::Outgoing;
 use crate::guest::distance;
 use crate::message::feed::{Down, Up};
 use crate::message::guest::{ToGateway, ToGuest};
-use crate::message::{Frame, Tunnel};
+use crate::message::{Frame, Nonce, Tunnel, Way};
 use crate::read::Board;
 use crate::{GatewayOutput, NodeId, Output, SeatId, Snapshot};
 
@@ -25,6 +25,8 @@ struct Subscriber {
     tunnel: u64,
     /// The pong for the ping that its opening stands for. That would dial a connection which it may never use.
     has_first_pong: bool,
+    /// Its last few polls that came in the stream. Their tags go the same way.
+    streamed_polls: VecDeque<Nonce>,
     receiver: Receiver<Up>,
     sender: Sender,
 }
@@ -50,13 +52,19 @@ impl Upstream {
         passed: impl Iterator<Item = &'a Arc<Snapshot>>,
     ) {
         let now = base.cx.now;
+        let is_overtaken = |it: &Subscriber| it.tunnel.wrapping_sub(id) <= u32::MAX.into();
+        let is_old = self.subscribers.get(&from).is_some_and(is_overtaken);
         match (frame, self.subscribers.get_mut(&from).filter(|it| it.tunnel == id)) {
-            (Frame::Open, Some(_)) => send(&mut base.cx, from, id, Frame::Accept),
-            (Frame::Open, None) => self.open(base, board, (from, id), passed),
+            (Frame::Open(way), Some(_)) => send(&mut base.cx, from, id, Frame::Accept(way)),
+            (Frame::Open(way), None) if !is_old => self.open(base, board, (from, id, way), passed),
             (Frame::Up(..), None) => send(&mut base.cx, from, id, Frame::Close),
             (Frame::Close, Some(_)) => self.close(&mut base.cx, from),
             (Frame::Ack(taken), Some(it)) => it.sender.handle_ack(now, taken),
             (Frame::Up(number, message), Some(it)) => {
+                if let (Some(_), Up::Poll { nonce, .. }) = (number, &message) {
+                    it.streamed_polls.truncate(POLLS_MAX - 1);
+                    it.streamed_polls.push_front(*nonce);
+                }
                 match it.receiver.take(now, number, message) {
                     Some(messages) => messages.into_iter().for_each(|it| self.take(base, from, it)),
                     None => self.close(&mut base.cx, from),
@@ -71,7 +79,7 @@ impl Upstream {
         &mut self,
         base: &mut Base,
         board: &Arc<Board>,
-        (from, tunnel): (NodeId, u64),
+        (from, tunnel, way): (NodeId, u64, Way),
         passed: impl Iterator<Item = &'a Arc<Snapshot>>,
     ) {
         // Each may begin with the packing of every value.
@@ -94,9 +102,9 @@ impl Upstream {
             furthest.copied().into_iter().for_each(|id| self.close(&mut base.cx, id));
         }
         if self.subscribers.contains_key(&from) {
-            send(&mut base.cx, from, tunnel, Frame::Accept);
+            send(&mut base.cx, from, tunnel, Frame::Accept(way));
             // Its own first ping may still wait for a connection when its first poll comes.
-            self.take(base, from, Up::Ping { roster: base.cx.roster.number() });
+            self.take(base, from, ping(&base.cx));
         }
     }
 
@@ -165,7 +173,7 @@ impl Upstream {
         if let Down::Certified(certificate, _) = &message {
             send(cx, id, it.tunnel, Frame::Ahead(certificate.clone()));
         }
-        if matches!(message, Down::Tags { .. }) {
+        if matches!(message, Down::Tags { nonce, .. } if !it.streamed_polls.contains(&nonce)) {
             send(cx, id, it.tunnel, Frame::Down(None, message));
         } else if it.sender.push(message).is_none() {
             self.close(cx, id);
@@ -175,4 +183,9 @@ impl Upstream {
 
 pub(super) fn send(cx: &mut Context, to: NodeId, id: u64, frame: Frame) {
     cx.send(to, Tunnel { id, frame });
+}
+
+/// Only guests' positions are shown to operators.
+pub(super) fn ping(cx: &Context) -> Up {
+    Up::Ping { roster: cx.roster.number(), position: Default::default() }
 }

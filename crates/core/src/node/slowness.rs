@@ -49,7 +49,7 @@ impl Slowness {
     pub fn set_drafted(&mut self, base: &mut Base, is_drafted: bool) {
         if !std::mem::replace(&mut self.is_drafted, is_drafted) && is_drafted {
             self.own = Default::default();
-            self.look(base, true);
+            self.look(base);
         }
     }
 
@@ -65,19 +65,19 @@ impl Slowness {
     }
 
     /// Call this when a round begins. A slow link is spoken of only then, so that an idle fleet says nothing.
-    pub fn note_round(&mut self, base: &mut Base, is_skipping: bool) {
+    pub fn note_round(&mut self, base: &mut Base) {
         let least = base.pace.trips.least;
         // Pings that wait for a processor say nothing about the link.
         if !self.is_laggard && base.pace.lateness.level() * 2 <= least {
             self.say(base, least);
         }
-        self.look(base, is_skipping);
+        self.look(base);
     }
 
-    /// Call this at each look at the board. `is_skipping`: this node's link cannot carry the waves.
-    pub fn look(&mut self, base: &mut Base, is_skipping: bool) {
+    /// Call this at each look at the board.
+    pub fn look(&mut self, base: &mut Base) {
         let least = base.pace.trips.least;
-        if is_skipping || self.is_drafted {
+        if self.is_drafted {
             if self.is_lateness_common(base) {
                 return self.heed(base);
             }
@@ -134,10 +134,8 @@ impl Slowness {
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
         let mut trips = Vec::from_iter(self.said.values().map(|(trip, _)| *trip));
         trips.sort_unstable();
-        let skipping = self.said.iter().filter(|(_, (trip, _))| *trip == LAGGARD_TRIP);
-        base.peers.skipping = skipping.map(|(id, _)| *id).collect();
         // One more laggard than a quorum can spare must not give all of them their turns back.
-        let laggards = base.peers.skipping.len();
+        let laggards = trips.iter().filter(|trip| **trip == LAGGARD_TRIP).count();
         let spare =
             if laggards * 2 < base.cx.roster.voters().len() { spare.max(laggards) } else { spare };
         let usual = trips.into_iter().nth_back(spare).unwrap_or_default();

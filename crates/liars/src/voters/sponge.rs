@@ -5,7 +5,7 @@ use std::time::Duration;
 use stillframe_core::lattice::Published;
 use stillframe_core::message::feed::Up;
 use stillframe_core::message::guest::{Ask, Errand};
-use stillframe_core::message::{Frame, Lifeline, Tunnel};
+use stillframe_core::message::{Frame, Lifeline, Tunnel, Way};
 use stillframe_core::{Message, NodeId, VALUE_BYTES_MAX};
 
 use crate::context::Context;
@@ -35,7 +35,7 @@ impl Lie for Sponge {
             let (roster, errand) = (cx.roster.number(), Errand::Reach(0));
             let ask = Ask { number: self.turns, roster, errand, slots, held, marked };
             cx.tell(cx.everyone(), Lifeline::Ask { ask, entry: None, piece_bytes: 0 }.into());
-            cx.tell(cx.everyone(), Tunnel { id: 0, frame: Frame::Open }.into());
+            cx.tell(cx.everyone(), Tunnel { id: 0, frame: Frame::Open(Way::Datagram) }.into());
             println!("sponge: asked for seats");
         }
         self.turns += 1;

@@ -76,11 +76,6 @@ impl<'a, P: Machine> Bulk<'a, P> {
                 }
                 transport.send(parcel);
             }
-            Order::Skip(mut to, message) => {
-                transport.skip(&mut to);
-                delivery.tell(|it| it.route(it.clock.now(), to, &message));
-            }
-            Order::NoteSkipping(peer) => transport.handle_skipping(peer),
             Order::SetAway { all, new } => transport.set_away(all, &new),
             Order::NoteMet { peer, is_new_process } => transport.note_met(peer, is_new_process),
             Order::NoteMoved(peer, left) => transport.note_moved(peer, left),

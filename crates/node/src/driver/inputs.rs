@@ -89,7 +89,6 @@ impl<P: Machine> Driver<P> {
             Err(message) => message,
         };
         let mute_for = self.allowances.note_received(now, from, &message, length);
-        let is_skipping = matches!(message.bare(), Message::Skipping);
         if let Message::Survey(survey) = message {
             self.handle_survey(now, from, survey);
         } else if let Message::OldGuests(guests) = message {
@@ -107,9 +106,6 @@ impl<P: Machine> Driver<P> {
             self.core.handle_unpacked(now, from, message, unpacked);
         } else {
             self.core.handle_message(now, from, message);
-        }
-        if is_skipping {
-            self.orders.push(Order::NoteSkipping(from));
         }
         mute_for
     }

@@ -9,7 +9,7 @@ use stillframe_config::Config;
 use stillframe_core::handover::Tidings;
 use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
-use stillframe_core::{Message, NodeId, Time};
+use stillframe_core::{NodeId, Time};
 
 use crate::post::Parcel;
 
@@ -25,10 +25,6 @@ pub enum Order {
         /// Whether the router should look for another way to a recipient that cannot be dialled.
         needs_way: bool,
     },
-    /// Tells these peers that this node skips the waves, with this message.
-    Skip(Vec<NodeId>, Message),
-    /// The core has read that the peer skips.
-    NoteSkipping(NodeId),
     /// Passes on `Output::Away`.
     SetAway {
         all: Members,

@@ -53,7 +53,7 @@ impl Transport {
         for lane in LANES {
             while let Some(id) = self.links.next_due(lane) {
                 let link = &self.links[id];
-                if let Some(key) = link.writer.filter(|_| link.discarded_at.is_none()) {
+                if let Some(key) = link.writer {
                     self.write(key, Some(id));
                 }
                 self.dial(id);

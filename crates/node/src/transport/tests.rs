@@ -214,14 +214,15 @@ fn crossed_dials_lose_nothing_and_a_restart_is_noticed() {
 }
 
 #[test]
-fn a_node_that_skips_gets_none_of_the_old_bulk_and_loses_no_later_message() {
+fn a_node_that_goes_away_gets_none_of_the_old_bulk_and_loses_no_later_message() {
     let mut ends = connected(2, Bulk);
     (0..64).for_each(|_| ends[1].send(0, Bulk, &[0; 128 << 10]));
     ends[1].turn();
-    ends[0].transport.skip(&mut vec![1]);
+    let [gone, peer] = [0, 1].map(|id| stillframe_core::members::Members::from_iter([id]));
+    ends[0].transport.set_away([0, 1].into_iter().collect(), &peer);
     ends[0].send(1, Bulk, b"want");
     ends[0].transport.flush();
-    ends[1].transport.handle_skipping(0);
+    ends[1].transport.set_away(gone.clone(), &gone);
     assert_eq!(ends[1].transport.queued.bytes(), 0);
     run_until(&mut ends, |ends| ends[1].has(0, b"want"));
     ends[1].send(0, Bulk, b"view");

@@ -121,7 +121,6 @@ impl Transport {
                 connection.line_up(key, &mut self.lines);
             }
         }
-        self.stop_awaiting_resets();
         self.measure_crowding(UPKEEP_GAP);
         self.learn_names();
         let expire = |queue: &mut Queue| queue.shed(|_, frame| now - frame.made > UNSENT_TIME_MAX);

@@ -67,7 +67,11 @@ pub fn needed_from_the_start(seed: u64) -> World {
 
 /// 13 busy members, of whom one has just got a link on which a view takes about a second.
 pub fn with_new_thin_link(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(13) });
+    new_thin_link(Setup { seed, ..Setup::new(13) })
+}
+
+pub fn new_thin_link(setup: Setup) -> World {
+    let mut world = World::new(setup);
     let values = ValueKind::Random(2048);
     let load = Load { updates_per_second: 10.0, scans_per_second: 1.0, values, impatience: 0.0 };
     world.clients.loads.fill(load);

@@ -200,7 +200,7 @@ impl Gateways {
     }
 
     pub fn advance(&mut self, cx: &mut Context, upstreams: &Upstreams) {
-        self.is_link_full = upstreams.is_skipping();
+        self.is_link_full = upstreams.is_skipping() || !cx.kernel.link_delay().is_zero();
         self.close_silent(cx);
         self.ready.retain(|link| cx.links.is_answered(*link));
         for link in Vec::from_iter(cx.links.ids().filter(|link| !self.ready.contains(link))) {

@@ -90,9 +90,10 @@ impl Follower {
         Self::with(SharedTray::at_follower(roster))
     }
 
-    /// For a member that holds `snapshot` already.
+    /// For a voter, which holds `snapshot` already, and needs every slot.
     pub fn with_view(roster: Arc<Roster>, snapshot: &Snapshot) -> Self {
-        let mut follower = Self::new(roster);
+        let (scope, upstreams) = (Scope::default(), Upstreams::new(None));
+        let mut follower = Self { scope, upstreams, ..Self::new(roster) };
         follower.upstreams.set_base(Contents::of(snapshot).into());
         follower
     }

@@ -31,7 +31,7 @@ const VIEW_SLACK: Duration = Duration::from_millis(150);
 const HEDGE_COSTS: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: u32 = 4;
 /// Each poll goes to both voters at once, so that neither's pause delays it, if there are no more followers than
-/// this for each voter. Among more, only far followers' polls do.
+/// this for each voter. Among more, only far followers' polls do. None does on a link that is known to be full.
 const DOUBLED_PER_VOTER_MAX: usize = 5;
 /// From this call for a round on, each counts against the gateway, even if no other does better.
 const BLAMED_FROM: u32 = 3;
@@ -156,7 +156,8 @@ impl Polls {
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
-                is_doubled: gateways.is_far() || have_voters_room(cx.kernel.roster()),
+                is_doubled: (gateways.is_far() || have_voters_room(cx.kernel.roster()))
+                    && cx.kernel.link_delay().is_zero(),
                 singly,
                 since: cx.now,
                 repeats: 0,

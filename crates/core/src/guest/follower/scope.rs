@@ -7,6 +7,7 @@ use crate::guest::IDLE_POLL_EVERY;
 use crate::members::Members;
 use crate::{Roster, Time};
 
+#[derive(Default)]
 pub(super) struct Scope {
     /// `None` unless light sites outnumber these, since little is saved otherwise.
     main: Option<Members>,
