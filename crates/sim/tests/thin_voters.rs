@@ -404,8 +404,7 @@ fn a_quorum_that_needs_it_keeps_that_pace_under_wire_version_9() {
 
 /// 600 voters and 3 Mbit/s, in small: the link has a twelfth of that rate, for a twelfth of the values.
 #[test]
-#[should_panic(expected = "a first call took")]
-fn known_issue_a_call_can_time_out_when_a_load_begins() {
+fn no_call_times_out_when_a_load_begins() {
     (0..4).into_par_iter().for_each(|seed| {
         let setup = Setup { seed, wire_version: 9, disk_latency: ms(30), ..Setup::new(50) };
         let mut world = World::new(setup);

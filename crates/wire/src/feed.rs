@@ -100,7 +100,8 @@ pub enum CellBody {
     /// The cell is void, or unwritten if its seq is 0.
     None,
     Whole(Bytes),
-    /// Compressed by zstd, with the cell's body in the last view as the dictionary.
+    /// Compressed by zstd, with the cell's body in the last view as the dictionary. If that is empty, the body of
+    /// the cell that was sent just before it in this view stands in.
     Packed(Bytes),
     /// The fields in which it differs from that body, as `core::feed::fields` writes them.
     Fields(Bytes),

@@ -30,6 +30,12 @@ pub(super) fn hash_of(view: &Snapshot) -> Digest {
     view.certificate.ballot.view
 }
 
+/// What a cell is packed against: its `last` body, or else that of the cell `before` it in the same difference.
+/// Sites' values are much like each other, so a first view is then little larger than the next.
+pub(super) fn dictionary<'a>(last: &'a [u8], before: &'a [u8]) -> &'a [u8] {
+    if last.is_empty() { before } else { last }
+}
+
 /// The last few that a feeder has made, newest first.
 #[derive(Default)]
 pub(super) struct Differences {
@@ -60,24 +66,22 @@ impl Differences {
             Some(part) => part.path.clone(),
             None => ViewTree::new(&new.view).path(main),
         });
-        let cells = changed.map(|(cell, _)| self.cell(offer, cell, old, new)).collect();
+        let mut before = &[][..];
+        let cells = Vec::from_iter(changed.map(|(cell, _)| {
+            let last = old.map_or(&[][..], |it| it.body(cell));
+            let before = std::mem::replace(&mut before, new.body(cell));
+            self.cell(offer, cell, dictionary(last, before), new)
+        }));
         self.cached.truncate(CACHED_MAX - 1);
         self.cached.push_front(Arc::new(Difference { from, to, cells, path }));
         self.cached[0].clone()
     }
 
-    fn cell(
-        &mut self,
-        offer: &Offer,
-        cell: NodeId,
-        old: Option<&Snapshot>,
-        new: &Snapshot,
-    ) -> Cell {
+    fn cell(&mut self, offer: &Offer, cell: NodeId, dictionary: &[u8], new: &Snapshot) -> Cell {
         let (Version { seq, .. }, body) = (new.view.version(cell), new.body(cell));
         if seq == 0 || new.is_void(cell) {
             return Cell { cell, seq, body: CellBody::None };
         }
-        let dictionary = old.map_or(&[][..], |it| it.body(cell));
         if let Some(edits) = fields::pack(body, dictionary) {
             return Cell { cell, seq, body: CellBody::Fields(edits.into()) };
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::{Chosen, Contents, Filled, Held};
 
-use super::difference::Difference;
+use super::difference::{Difference, dictionary};
 use crate::guest::can_hold;
 use crate::lattice::{Ballot, Part, Path, Published, is_annex};
 use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
@@ -63,14 +63,15 @@ impl Stream {
         for change in cells {
             let Cell { cell, seq, .. } = change;
             let old = self.views.front().map_or(&[][..], |it| it.body(cell));
+            let like = dictionary(old, self.items.last().map_or(&[], |it| it.value()));
             let value = match &change.body {
                 CellBody::None => None,
                 CellBody::Whole(body) => Some(body.clone()),
                 CellBody::Packed(packed) => {
-                    Some(decompress(packed, old).filter(|it| packed.len() < it.len())?)
+                    Some(decompress(packed, like).filter(|it| packed.len() < it.len())?)
                 }
                 CellBody::Fields(edits) => {
-                    Some(fields::unpack(edits, old).filter(|it| edits.len() < it.len())?.into())
+                    Some(fields::unpack(edits, like).filter(|it| edits.len() < it.len())?.into())
                 }
             };
             let is_next = self.cells.last().is_none_or(|last| last.cell < cell);

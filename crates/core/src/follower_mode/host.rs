@@ -139,10 +139,12 @@ impl Host for Voter<'_> {
     }
 
     fn sign_update(&mut self, _: Time) -> Option<Arc<Held>> {
-        let new = self.base.may_sign().then(|| self.base.sign_update()).flatten();
         let is_out =
             |it: &&Arc<Held>| !self.state.has_signed && may_cut(it.entry().seq, self.base.round());
-        let held = new.or_else(|| self.base.entry_in_flight().filter(is_out).cloned())?;
+        let out = self.base.entry_in_flight().filter(is_out).cloned();
+        // The rounds have probably certified that one. If it is a take, another would put the first write off (R23).
+        let is_due = self.base.may_sign() && (out.is_none() || self.has_unsigned_update());
+        let held = is_due.then(|| self.base.sign_update()).flatten().or(out)?;
         self.state.has_signed = true;
         Some(held)
     }

@@ -258,8 +258,8 @@ impl FollowerMode {
             let all = base.cx.away.clone();
             announce(&mut base.cx, board, all);
         }
-        self.tell_all(base);
-        let Some(away) = &mut self.away else { return };
+        // Its word to all is long in leaving a thin link, so that follows its request for a tunnel.
+        let Some(away) = &mut self.away else { return self.tell_all(base) };
         away.remind(base, board);
         let drained_at = away.drained_at();
         let session = away.session.get_or_insert_with(|| {
