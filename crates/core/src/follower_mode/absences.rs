@@ -58,13 +58,13 @@ impl Absences {
     }
 
     /// Call this at each look. Those that are away would be slow to find out, with dead upstreams to try.
-    /// `lacks_quorum`: polls go unanswered too, so the round is not merely slow.
-    pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>, lacks_quorum: bool) {
+    /// `lacks_quorum`: polls go unanswered too, so the round is not merely slow. Says whether it has called any.
+    pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>, lacks_quorum: bool) -> bool {
         let looks = self.open.filter(|(round, _)| Some(*round) == open).map_or(0, |it| it.1) + 1;
         self.open = open.map(|round| (round, looks));
-        if looks.is_multiple_of(if lacks_quorum { 2 } else { STALLED_LOOKS }) {
-            cx.send_all(cx.away.iter().collect(), Lifeline::Needed);
-        }
+        let is_due = looks.is_multiple_of(if lacks_quorum { 2 } else { STALLED_LOOKS });
+        is_due.then(|| cx.send_all(cx.away.iter().collect(), Lifeline::Needed));
+        is_due && !cx.away.is_empty()
     }
 
     pub fn age(&mut self, cx: &mut Context, board: &Board) {

@@ -34,15 +34,24 @@ pub(super) struct Slowness {
     is_drafted: bool,
     /// That link seems full, which may not have been borne out yet.
     is_full: bool,
+    /// Until then a quorum needs every member that cannot keep up, since this node has called them back.
+    needs_all_until: Time,
 }
 
 impl Slowness {
-    pub fn handle_slow(&mut self, base: &Base, from: NodeId, millis: u16) {
+    pub fn handle_slow(&mut self, base: &mut Base, from: NodeId, millis: u16) {
         self.said.insert(from, (Duration::from_millis(millis.into()), base.cx.now + SAID_FOR));
         self.is_counted = false;
         if from != base.cx.me && self.said[&from].0 == LAGGARD_TRIP {
             self.lagged_at.insert(from, base.cx.now);
+            (base.cx.now < self.needs_all_until).then(|| self.heed(base));
         }
+    }
+
+    /// This node has called those that are away. Whoever has just died will not count as absent before `until`,
+    /// and repeats at the usual pace would meanwhile fill the links of those that come back.
+    pub fn note_call(&mut self, until: Time) {
+        self.needs_all_until = until;
     }
 
     /// Says so at once. Peers that wait as for a quick link would otherwise fill this one with their repeats.
@@ -122,6 +131,7 @@ impl Slowness {
         // It would take several rounds to measure this, and stand-ins would split the votes meanwhile.
         let peers = &base.peers;
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
+        let spare = if now < self.needs_all_until { 0 } else { spare };
         let present = peers.said_slow().iter().filter(|id| !peers.absent.contains(*id));
         let mut trips = Vec::from_iter(present.map(|id| self.said[&id].0));
         trips.sort_unstable();
