@@ -82,8 +82,15 @@ pub(crate) struct LimitsTable {
 }
 
 /// The signing key, and then the exchange key.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct Key(#[serde(with = "hex")] [u8; 64]);
+
+/// A vote under a new roster waits while all of them are written.
+impl Serialize for Key {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex_simd::encode_to_string(self.0, hex_simd::AsciiCase::Lower))
+    }
+}
 
 impl From<GuestTable> for GuestEdit {
     fn from(table: GuestTable) -> Self {

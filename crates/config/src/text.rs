@@ -1,7 +1,7 @@
 //! Reads and writes small text files.
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -28,8 +28,17 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
 
 /// Makes a file that must not exist yet, whole or not at all.
 pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
+    create_from(path, mode, |out| out.write_all(text.as_bytes()))
+}
+
+/// The same, with what `fill` writes.
+pub fn create_from(
+    path: &Path,
+    mode: u32,
+    fill: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
     let write = || {
-        write_beside(path, text, mode)?.persist_noclobber(path)?;
+        write_beside(path, mode, fill)?.persist_noclobber(path)?;
         sync_name(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
@@ -37,20 +46,34 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
 
 /// Puts a new file in the old one's place, atomically.
 pub fn replace(path: &Path, text: &str) -> Result<()> {
+    replace_from(path, |out| out.write_all(text.as_bytes()))
+}
+
+/// The same, with what `fill` writes.
+pub fn replace_from(
+    path: &Path,
+    fill: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
     let write = || {
-        write_beside(path, text, PUBLIC)?.persist(path)?;
+        write_beside(path, PUBLIC, fill)?.persist(path)?;
         sync_name(path)
     };
     write().with_context(|| format!("cannot replace {}", path.display()))
 }
 
 /// Writes and syncs a file under a name that nothing has.
-fn write_beside(path: &Path, text: &str, mode: u32) -> io::Result<NamedTempFile> {
-    let mut new = tempfile::Builder::new()
+fn write_beside(
+    path: &Path,
+    mode: u32,
+    fill: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<NamedTempFile> {
+    let new = tempfile::Builder::new()
         .prefix(".stillframe-")
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(folder_of(path)?)?;
-    new.as_file_mut().write_all(text.as_bytes())?;
+    let mut out = BufWriter::with_capacity(64 << 10, new.as_file());
+    fill(&mut out)?;
+    out.into_inner()?;
     new.as_file().sync_all()?;
     Ok(new)
 }

@@ -45,11 +45,16 @@ impl Header {
 
     /// A store has no header until its first roster is to change.
     pub fn put_before(&self, record: &mut Vec<u8>) {
-        if self.choice != Choice::default() {
-            record.splice(..0, encode(&(MARK_WITH_CHOICE, self, &self.choice)));
+        let mut whole = if self.choice != Choice::default() {
+            encode(&(MARK_WITH_CHOICE, self, &self.choice))
         } else if !self.changes.is_empty() || self.next.is_some() {
-            record.splice(..0, encode(&(MARK, self)));
-        }
+            encode(&(MARK, self))
+        } else {
+            return;
+        };
+        whole.reserve_exact(record.len());
+        whole.append(record);
+        *record = whole;
     }
 
     /// Takes the headers off `records`, and returns the last. If one is unreadable the records are

@@ -31,7 +31,11 @@ impl KeyIndex {
             let bucket = self.0.get_mut(bucket_of(&key));
             match bucket.binary_search_by_key(&key, |it| it.0) {
                 Ok(at) => bucket[at].1 = id,
-                Err(at) => bucket.insert(at, (key, id)),
+                Err(at) => {
+                    // A bucket has just been copied, and doubling it would double the index.
+                    bucket.reserve_exact(1);
+                    bucket.insert(at, (key, id));
+                }
             }
         }
     }
