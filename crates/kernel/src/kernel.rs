@@ -217,7 +217,7 @@ impl Kernel {
         next.overrun = self.overrun_on_leaving(&next.roster, entrance);
         next.header = Header { proof: Some(proof.clone()), ..Header::under(&next.roster) };
         (next.doubt, next.claims.folder) = (self.doubt.take(), self.claims.folder.take());
-        next.witness.keys.take_guests_from(&self.witness.keys);
+        next.witness.keys.take_guests_from(&next.roster, (&self.witness.keys, &self.roster));
         next.log.written = self.log.written;
         next.owner = self.owner.take_updates(self.floor());
         // A process that has seen a roster answer began before any later one did, unless that whole

@@ -179,6 +179,7 @@ impl Feeder {
             (self.tray, self.gateway) = (next.board.tray.clone(), Some(next));
         }
         let mut tray = self.tray.lock();
+        tray.on_change.get_or_insert_with(|| self.waker.clone());
         tray.waker = (!self.seats.is_empty()).then(|| self.waker.clone());
         let old = std::mem::replace(&mut self.offer, tray.offer.clone());
         drop(tray);

@@ -42,6 +42,8 @@ pub(crate) struct Tray {
     pub offer: Offer,
     /// It is set while the feeder has a seat.
     pub(super) waker: Option<Waker>,
+    /// The same, even with no seat. A feeder that slept through a change would keep every later roster in memory.
+    pub on_change: Option<Waker>,
     /// From the read path: hubs' reports on guests' polls.
     pub(super) reports: Vec<GuestReport>,
     /// For the node: each follower's newest entry, whose signature has been checked.
@@ -69,8 +71,9 @@ impl SharedTray {
     }
 
     fn new(roster: Arc<Roster>, recent_max: usize) -> Self {
-        let (waker, reports, entries) = Default::default();
-        let tray = Tray { offer: Offer::empty(roster), waker, reports, entries, recent_max };
+        let (waker, on_change, reports, entries) = Default::default();
+        let tray =
+            Tray { offer: Offer::empty(roster), waker, on_change, reports, entries, recent_max };
         Self(Arc::new(tray.into()))
     }
 

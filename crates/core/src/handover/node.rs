@@ -68,7 +68,7 @@ impl Node {
         next.board.notices().wants_first_scan = next.base.kernel.awaits_first_poll();
         self.board.successor.get_or_init(|| next.board.clone());
         self.board.desk().ring();
-        self.board.tray.lock().ring();
+        self.board.tray.lock().on_change.iter().for_each(std::task::Waker::wake_by_ref);
         next
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Height, Round, View, Weight};
+use super::{Height, Round, View, ViewTree, Weight};
 use crate::Roster;
 use crate::crypto::{Digest, MultiSignature, Statement};
 use crate::roster::Edit;
@@ -91,7 +91,7 @@ pub struct Certificate {
 impl Certificate {
     /// A roster's first round certifies the empty view, and needs no votes.
     pub fn genesis(roster: &Roster) -> Self {
-        let view = View::empty(roster.slots()).hash();
+        let view = *roster.empty_view.get_or_init(|| ViewTree::hash_of_empty(roster.slots()));
         let ballot = Ballot::new(roster.first_round(), view, 0, None);
         Self { ballot, votes: MultiSignature::none() }
     }
