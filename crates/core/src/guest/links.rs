@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::GuestOutput;
+use super::pace::crowd_time;
 use crate::context::{Budget, doubled};
 use crate::crypto::{Digest, hash_of};
 use crate::ids::Id;
@@ -27,7 +28,7 @@ pub(super) const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 const DIAL_EVERY: Duration = Duration::from_millis(250);
 const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
 /// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
-/// this many have given way to others, one more does only after [`HANDSHAKE_MAX`].
+/// this many have given way to others, one more does only after [`HANDSHAKE_MAX`], or later in a large crowd.
 const SWAPS_SAVED: u32 = 4;
 /// A site that is not listed yet may wait for weeks on a metered link. Each refusal adds [`DIAL_EVERY`] to its pause, up to this.
 const UNLISTED_PAUSE_MAX: Duration = Duration::from_secs(20);
@@ -84,6 +85,8 @@ pub(crate) struct Links {
     dials: Budget,
     /// How many dials it has made since one was last answered.
     vain_dials: u32,
+    /// The roster's [`crowd_time`], if the guest is one of that crowd.
+    pub crowd: Duration,
     me: NodeId,
     swaps: Budget,
     last_id: LinkId,
@@ -106,6 +109,7 @@ impl Links {
     /// Takes the voters of `roster`, and closes every link but `kept`, if that is to one of them.
     pub fn move_to(&mut self, roster: &Roster, me: NodeId, kept: Option<LinkId>) {
         self.order = order_of(roster, me);
+        self.crowd = roster.light_gap(me).map_or(Duration::ZERO, |_| crowd_time(roster));
         self.near = self.order.iter().copied().filter(|it| is_near(roster, me, *it)).collect();
         self.reached.retain(|voter| roster.voters().contains(*voter));
         let is_to_voter = |id: &LinkId| {
@@ -224,7 +228,8 @@ impl Links {
         let unanswered = Vec::from_iter(self.ids().filter(|id| !self.is_answered(*id)));
         let most = self.dialled_max();
         if self.open.len() - unanswered.len() >= LINKS_MAX {
-            if !self.swaps.try_spend(now, HANDSHAKE_MAX, HANDSHAKE_MAX * SWAPS_SAVED) {
+            let gap = HANDSHAKE_MAX.max(self.crowd / 2);
+            if !self.swaps.try_spend(now, gap, HANDSHAKE_MAX * SWAPS_SAVED) {
                 return;
             }
             self.make_way(spare);
@@ -304,9 +309,11 @@ impl Links {
 
     /// A guest that no voter answers slows down, but only while it still tries them all within [`HANDSHAKE_MAX`].
     /// Each gap is drawn anew, so that guests who lost their links together do not return together.
+    /// A large crowd slows down further and sooner, until it dials eight times as fast as gateways can seat it.
     fn dial_gap(&self) -> Duration {
         let most = DIAL_EVERY.max(HANDSHAKE_MAX / self.order.len().max(LINKS_MAX) as u32);
         let longest = doubled(DIAL_EVERY, self.vain_dials / DIALS_SAVED, most);
+        let longest = longest.max(doubled(DIAL_EVERY, self.vain_dials / 4, self.crowd / 4));
         let draw = hash_of("dial", &(Id(self.me), self.last_id)).0[0];
         DIAL_EVERY + (longest - DIAL_EVERY) * draw.into() / u8::MAX.into()
     }

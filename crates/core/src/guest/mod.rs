@@ -8,6 +8,8 @@ mod job;
 mod links;
 mod pace;
 mod status;
+#[cfg(all(test, feature = "stand-in"))]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -377,7 +379,7 @@ impl Guest {
             self.kernel.is_in_force(&later, certificate).then(|| self.is_retired = true)?;
         }
         (self.jobs, self.watched, self.entries) = Default::default();
-        self.wants_poll = true;
+        self.wants_poll |= self.is_fed() || self.kernel.has_watches();
         self.follower.iter_mut().for_each(|it| it.move_to(later.clone(), &mut self.links));
         self.links.move_to(&later, self.me, Some(link).filter(|_| !self.is_retired));
         self.give_marks();
@@ -473,18 +475,22 @@ impl Guest {
             return;
         }
         // R17: watches get only what a recent poll dates, so no gateway can freeze one unnoticed.
+        // In a large crowd an idle guest keeps to its rhythm, so that those with calls are served first.
+        let spread = IDLE_POLL_EVERY.min(self.links.crowd * 4);
         let own_at = match self.kernel.has_watches() {
             true => self.own_poll_at.map(|at| at + DATE_HOLDS_FOR / 2),
+            false if self.kernel.floor().is_none() => self.served_at.map(|at| at + spread),
             false if self.links.gateway().is_none() => {
-                self.served_at.map(|at| at + UNLINKED_POLL_EVERY)
+                self.served_at.map(|at| at + UNLINKED_POLL_EVERY.max(spread))
             }
             false => self.served_at.map(|at| at + IDLE_POLL_EVERY),
         };
         let is_own = self.is_due(now, own_at.unwrap_or_default());
         self.wants_poll |= self.kernel.awaits_poll() && self.is_entry_due(now);
         let kernel = &mut self.kernel;
-        let is_needed =
-            kernel.has_scans() || kernel.floor().is_none() || kernel.overdue().is_some();
+        let needs_floor =
+            kernel.floor().is_none() && (kernel.has_updates() || kernel.has_watches());
+        let is_needed = kernel.has_scans() || needs_floor || kernel.overdue().is_some();
         if !(std::mem::take(&mut self.wants_poll) || is_own || is_needed) {
             return;
         }

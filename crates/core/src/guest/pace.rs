@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::Roster;
 use crate::context::doubled;
+use crate::gateway::FLEET_POLLS_PER_SECOND;
 
 const SLACK: Duration = Duration::from_millis(50);
 const USUAL_MAX: Duration = Duration::from_millis(600);
@@ -15,12 +16,21 @@ pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
 const TRIES_PER_DOUBLING: u32 = 4;
 /// Fewer bytes say more about the round trip than about the link's rate.
 const TIMED_BYTES_MIN: usize = 64 << 10;
+/// What one gateway's driver admits, at least.
+const SEATED_PER_SECOND: u32 = 100;
 const PER_KIB_GUESS: Duration = Duration::from_micros(100);
 
 /// The longest that a gateway keeps a guest's poll back, so that it can share packets. In a large fleet a poll
 /// takes many.
 pub(crate) fn poll_gathering(roster: &Roster) -> Duration {
     SLACK * 2 * roster.voters().len().min(600) as u32 / 600
+}
+
+/// How long the gateways take to seat every light site and to serve it a poll. Sites that all come at once,
+/// as after an outage or a change of the roster, spread themselves by this.
+pub(super) fn crowd_time(roster: &Roster) -> Duration {
+    let each_second = FLEET_POLLS_PER_SECOND.min(SEATED_PER_SECOND * roster.voters().len() as u32);
+    Duration::from_secs(roster.light_sites() as u64) / each_second
 }
 
 /// For how long the losers of a race had tried, of those that could be reached.

@@ -25,7 +25,7 @@ use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
-use self::budgets::processor_time;
+use self::budgets::{processor_time, shares_for};
 pub(super) use self::hall::SILENCE_MAX;
 use self::hall::{Event, Hall, Payer, Seat};
 pub(super) use self::porch::Porch;
@@ -136,12 +136,13 @@ impl GatewayThread {
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
         let (mut last_seat, mut invited, mut news) = (0, None, Vec::new());
         loop {
+            let keys_due_at = gateway.prepare_keys(clock.now());
             let turn = async {
                 hall.effort.next_turn().await;
                 tokio::select! {
                     _ = arrivals.recv_many(&mut news, 1024) => {}
                     () = bell.rung() => {}
-                    () = sleep(gateway.deadline().saturating_sub(clock.now())) => {}
+                    () = sleep(gateway.deadline().min(keys_due_at).saturating_sub(clock.now())) => {}
                 }
             };
             tokio::select! {
@@ -193,13 +194,14 @@ impl GatewayThread {
                     GatewayOutput::Send { seat, message, bytes } => {
                         match (seats.get(&seat).map(|it| &it.outbox), &mut meddler) {
                             (None, _) => {}
-                            (Some(outbox), None) => _ = outbox.send((message, bytes)),
+                            (Some(outbox), None) => _ = outbox.send((message, bytes).into()),
                             (Some(outbox), Some(meddler)) => {
                                 let (outbox, told) = (outbox.clone(), meddler.tell(seat, message));
                                 hall.tell(seat, Event::Sent(bytes));
                                 spawn_local(async move {
                                     sleep(told.first()?.0).await;
-                                    told.into_iter().try_for_each(|it| outbox.send((it.1, 0)).ok())
+                                    told.into_iter()
+                                        .try_for_each(|it| outbox.send((it.1, 0).into()).ok())
                                 });
                             }
                         }
@@ -210,6 +212,8 @@ impl GatewayThread {
                 }
             }
             hall.metrics.guests.set(gateway.seats() as i64);
+            hall.porch.set_shares(shares_for(gateway.guests_expected()));
+            hall.effort.set_shares(shares_for(gateway.seats()));
             hall.effort.pay_for_turn(before, rest);
         }
     }
@@ -219,7 +223,7 @@ impl GatewayThread {
 fn invite(seat: &Seat, next: &Roster) {
     let changes = next.changes().iter().map(|it| ToGuest::Change(it.clone().into()));
     for message in changes.chain([ToGuest::InForce(Certificate::genesis(next).into())]) {
-        seat.outbox.send((message, 0)).ok();
+        seat.outbox.send((message, 0).into()).ok();
     }
 }
 

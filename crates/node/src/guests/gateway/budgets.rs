@@ -21,6 +21,11 @@ const CORE_DIVIDED_BY: u32 = 20;
 const EFFORT_SAVED: Duration = Duration::from_secs(2);
 pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
 
+/// A gateway has its budgets for processor time and handshakes once for each 1,024 guests, up to half a core.
+pub fn shares_for(guests: usize) -> u32 {
+    guests.div_ceil(1024).clamp(1, CORE_DIVIDED_BY as usize / 2) as u32
+}
+
 /// Turns that connections wait for in their order of arrival, and so share equally. One that ends while it
 /// waits has cost nothing.
 pub struct Turns {
@@ -85,6 +90,7 @@ impl Pauses {
 /// Keeps the work for seated guests to its part of a core, whatever they find to ask. Knocks and handshakes
 /// are no part of it, or a crowd at the door would leave nothing for those who have come in.
 pub struct Effort {
+    shares: Cell<u32>,
     paid_at: Cell<Instant>,
     /// The sum of what [`Effort::take_rest`] has returned or dropped.
     rested: Cell<Duration>,
@@ -102,25 +108,35 @@ impl Effort {
     pub fn new() -> Self {
         let now = Instant::now();
         let (rested, slept) = Default::default();
-        Self { paid_at: now.into(), rested, rest_taken_at: now.into(), slept, turn_at: now.into() }
+        let [paid_at, rest_taken_at, turn_at] = [now; 3].map(Cell::new);
+        Self { shares: 1.into(), paid_at, rested, rest_taken_at, slept, turn_at }
+    }
+
+    pub fn set_shares(&self, shares: u32) {
+        self.shares.set(shares);
+    }
+
+    /// How long it takes to earn so much processor time.
+    fn price(&self, used: Duration) -> Duration {
+        used * CORE_DIVIDED_BY / self.shares.get()
     }
 
     /// Pays for the thread's work since its [`processor_time`] was `before`, and rests if it must.
     fn pay(&self, before: Duration) {
         let (used, now) = (processor_time() - before, Instant::now());
-        self.paid_at.update(|at| at.max(now) + used * CORE_DIVIDED_BY);
+        self.paid_at.update(|at| at.max(now) + self.price(used));
         let rest = self.paid_at.get().saturating_duration_since(now + EFFORT_SAVED);
         std::thread::sleep(rest);
         self.slept.update(|it| it + rest);
     }
 
-    /// The same for a turn of the gateway's core, which followed so much `rest`. A turn looks at every seat, however
+    /// The same for a turn of the gateway's core, which followed so much `rest`. A turn looks at every busy seat, however
     /// little has happened. So a thread that is short of time puts the next off, until turns take a quarter of its share.
     pub fn pay_for_turn(&self, before: Duration, rest: Duration) {
         let used = processor_time() - before;
         if rest > used {
             // A turn that reaches the cap has mostly made answers, and fewer turns would save nothing.
-            let gap = (used * 4 * CORE_DIVIDED_BY).min(EFFORT_SAVED / CORE_DIVIDED_BY);
+            let gap = (self.price(used) * 4).min(EFFORT_SAVED / CORE_DIVIDED_BY);
             self.turn_at.set(Instant::now() + gap);
         }
         self.pay(before);
@@ -231,4 +247,20 @@ async fn a_pause_that_is_skipped_late_holds_up_no_turn_for_as_long_again() {
     turns.take().await;
     turns.skip(pause);
     tokio::time::timeout(gap * 6, turns.take()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_of_thousands_has_more_turns_and_more_processor_time() {
+    let (gap, effort) = (Duration::from_millis(10), Effort::new());
+    let (turns, began) = (Turns::new(1, gap), Instant::now());
+    turns.shares.set(shares_for(4000));
+    for _ in 0..404 {
+        turns.take().await;
+    }
+    assert_eq!(began.elapsed(), gap * 100);
+    let prices = [0, 1024, 4000, 100_000].map(|guests| {
+        effort.set_shares(shares_for(guests));
+        effort.price(gap).as_millis()
+    });
+    assert_eq!(prices, [200, 200, 50, 20]);
 }

@@ -39,7 +39,8 @@ pub enum Payer {
 
 /// The connection closes when this is dropped, with whatever its socket does not take at once.
 pub struct Seat {
-    pub outbox: mpsc::UnboundedSender<(ToGuest, usize)>,
+    /// Messages are boxed, since even an empty channel has room for 32.
+    pub outbox: mpsc::UnboundedSender<Box<(ToGuest, usize)>>,
     pub payer: watch::Sender<Payer>,
 }
 
@@ -52,7 +53,7 @@ pub enum Event {
 
 /// What the connections' tasks share.
 pub struct Hall {
-    porch: Porch,
+    pub porch: Porch,
     events: mpsc::UnboundedSender<(SeatId, Event)>,
     listed: Turns,
     retired: Turns,
@@ -95,14 +96,16 @@ impl Hall {
     }
 
     pub async fn serve(self: Rc<Self>, seat: SeatId, socket: std::net::TcpStream) {
-        let visit = async {
-            let stream = Box::pin(self.porch.greet(seat, socket)).await?;
+        let greet = async {
+            let stream = self.porch.greet(seat, socket).await?;
             let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
             if stream.get_ref().1.alpn_protocol().is_none() {
                 self.old_guests.seats().insert(seat, key);
             }
-            Box::pin(self.effort.pay_for(self.converse(seat, key, stream))).await
+            // The stream takes over a kilobyte, and its halves are only pointers.
+            Ok::<_, Error>(Box::pin(self.converse(seat, key, tokio::io::split(stream))))
         };
+        let visit = async { self.effort.pay_for(Box::pin(greet).await?).await };
         if let Err(error) = visit.await {
             tracing::debug!("a guest's connection has ended: {error}");
         }
@@ -113,19 +116,18 @@ impl Hall {
         &self,
         seat: SeatId,
         key: SigningKey,
-        stream: impl AsyncRead + AsyncWrite,
+        (input, output): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
     ) -> Result<()> {
         let ((outbox, unsent), (payer, mut verdict)) =
             (mpsc::unbounded_channel(), watch::channel(Payer::Unknown));
         self.tell(seat, Event::Seated(key, Seat { outbox, payer }));
-        let (input, output) = tokio::io::split(stream);
         let traffic = Notify::new();
-        let read = self.read(seat, input, verdict.clone(), &traffic);
+        let payer = verdict.clone();
         let outcome = tokio::select! {
             biased;
             outcome = self.write(seat, output, unsent, &traffic) => outcome,
             () = async { while verdict.changed().await.is_ok() {} } => Ok(()),
-            outcome = read => outcome,
+            outcome = self.read(seat, input, payer, &traffic) => outcome,
             () = async { while timeout(SILENCE_MAX, traffic.notified()).await.is_ok() {} } => Ok(()),
         };
         self.unfinished.borrow_mut().end(seat);
@@ -167,12 +169,12 @@ impl Hall {
         &self,
         seat: SeatId,
         mut output: impl AsyncWrite + Unpin,
-        mut unsent: mpsc::UnboundedReceiver<(ToGuest, usize)>,
+        mut unsent: mpsc::UnboundedReceiver<Box<(ToGuest, usize)>>,
         traffic: &Notify,
     ) -> Result<()> {
         let mut next = Vec::new();
         while unsent.recv_many(&mut next, MESSAGES_PER_WRITE_MAX).await > 0 {
-            let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).unzip();
+            let (messages, bytes): (Vec<_>, Vec<_>) = next.drain(..).map(|it| *it).unzip();
             let sent = frames::write(&mut output, messages).await?;
             traffic.notify_one();
             self.metrics.bytes_sent.inc_by(sent);
