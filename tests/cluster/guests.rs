@@ -265,6 +265,33 @@ async fn bench_drives_each_kind_of_node_and_checks_their_history_together() {
 }
 
 #[tokio::test]
+async fn bench_runs_homes_of_its_own_and_checks_their_history() {
+    let cluster = running().await;
+    let program = |line: &str| {
+        let mut program = crate::common::program(cluster.dir.path());
+        program.args(line.split(' '));
+        program
+    };
+    succeed(&mut program("bench keys 30 --dir=homes"));
+    let homes = "bench --homes=homes --roster=roster.toml --numbers=0-29 --timeout-ms=60000";
+    let refusal = program(homes).output().unwrap().stderr;
+    assert_says(String::from_utf8(refusal).unwrap(), "no light site for home 0");
+    cluster.operate("roster admit --light homes/public").unwrap();
+    cluster.operate(&format!("roster submit --node={}", cluster.url(0))).unwrap();
+    // The second run begins from the values of the first.
+    for _ in 0..2 {
+        let load = "--warmup=0 --duration=2 --write-every=1 --scan-every=0.5 --then-scan=0.3";
+        succeed(&mut program(&format!("{homes} {load} --json=report")));
+        let report = std::fs::read(cluster.dir.path().join("report")).unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+        let count = |figure: &str| report["groups"]["light"][figure]["count"].as_u64().unwrap_or(0);
+        assert!(count("scan") >= 90 && count("acknowledgment") + count("update_then_scan") >= 30);
+    }
+    let view = choosing(&cluster, 0, "6-35").scan().await.unwrap();
+    assert!(values(&view).iter().all(|(_, value)| value.len() == 256));
+}
+
+#[tokio::test]
 async fn guests_follow_a_restart_that_loses_a_value_they_hold() {
     let mut cluster = running().await;
     cluster.update(LIGHT, "kept").await;

@@ -10,6 +10,7 @@
 mod args;
 mod demo;
 mod guests;
+mod homes;
 mod load;
 mod output;
 mod recording;
@@ -27,13 +28,16 @@ pub use args::{BenchArgs, CheckArgs};
 pub use demo::demo;
 pub use value::telemetry;
 
-use args::ReportArgs;
+use args::{Preparation, ReportArgs};
 use output::Output;
 use recording::Recording;
 use report::Report;
 
 /// Runs the load, then reports on it. It starts runtimes of its own, so call it outside any.
 pub fn bench(args: BenchArgs) -> Result<()> {
+    if let Some(Preparation::Keys(keys)) = &args.preparation {
+        return keys.run();
+    }
     args.workload.validate()?;
     // Better to learn of a bad path now than after the run.
     let out = args.out.as_deref().map(Output::create).transpose()?;

@@ -39,7 +39,8 @@ mod volatile;
 pub use clients::{check_api, interruption, serve_routes};
 pub use daemon::{Meddlers, run, run_with, run_with_meddlers};
 pub use guests::{
-    FeedMeddler, Intruder, Meddler, await_admission, intrude, run_guest, run_guest_with,
+    Answer, FeedMeddler, Intruder, LightSite, Meddler, await_admission, intrude, run_guest,
+    run_guest_with, start_crowd,
 };
 pub use role::NewRole;
 pub use transport::{Twin, can_dial_a_correct_one};

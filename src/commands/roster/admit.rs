@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 use stillframe_config::hosts::particulars::Particulars;
 use stillframe_config::hosts::plain_region;
 use stillframe_config::keys;
@@ -55,8 +56,12 @@ impl Admit {
         };
         let (mut sites, mut holders, mut edits, mut new) =
             (vec![], BTreeMap::new(), vec![], vec![]);
-        for (file, given) in rows {
-            let (keys, shown) = (GuestKeys::from(&keys::read_public(&file)?), file.display());
+        // Each key's proof takes a pairing.
+        let read =
+            |(file, _): &(PathBuf, _)| keys::read_public(file).map(|it| GuestKeys::from(&it));
+        let all_keys: Vec<_> = rows.par_iter().map(read).collect();
+        for ((file, given), keys) in rows.into_iter().zip(all_keys) {
+            let (keys, shown) = (keys?, file.display());
             if let Some(other) = holders.insert(keys.signing, file.clone()) {
                 bail!("{} and {shown} hold the same key", other.display());
             }

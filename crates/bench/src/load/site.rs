@@ -1,19 +1,17 @@
 //! One site's client. Every operation is sent when it is due, whatever is still in flight.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
+use stillframe_client::View;
 use stillframe_client::wire::Kind;
-use stillframe_client::{Ack, Client, Error, Format, Scanner, View};
 use stillframe_history::{Cell, History, Node, Outcome, Scan, Seen, Time, Update, Value, ViewId};
 use tokio_util::task::TaskTracker;
-use url::Url;
 
-use super::{Run, connect};
+use super::Run;
+use super::caller::{Caller, Endpoint, Saved};
 use crate::recording::{Operation, Sample};
 use crate::value::{Maker, Namer};
-use crate::workload::Scans;
 
 /// Errors kept for the report, on each machine.
 const ERRORS_MAX: usize = 20;
@@ -21,24 +19,16 @@ const ERRORS_MAX: usize = 20;
 struct Site {
     run: Arc<Run>,
     node: Node,
-    client: Client,
-    /// Present if scans ask only for the slots that changed.
-    scanner: Option<Scanner>,
+    caller: Caller,
 }
 
 /// Returns once the load has ended and every operation has its outcome.
-pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Url)]) -> Result<()> {
-    let workload = &run.workload;
+pub(super) async fn drive_all(run: &Arc<Run>, sites: &[(Node, Endpoint)]) -> Result<()> {
     let tasks = TaskTracker::new();
-    for (node, url) in sites {
-        let format = if workload.scans == Scans::Json { Format::Json } else { Format::Cbor };
-        let timeout = Duration::from_millis(workload.timeout_ms.into());
-        let client = connect(url)?.with_timeout(timeout).with_format(format);
-        let client = client.with_values_ahead(workload.scans == Scans::Ahead);
+    for (node, endpoint) in sites {
         let choice = run.guests.choice(*node, run.light_slots.clone());
-        let client = choice.into_iter().fold(client, Client::with_slots);
-        let scanner = (workload.scans == Scans::Changed).then(|| client.scanner());
-        let site = Arc::new(Site { run: run.clone(), node: *node, client, scanner });
+        let caller = Caller::new(endpoint, &run.workload, choice)?;
+        let site = Arc::new(Site { run: run.clone(), node: *node, caller });
         let stop = || run.stop.clone();
         tasks.spawn(stop().run_until_cancelled_owned(site.clone().keep_updating(tasks.clone())));
         tasks.spawn(stop().run_until_cancelled_owned(site.keep_scanning(tasks.clone())));
@@ -91,7 +81,7 @@ impl Site {
         let Run { workload, clock, start, namer, guests, .. } = &*self.run;
         let (rate, size) = match guests.kind(self.node) {
             Kind::Voter | Kind::Follower => workload.updates(self.node),
-            Kind::Light => (guests.load.light_rate, guests.load.light_size as usize),
+            Kind::Light => (self.run.light_rates.0, guests.load.light_size as usize),
             Kind::Observer => return,
         };
         let mut maker = Maker::new(*namer, self.node, workload.values, size);
@@ -107,7 +97,7 @@ impl Site {
         let Run { workload, clock, start, guests, .. } = &*self.run;
         let rate = match guests.kind(self.node) {
             Kind::Voter | Kind::Follower => workload.scan_rate,
-            Kind::Light => guests.load.light_rate,
+            Kind::Light => self.run.light_rates.1,
             Kind::Observer => guests.load.observer_rate,
         };
         let leader = if workload.scan_together { 0 } else { u64::from(self.node) };
@@ -120,34 +110,26 @@ impl Site {
     async fn update(self: Arc<Self>, due: Time, value: Vec<u8>, name: Value, then_scan: bool) {
         let operation = if then_scan { Operation::UpdateThenScan } else { Operation::Update };
         let Some(start) = self.begin(operation, due) else { return };
-        let with_view = |(ack, view): (Ack, View)| (ack, Some(view));
-        let answer = match &self.scanner {
-            _ if !then_scan => self.client.update(value).await.map(|ack| (ack, None)),
-            Some(scanner) => scanner.update_then_scan(value).await.map(with_view),
-            None => self.client.update_then_scan(value).await.map(with_view),
-        };
-        let end = self.finish(operation, due, start, answer.as_ref().err());
+        let answer = self.caller.update(value, then_scan).await;
+        let end = self.finish(operation, due, start, answer.as_ref().err().map(|it| &*it.cause));
         let outcome = match &answer {
-            Ok((ack, _)) => Outcome::Saved { seq: ack.seq, superseded: ack.superseded },
-            Err(Error::OutcomeUnknown { .. }) => Outcome::Unknown,
-            Err(_) => Outcome::Refused,
+            Ok(it) => Outcome::Saved { seq: it.seq, superseded: it.superseded },
+            Err(failure) => failure.outcome,
         };
         // The client promises that its updates arrive in the order in which they were begun.
         let arrived_by = answer.is_ok().then_some(start);
         let update = Update { node: self.node, start, arrived_by, end, value: name, outcome };
         self.run.record(|recording| recording.history.record_update(update));
-        if let Ok((ack, Some(view))) = answer {
-            self.record_scan(start, end, Some(view), ack.seq);
+        if let Ok(Saved { seq, view: Some(view), .. }) = answer {
+            self.record_scan(start, end, Some(view), seq);
         }
     }
 
     async fn scan(self: Arc<Self>, due: Time) {
         let Some(start) = self.begin(Operation::Scan, due) else { return };
-        let answer = match &self.scanner {
-            Some(scanner) => scanner.scan().await,
-            None => self.client.scan().await,
-        };
-        let end = self.finish(Operation::Scan, due, start, answer.as_ref().err());
+        let answer = self.caller.scan().await;
+        let cause = answer.as_ref().err().map(|it| &*it.cause);
+        let end = self.finish(Operation::Scan, due, start, cause);
         self.record_scan(start, end, answer.ok(), 0);
     }
 
@@ -158,18 +140,12 @@ impl Site {
         if now.saturating_sub(due) <= Time::from(self.run.workload.timeout_ms) * 1000 {
             return Some(now);
         }
-        self.finish(operation, due, now, Some(&"the load generator was too late to send it"));
+        self.finish(operation, due, now, Some("the load generator was too late to send it"));
         None
     }
 
     /// Records how long the operation took, and returns the time now.
-    fn finish(
-        &self,
-        operation: Operation,
-        due: Time,
-        start: Time,
-        error: Option<&impl ToString>,
-    ) -> Time {
+    fn finish(&self, operation: Operation, due: Time, start: Time, error: Option<&str>) -> Time {
         let end = self.run.clock.now();
         let since_due = |time: Time| time.saturating_sub(due).try_into().unwrap_or(u32::MAX);
         let sample = Sample {

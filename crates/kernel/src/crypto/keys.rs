@@ -110,16 +110,21 @@ impl SecretKeys {
     pub fn public(&self) -> PublicKeys {
         #[cfg(feature = "stand-in")]
         if let Some(id) = self.stand_in {
-            let signing = self.signing.verification_key().into();
+            let signing = self.signing_public();
             return PublicKeys { signing, ..super::stand_in::public_keys(id) };
         }
         let voting = self.voting.sk_to_pk().compress();
         PublicKeys {
-            signing: self.signing.verification_key().into(),
+            signing: self.signing_public(),
             voting,
             proof: self.voting.sign(&voting, PROOF_SUITE, &[]).compress(),
             exchange: x25519_dalek::PublicKey::from(&self.exchange).to_bytes(),
         }
+    }
+
+    /// [`PublicKeys::signing`], without the half millisecond that the voting key takes.
+    pub fn signing_public(&self) -> [u8; 32] {
+        self.signing.verification_key().into()
     }
 
     /// The Ed25519 private key of RFC 8032, for TLS.

@@ -3,12 +3,14 @@
 use std::io::{Error, Result};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use socket2::SockRef;
+use stillframe_core::crypto::SecretKeys;
 use stillframe_core::message::feed;
-use stillframe_core::message::guest::{TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
+use stillframe_core::message::guest::{KNOCK, TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::{Member, SigningKey};
-use stillframe_core::{LinkId, NodeId, Roster};
+use stillframe_core::{Guest, LinkId, NodeId, Roster, Time};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::mpsc;
@@ -25,6 +27,8 @@ use crate::transport::Tls;
 
 /// A gateway that leaves this many messages unread is given up.
 const UNSENT_MAX: usize = 64;
+/// A gateway that sends faster than the guest checks is held back by TCP.
+const ARRIVALS_MAX: usize = 4;
 
 pub enum Arrival {
     Opened,
@@ -34,6 +38,19 @@ pub enum Arrival {
     Part,
     Message(ToGuest),
     Closed,
+}
+
+impl Arrival {
+    /// `now` must have been read after it came.
+    pub fn hand_to(self, core: &mut Guest, now: Time, link: LinkId) {
+        match self {
+            Self::Opened => core.handle_opened(link),
+            Self::PartOfChange(bytes) => core.handle_part_of_change(now, link, bytes),
+            Self::Part => core.handle_part(now, link),
+            Self::Message(message) => core.handle_message(now, link, message),
+            Self::Closed => core.handle_closed(link),
+        }
+    }
 }
 
 /// Whom a guest dials: a voter, or a follower that is to feed it.
@@ -92,6 +109,27 @@ impl Link {
 }
 
 impl Dialler {
+    /// The dialler for `core`, which holds `keys`, and what its links bring.
+    pub fn of_guest(
+        core: &Guest,
+        keys: &SecretKeys,
+        routes: Routes,
+        metrics: PeerMetrics,
+    ) -> anyhow::Result<(Self, mpsc::Receiver<(LinkId, Arrival)>)> {
+        let (arrivals, arrived) = mpsc::channel(ARRIVALS_MAX);
+        let mut tls = Arc::unwrap_or_clone(Tls::new(core.roster(), keys)?.client);
+        tls.alpn_protocols = vec![super::old::PROTOCOL.into()];
+        let dialler = Self {
+            knock: if core.is_fed() { feed::KNOCK } else { KNOCK },
+            tls: Arc::new(tls).into(),
+            arrivals,
+            pace: (!core.is_fed()).then(|| DialPace::new().into()),
+            metrics,
+            routes: routes.into(),
+        };
+        Ok((dialler, arrived))
+    }
+
     pub fn dial(self: Rc<Self>, id: LinkId, voter: impl Into<Callee>) -> Link {
         let voter = voter.into();
         let (outbox, mut unsent) = mpsc::channel(UNSENT_MAX);

@@ -5,6 +5,7 @@
 //! A follower has another knock, which leads to the `feeder` thread.
 
 mod admission;
+mod crowd;
 mod dial_pace;
 mod doors;
 mod feeder;
@@ -21,6 +22,7 @@ mod routes;
 mod start;
 
 pub use self::admission::await_admission;
+pub use crowd::{Answer, LightSite, start_crowd};
 pub use feeder::FeederThread;
 pub use gateway::{Door, GatewayThread};
 pub use guest::{run_guest, run_guest_with};
