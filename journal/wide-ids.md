@@ -15,7 +15,7 @@ Ids are in signed entries and changes, batch ids, tags, receipts, proofs, logs a
 The range of 1,000,000 is in signatures for good. The cap of 250,000 is only a constant, which [weights](weights.md) and the datagrams' header would allow to be 1,000,000.
 `NodeId` is still an alias, so Borsh writes a bare one as four bytes. A newtype would have made the compiler find those, but it has to be an index and a range in 400 places. `.ci/lints/ids` finds such fields instead. It cannot find an id in a tuple that is hashed.
 
-**Observers' numbers.** Slot 16,384 and the first observer cannot both be "16384". To renumber observers at once would break every script and 0.4.1's Rust client, which reads 16 bits. So they keep their numbers until the fleet passes 16,384 slots, and the command that passes it says so.
+**Observers' numbers.** Slot 16,384 and the first observer cannot both be "16384". To renumber observers at once would break every script and 0.4.1's Rust client, which reads 16 bits. So they keep their numbers until the fleet passes 16,384 slots, and the command that passes it says so. A model tester pointed out that an old script would then retire a home for good, so such a number is refused.
 `roster.toml` has no such moment, since its changes are read one by one. A plain number there keeps its old meaning, and a wide slot is `{ slot = N }`.
 
 ## What else grew with the slots

@@ -137,7 +137,8 @@ async fn an_observer_gives_its_number_up_to_a_slot_and_is_not_retired_in_its_pla
     assert_eq!(observer.status().await.unwrap().slot, 16_384);
     cluster.fill_to(16_384);
     assert_says(cluster.admit_light_site().unwrap(), "Observers are numbered from 1000000");
-    assert_says(cluster.operate("roster retire 16384").unwrap(), "slot 16384 is retired");
+    assert_says(cluster.operate("roster retire 16384").unwrap_err(), "slot:16384 or 1000000");
+    assert_says(cluster.operate("roster retire slot:16384").unwrap(), "slot 16384 is retired");
     cluster.submit_once_all_are_heard(0).await;
     assert_eq!(observer.scan().await.unwrap().retired, [16_384]);
     assert_eq!(observer.status().await.unwrap().slot, 1_000_000);

@@ -1,14 +1,17 @@
 //! Sites by name, on the command line and in what a command prints.
 
-use anyhow::{Result, bail};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail, ensure};
+use stillframe_core::roster::FIRST_OBSERVER;
 use stillframe_core::roster::labels::NAME;
-use stillframe_core::{NodeId, Roster};
+use stillframe_core::{NodeId, Roster, ids};
 
 use super::guests::parse_range;
 
 /// The slots that `text` stands for: a number, a range, or a site's name in any letter case.
 /// `slot:` or `name:` before it says which.
-pub fn slots(roster: &Roster, text: &str) -> Result<std::ops::RangeInclusive<NodeId>> {
+pub fn slots(roster: &Roster, text: &str) -> Result<RangeInclusive<NodeId>> {
     if let Some(Ok(range)) = text.strip_prefix("slot:").map(parse_range) {
         return Ok(range);
     }
@@ -20,13 +23,26 @@ pub fn slots(roster: &Roster, text: &str) -> Result<std::ops::RangeInclusive<Nod
         (Ok(range), _) if named.iter().any(|slot| range != (*slot..=*slot)) => bail!(
             "{text} is a slot, and also the name of another site: write slot:{text} or name:{text}"
         ),
-        (Ok(range), _) => Ok(range),
+        (Ok(range), _) => check_no_observer_had(roster, range.clone()).map(|()| range),
         (_, [slot]) => Ok(*slot..=*slot),
         (_, []) => {
             bail!("{text:?} is no slot, and no site's name: `stillframe roster show` lists them")
         }
         _ => bail!("slots {named:?} are all named {text:?}: give a number"),
     }
+}
+
+/// A script may still know an observer by the number that has become a slot's, and a retirement is for good.
+pub fn check_no_observer_had(roster: &Roster, numbers: RangeInclusive<NodeId>) -> Result<()> {
+    let slots = numbers.take_while(|number| (*number as usize) < roster.slots());
+    for number in slots.filter_map(|number| u16::try_from(number).ok()) {
+        let id = ids::widen(number);
+        ensure!(
+            id < FIRST_OBSERVER || roster.guest(id).is_none(),
+            "{number} is a slot, and was the number of observer {id}: name it as slot:{number} or {id}"
+        );
+    }
+    Ok(())
 }
 
 pub fn slot(roster: &Roster, text: &str) -> Result<NodeId> {
