@@ -241,11 +241,17 @@ fn an_aged_fleet_may_vouch_for_a_cut_of_its_last_round() {
     passes(&Plan::mixed(1737));
 }
 
+/// A voter has restarted in an outage, which has stretched its step to 11 s.
+#[test]
+fn a_restarted_voter_soon_asks_again_once_its_outage_has_ended() {
+    passes(&Plan::mixed(1389));
+}
+
 /// A change to the core may give each seed another course, and no script sets their case up yet.
 #[test]
 #[should_panic(expected = ": late")]
 fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
-    [1389, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
+    [673, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
 }
 
 /// The closed view has takes and no value, so its hand-over raises nothing in the next roster.
