@@ -172,10 +172,8 @@ async fn the_fleets_status_and_the_metrics_show_how_each_follower_is_fed() {
 }
 
 #[tokio::test]
-async fn an_observer_that_asks_for_the_feed_is_pushed_what_no_client_has_asked_for() {
-    let mut cluster = running().await;
-    cluster.kill(OBSERVER);
-    start_with(&mut cluster, OBSERVER, "peers.feed=true");
+async fn an_observer_is_pushed_what_no_client_has_asked_for() {
+    let cluster = running().await;
     cluster.ready(OBSERVER).await;
     let value = String::from_iter((0..60_000).map(|_| fastrand::alphanumeric()));
     cluster.update(0, &value).await;

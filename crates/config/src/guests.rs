@@ -22,8 +22,6 @@ pub struct GuestConfig {
     pub keys: SecretKeys,
     pub api: ApiSettings,
     pub folder: Folder,
-    /// An observer takes the feed.
-    pub is_fed: bool,
     /// Where a follower listens for others, if the roster gives it an address.
     pub feed_listen: Option<SocketAddr>,
     pub tuning: Tuning,

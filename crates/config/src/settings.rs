@@ -66,15 +66,11 @@ pub(crate) struct PeerSettings {
     pub datagrams: bool,
     /// How far the threads that carry and save values stand behind those that serve scans.
     pub bulk_nice: u8,
-    /// An observer takes the feed, as a follower does, so that its scans fetch nothing. It is not the default
-    /// because every view then crosses the observer's link, asked for or not, and voters of 0.4.1 have no feed.
-    /// Turn it on where all slots are scanned or watched all the time: see `journal/followers.md`.
-    pub feed: bool,
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
-        Self { listen: None, datagrams: true, bulk_nice: 5, feed: false }
+        Self { listen: None, datagrams: true, bulk_nice: 5 }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use stillframe_core::{NodeId, Time};
 use stillframe_liars::guests::GatewayLie;
+use stillframe_sim::changes::Step;
 use stillframe_sim::chaos::{Plan, TIMEOUT};
 use stillframe_sim::guests::{Crowd, Guests, Line, Visitor, Wish};
 use stillframe_sim::load::{Load, ValueKind};
@@ -148,18 +149,27 @@ fn a_follower_reaches_waves_that_leave_as_soon_as_a_round_ends() {
     assert!(medians[0] < medians[1] + ms(80), "{medians:?}");
 }
 
+/// The fleet puts wire version 9 in force, and then goes back.
 #[test]
-fn an_observer_that_is_fed_sends_little_and_fetches_nothing() {
-    let received = |are_observers_fed| {
-        let mut world =
-            fleet(7, Crowd { observers: 1, are_observers_fed, ..Crowd::default() }, u64::MAX);
-        warm_up(&mut world);
+fn an_observer_is_fed_whenever_all_voters_have_a_feed() {
+    let mut world = fleet(7, Crowd { observers: 1, ..Crowd::default() }, u64::MAX);
+    warm_up(&mut world);
+    let mut roster = world.roster.clone();
+    let [asked, fed, _] = [8, 9, 8].map(|version| {
+        if roster.wire_version() != version {
+            roster = world.sign(&roster, &[Step::Version(version)]).unwrap();
+            world.submit(0, &roster);
+            run(&mut world, ms(3000));
+        }
+        let received = |world: &World| guests(world).visitors[0].downlink.carried.1;
+        let (before, since) = (received(&world), world.now());
         run(&mut world, ms(3000));
-        let observer = &guests(&world).visitors[0];
-        assert_eq!(observer.upstream().is_some(), are_observers_fed);
-        observer.downlink.carried.1
-    };
-    assert!(received(true) * 2 < received(false), "differences save under half");
+        assert_eq!(guests(&world).visitors[0].upstream().is_some(), version == 9);
+        assert!(!waits(&guests(&world).visitors, Wish::Scan, since).is_empty());
+        received(&world) - before
+    });
+    assert!(fed * 2 < asked, "differences save under half");
+    assert!(longest(&world, WARM_UP) < TIMEOUT);
 }
 
 #[test]

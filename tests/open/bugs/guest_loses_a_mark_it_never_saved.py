@@ -1,6 +1,6 @@
 """A guest never takes a mark back, even once it can write to its folder again.
 
-Steps: an observer that can write to no disk learns of a liar. It reboots with a folder that takes files.
+Steps: a light site that can write to no disk learns of a liar. It reboots with a folder that takes files.
 Its gateway has meanwhile turned liar.
 Got: the slot was shown marked, and then unmarked. See journal/bugs/guest-takes-mark-back.md.
 Control: the gateway stays correct.
@@ -16,20 +16,20 @@ from harness.marks import (
 )
 from harness.steps import CONTROL, Verdict, reach
 
-# The voter that the first observer asks first.
+# The voter that the second light site asks first.
 GATEWAY = 1
 
 
 def case() -> Verdict:
-    *voters, light, observer = on_loopback(4, light=1, observers=1)
+    *voters, light, guest = on_loopback(4, light=2)
     start(voters)
     convict(light, voters)
-    boot_with_no_disk(observer)
-    before = mark_once_it_knows(observer)
-    observer.kill()
+    boot_with_no_disk(guest)
+    before = mark_once_it_knows(guest)
+    guest.kill()
     if not CONTROL:
         turn_forgetful(voters[GATEWAY])
         reach(voters[GATEWAY].is_ready, "the liar is ready")
-    observer.start()
-    after = shows_mark(observer)
+    guest.start()
+    after = shows_mark(guest)
     return before and not after, f"it showed the mark: {before}, and then {after}"

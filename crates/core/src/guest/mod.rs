@@ -131,7 +131,7 @@ impl Guest {
         let mut rng = ChaCha20Rng::from_seed(entropy);
         Self {
             links: Links::new(&roster, me),
-            follower: roster.is_follower(me).then(|| Follower::new(roster.clone()).into()),
+            follower: Follower::of_guest(&roster, me),
             kernel: GuestKernel::new(roster, me, keys, Nonce::draw(&mut rng)),
             me,
             jobs: Default::default(),
@@ -381,7 +381,13 @@ impl Guest {
         (self.jobs, self.watched, self.entries) = Default::default();
         self.wants_poll |= self.is_fed() || self.kernel.has_watches();
         self.follower.iter_mut().for_each(|it| it.move_to(later.clone(), &mut self.links));
-        self.links.move_to(&later, self.me, Some(link).filter(|_| !self.is_retired));
+        let follower = Follower::of_guest(&later, self.me);
+        // A link is for the feed or for asks, from its first bytes on.
+        let keeps_link = !self.is_retired && follower.is_some() == self.is_fed();
+        if !keeps_link && !self.is_retired {
+            self.follower = follower;
+        }
+        self.links.move_to(&later, self.me, keeps_link.then_some(link));
         self.give_marks();
         self.outputs.push_back(GuestOutput::Roster(later, certificate.clone().into()));
         Some(())

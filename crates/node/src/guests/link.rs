@@ -120,14 +120,20 @@ impl Dialler {
         let mut tls = Arc::unwrap_or_clone(Tls::new(core.roster(), keys)?.client);
         tls.alpn_protocols = vec![super::old::PROTOCOL.into()];
         let dialler = Self {
-            knock: if core.is_fed() { feed::KNOCK } else { KNOCK },
+            knock: KNOCK,
             tls: Arc::new(tls).into(),
             arrivals,
-            pace: (!core.is_fed()).then(|| DialPace::new().into()),
+            pace: Some(DialPace::new().into()),
             metrics,
             routes: routes.into(),
         };
         Ok((dialler, arrived))
+    }
+
+    /// An observer takes the feed or asks, by the wire version that is in force.
+    pub fn for_links_of(self: &Rc<Self>, core: &Guest) -> Rc<Self> {
+        let for_feed = || Self { knock: feed::KNOCK, pace: None, ..(**self).clone() }.into();
+        if core.is_fed() { for_feed() } else { self.clone() }
     }
 
     pub fn dial(self: Rc<Self>, id: LinkId, voter: impl Into<Callee>) -> Link {

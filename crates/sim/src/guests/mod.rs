@@ -70,7 +70,7 @@ impl Guests {
         let liar = || lie.map(|lie| LyingGateway::new(lie, site.roster().clone()));
         let gateway = Server::Gateway(site.gateway(Waker::noop().clone()).into());
         self.servers.insert(Port::Gateway(pid), (gateway, liar()));
-        if self.visitors.iter().any(|it| it.machine.is_fed()) {
+        if self.crowd.followers + self.crowd.observers > 0 {
             let feeder = site.feeder(Waker::noop().clone(), from_fn(|_| self.rng.u8(..)));
             let feeder = Server::Feeder(feeder.into());
             self.servers.insert(Port::Feeder(pid), (feeder, liar()));

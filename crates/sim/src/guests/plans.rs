@@ -34,7 +34,6 @@ pub struct Crowd {
     pub feed_lies: Vec<GatewayLie>,
     /// The last of them are hostile, each in one of these ways.
     pub hostile: Vec<FollowerLie>,
-    pub are_observers_fed: bool,
     /// What each voter has for sending to guests.
     pub voters_line: Line,
     /// Each guest's scans, and each light site's updates.
@@ -104,7 +103,6 @@ impl Plan {
             feed_lies: (0..rng.u32(..=followers / 2))
                 .flat_map(|_| rng.choice(GatewayLie::ALL))
                 .collect(),
-            are_observers_fed: true,
             ..crowd
         });
         plan
@@ -227,7 +225,7 @@ impl World {
                 Visitor::new(self.roster.clone(), id, crowd.guest_lies.get(at).copied(), &mut rng);
             let rank = followers.contains(&id).then(|| (id - followers.start) as usize);
             visitor.feed_lie = rank.and_then(|it| crowd.feed_lies.get(it)).copied();
-            visitor.fed_if(crowd.are_observers_fed && id >= FIRST_OBSERVER)
+            visitor
         };
         let ids = light.chain(observers).chain(followers.clone());
         let visitors = ids.enumerate().map(visitor).collect();

@@ -114,11 +114,6 @@ impl Visitor {
         self.machine.chosen_slots().is_none()
     }
 
-    /// Has an observer take the feed.
-    pub(super) fn fed_if(self, is_fed: bool) -> Self {
-        if is_fed { Self { machine: self.machine.fed(), ..self } } else { self }
-    }
-
     /// When each request of that kind began that is still open.
     pub fn open_since(&self, wish: Wish) -> impl Iterator<Item = Time> {
         self.open.values().filter(move |it| it.wish == wish).map(|it| it.began_at)
@@ -282,7 +277,7 @@ impl Guests {
                 let roster = if self.rng.bool() { visitor.machine.roster() } else { &world.roster };
                 let note = visitor.machine.note();
                 let new = Visitor::new(roster.clone(), visitor.id, None, &mut self.rng);
-                visitor.machine = new.fed_if(visitor.machine.is_fed()).machine;
+                visitor.machine = new.machine;
                 visitor.machine.set_note(note);
                 visitor.life += 1;
                 visitor.roster = visitor.machine.roster().clone();

@@ -86,8 +86,15 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(roster: Arc<Roster>) -> Self {
+    fn new(roster: Arc<Roster>) -> Self {
         Self::with(SharedTray::at_follower(roster))
+    }
+
+    /// A guest is fed unless it is a light site. Under wire version 8 its voters may have no feed, so an observer
+    /// then asks as a light site does.
+    pub fn of_guest(roster: &Arc<Roster>, id: NodeId) -> Option<Box<Self>> {
+        let is_observer = roster.limits(id).is_none() && roster.has_takes();
+        (roster.is_follower(id) || is_observer).then(|| Self::new(roster.clone()).into())
     }
 
     /// For a voter, which holds `snapshot` already, and needs every slot.
@@ -148,12 +155,6 @@ impl Follower {
 }
 
 impl Guest {
-    /// Has an observer take the feed, as a follower always does.
-    pub fn fed(mut self) -> Self {
-        self.follower.get_or_insert_with(|| Follower::new(self.kernel.roster().clone()).into());
-        self
-    }
-
     pub fn is_fed(&self) -> bool {
         self.follower.is_some()
     }
