@@ -91,9 +91,9 @@ impl LagDetector {
         let lasted = LOOK_EVERY * it.looks;
         it.looks += u32::from(held < certified);
         // A node that has missed one wave needs a few round trips to fetch the view.
-        let patience = (self.trip * 3).max(LOOK_EVERY * 2);
-        let is_proven = it.stale_entries > 0 && lasted >= patience;
-        let is_likely = signs.is_slow && lasted >= patience + self.trip.max(LOOK_EVERY);
+        let trip = self.trip.max(signs.trip);
+        let is_proven = it.stale_entries > 0 && lasted >= (self.trip * 3).max(LOOK_EVERY * 2);
+        let is_likely = signs.is_slow && lasted >= (trip * 4).max(LOOK_EVERY * 3);
         certified >= held + STALE_ROUNDS && is_fed && (is_proven || is_likely)
     }
 

@@ -278,7 +278,7 @@ impl FollowerMode {
         // Each move is told to every voter, so in a large fleet they must be rare.
         let least = STARVED_FOR * (1 + base.cx.roster.voters().len() as u32 / 32);
         if base.cx.is_due(left_at + doubled(least, self.relapses * 2, AWAY_FOR)) {
-            away.headroom.advance(base, session.link_delay.clear_trip(), &away.others);
+            away.headroom.advance(base, session.clear_trip(), &away.others);
         }
         away.rotate(base);
         let now = base.cx.now;

@@ -137,6 +137,12 @@ impl Session {
         self.roll_call.takes().max(self.sponsored.takes)
     }
 
+    /// The round trip to the nearest voter, with no queue. The link may have become longer since the rounds.
+    pub fn clear_trip(&self) -> Duration {
+        let least = self.accepted().map(|(_, it)| it.least_trip).min();
+        self.link_delay.clear_trip().max(least.unwrap_or_default())
+    }
+
     pub fn upstream(&self) -> Option<NodeId> {
         self.follower.upstream()
     }
