@@ -9,7 +9,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use stillframe_store::format::{VERSION, recover};
+use stillframe_store::format::{VERSION, WIRE_8_VERSION, recover};
 
 use crate::common::{Cluster, Process, side_by_side, stillframe, succeed};
 use crate::rosters::assert_says;
@@ -30,7 +30,9 @@ const ROSTER_AS_RUN: &str = "roster-as-run.toml";
 const NODE_FILES: [&str; 3] = ["secret.key", "data/log", "data/receipt"];
 
 /// The oldest first.
-const FIXTURES: [&str; 5] = ["disk-2", "disk-2-receipt", "disk-3", "disk-4", "disk-5"];
+const FIXTURES: [&str; 6] = ["disk-2", "disk-2-receipt", "disk-3", "disk-4", "disk-5", "disk-6"];
+/// Those with guests, claims, proofs and a receipt.
+const WITH_CLAIMS: [&str; 2] = ["disk-5", "disk-6"];
 const NEWEST: &str = FIXTURES[FIXTURES.len() - 1];
 
 /// The first byte of a shard, a checkpoint and a state, in format 2 and since format 3.
@@ -163,9 +165,9 @@ async fn old_values_that_end_like_claims_keep_their_bytes_and_their_proof() {
 }
 
 #[tokio::test]
-async fn any_quorum_of_format_5_has_every_claim_and_serves_its_guests() {
-    let without = async |absent: usize| {
-        let mut cluster = restore("disk-5");
+async fn any_quorum_since_format_5_has_every_claim_and_serves_its_guests() {
+    let without = async |name: &str, absent: usize| {
+        let mut cluster = restore(name);
         let present = || (0..=OBSERVER).filter(move |node| *node != absent);
         start_moved(&mut cluster, present());
         for node in present() {
@@ -187,14 +189,20 @@ async fn any_quorum_of_format_5_has_every_claim_and_serves_its_guests() {
         assert_free(30);
     };
     // The commands block this thread, so the quorums take turns.
-    for absent in 0..NODES {
-        without(absent).await;
+    for name in WITH_CLAIMS {
+        for absent in 0..NODES {
+            without(name, absent).await;
+        }
     }
 }
 
 #[test]
-fn the_proofs_and_the_receipt_of_format_5_verify() {
-    let (cluster, folder) = (Cluster::empty(0), fixture("disk-5"));
+fn the_proofs_and_the_receipts_since_format_5_verify() {
+    WITH_CLAIMS.into_iter().for_each(verify_all);
+}
+
+fn verify_all(name: &str) {
+    let (cluster, folder) = (Cluster::empty(0), fixture(name));
     fs::copy(folder.join(ROSTER_AS_RUN), cluster.dir.path().join("roster.toml")).unwrap();
     let verify = |file: &str| {
         fs::copy(folder.join(file), cluster.dir.path().join(file)).unwrap();
@@ -229,6 +237,16 @@ async fn an_unknown_disk_format_is_refused_and_left_alone() {
         format!("in format {}, and this program reads only formats 2 to {VERSION}", VERSION + 1);
     Process::spawn(&mut cluster.command(0)).fails_with(&cause).await;
     assert!(fs::read(cluster.log_file(0)).unwrap() == log);
+}
+
+#[tokio::test]
+async fn a_log_has_the_format_of_release_0_4_1_only_under_that_releases_wire_version() {
+    let cluster = Cluster::running(1).await;
+    for (wire, disk) in [(8, WIRE_8_VERSION), (9, VERSION)] {
+        cluster.operate(&format!("roster version {wire} --node={}", cluster.url(0))).unwrap();
+        cluster.update(0, "saved").await;
+        assert_eq!(recover(&fs::read(cluster.log_file(0)).unwrap()).unwrap().version, disk);
+    }
 }
 
 #[test]
