@@ -1,11 +1,12 @@
 //! Sites become followers and voters while the fleet serves, and no one restarts them.
 
 use std::fs;
+use std::process::Command;
 
 use stillframe_client::wire::Kind;
 use stillframe_config::read_roster;
 
-use crate::common::{Cluster, until};
+use crate::common::{Cluster, succeed, until};
 use crate::rosters::assert_says;
 
 impl Cluster {
@@ -106,6 +107,28 @@ async fn a_follower_joins_a_fleet_that_serves_and_is_promoted_without_its_first_
     assert_eq!(cluster.scan(4).await[4], "joined");
     assert_says(cluster.process(4).log(), "its data is empty or old");
     assert_eq!(cluster.metric(4, "stillframe_disk_damaged").await, 0.0);
+}
+
+/// Most such starts save the proof of the last roster before that roster.
+#[tokio::test]
+async fn a_voter_that_was_off_for_its_demotion_and_later_changes_becomes_a_follower() {
+    let mut cluster = running(&["voter"; 5]).await;
+    cluster.kill(4);
+    let shell = |cluster: &Cluster, line: &str| {
+        succeed(Command::new("sh").args(["-c", line]).current_dir(cluster.dir.path()));
+    };
+    shell(&cluster, "cp -a node-4 before");
+    for change in ["demote 4 --follower", "move 1 --region=a", "move 1 --region=b"] {
+        cluster.operate(&format!("roster {change}")).unwrap();
+        cluster.submit_once_all_are_heard(0).await;
+    }
+    for _ in 0..6 {
+        shell(&cluster, "rm -r node-4 && cp -a before node-4");
+        cluster.start(4);
+        cluster.update(0, "a round").await;
+        cluster.becomes(4, Kind::Follower).await;
+        cluster.kill(4);
+    }
 }
 
 #[tokio::test]

@@ -581,9 +581,7 @@ impl Handle {
         let roster = self.0.roster.borrow();
         let number = roster.number();
         self.0.is_dropped_by(&roster).then(|| match roster.contact(self.0.slot) == self.0.keys {
-            true => {
-                format!("roster {number} makes it a light site, so start it again with that file")
-            }
+            true => format!("roster {number} changes its role, so start it again with that file"),
             false => format!("its key is retired, and is not in roster {number}"),
         })
     }
