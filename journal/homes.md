@@ -1,8 +1,82 @@
 # 100,000 homes
 
-**Problem.** A process for each light site ends at about 10,000 of them, and a gateway seated 1,024. So nothing had run 100,000.
+**Problem.** A process for each light site ends at about 10,000 of them, a gateway seated 1,024, and all sites shared one gap, which would have been 21 s. So nothing had run 100,000.
+The aims: no call fails, homes' p99s of 500 / 2,000 ms, a voter in 256 MiB and 70 GB of writes a day, a home in 48 MiB, and no update held up for over 1 s while all are admitted.
+
+Pairs are scan / acknowledgment p99, in ms. The builds had thin LTO. [Performance](../docs/performance.md#homes) has the load and the current figures.
+
+## The generator
+
+| Option | Outcome |
+|---|---|
+| The whole light site, with its server | Not built. Each takes two threads, a port and a folder |
+| Many keys behind one connection | Not built. It would test no gateway's seats |
+| **The real core and TLS for each, as a task** | **Chosen.** About 100 KB a home. A limit of 20,000 open files makes that 17 processes |
+| Each pairs every certificate | The default. At 6,000 views a second that is about 15 of 32 threads, and the voters take 17 |
+| **A process pairs each once** | An option, for one machine. Homes then take 3 to 4 threads. It is the generator's gain, and not the product's |
+
+The checker needed no change for 1.7 million operations.
+
+## Budgets
+
+| Was | Now |
+|---|---|
+| One gap for all: every site's largest entry, over the total | The least gap with which all fit, if each also keeps the gap that it has declared. Voters of 0.4.1 charge the old way, so version 8 keeps it |
+| 1,024 seats | The open files that are left, within a quarter of the memory |
+| A twentieth of a core, and 100 handshakes a second | That much for each 1,024 guests |
+| A turn passed over all seats a dozen times | Over those with an ask |
+| A seat took 20 KB, mostly an empty channel and copies of the TLS stream in futures | Both are boxed. We did not measure it again |
+| Deriving the sites' keys counted as guests' work, and took twice a gateway's share | It does not count |
+
+**Followers as gateways were not built.** With 20,000 open files, 31 voters seat 100,000 homes three times over. It would matter with fewer than about ten public voters.
+
+## How a crowd collapsed
+
+These are single runs of 31 voters and 100,000 homes on an idle machine with 32 threads.
+
+| Build | Homes ready | Their calls |
+|---|---|---|
+| The budgets above, with 2,400 starts a second | 608 | All failed |
+| With the first four fixes below, and 1,500 a second | 30,266 | All failed. The machine was full, and each home had three links |
+| The same, with shared pairings | Not kept | None failed, at 271 / 581 |
+
+So we know what the fixes gain only together, and on that machine they did not suffice without a cheaper generator.
+
+1. **Each start hashed the empty view,** with a tree of 4.7 MB. So did every certificate that failed its check, which a liar could have used. The roster now keeps that hash.
+2. **A line of polls never shortened.** A poll dates a view for 5 s. Once the line was longer, each answer was useless, and its guest's next poll went to the back. A guest whose poll has waited now keeps its place.
+   `a_line_of_polls_that_is_too_long_for_their_dates_still_ends` shows it with 3,600 guests. To renew the nonce at the guest would save a poll, but could starve a thin link.
+3. **Every idle home came at once,** after losing its link or hearing of a change, and dialled four times a second. In a crowd it now waits for its call or its minute, and its dials slow down to one in 4 s.
+4. **Each report was offered to every busy seat,** and a full gateway searched all seats for each newcomer.
+
+A late answer still makes a home open three links, since it cannot tell a slow fleet from a lying gateway. A gateway has no way to say that it is busy.
+
+An outage on one machine showed only that 100,000 homes cannot share one address: half of the generator's time went into the kernel's search for free ports, and no call succeeded in the two minutes after it. The script now keeps no closed ports. We did not run it there again.
+
+With 4 lying gateways of 13, and 10,000 homes that started at 1,500 a second, **9,624 of about 21,000 calls at homes timed out,** and a fifth still did after 55 s. No answer was wrong.
+The machine had a load average of 300 to 460, and the starts were faster than nine gateways admit. We did not separate those causes from the lies.
+
+## Memory
+
+A heap profile of a voter that had taken ten changes found these.
+
+| Found | MiB | Now |
+|---|---|---|
+| Every earlier roster, with its tables. A feeder with no follower slept through changes, and its board leads to all later ones | About 80 | It is woken |
+| The empty view's trees | 23 | Gone |
+| The text of `roster.toml`, its parse, and `roster.proof` in hex | Not measured apart | Both are read and written in pieces. A file that is just what the node would write is compared, and not parsed |
+| Derived keys, in a list and again in a map that each change copied | Up to 20, by arithmetic | The list only |
+
+Among 31 voters, the peak while all were admitted fell from 377 MiB to 205, and the submission from 31 s to 19–24. Other tables were shrunk [in the same step](wide-ids.md).
+A home's peak fell from 81 MiB to 58, and from 72 to 53 after a restart, once its ages were paged and it built no empty tree.
+
+**Not met.** Under load a voter has about 300 MiB, and peaks at over 400. We took no profile in that state. A checkpoint is about 35 MB and is copied at least twice, so suspect that first.
+A home holds each key three times: in the change, by slot, and in the index by key, which only a gateway needs.
+
+`roster.toml` is still written whole at each change, twice at a voter, and so are `roster.proof` and the changes at the head of three records of the log. That is about 75 MB a change at 100,000. To append would need a file whose head does not change.
+
+**A voter that misses a round** fetches a whole view, which is 8 MB here. In each of two runs, one to three voters failed scans for seconds as the load began, and so did one in two of three admissions. That fetch is our guess at the cause. A view as a difference would need a new message.
 
 ## The question for many machines
 
-On one machine the homes, their 31 voters and one disk share everything, and the homes must share their pairings to fit. That leaves two questions.
-Can 100,000 homes that each make every check be served beside 600 sites on real links? And how long does a change of a megabyte hold updates up when each voter has a disk of its own?
+On one machine the homes, their 31 voters and one disk share everything, and the homes must share their pairings to fit. That leaves these questions.
+Can 100,000 homes that each make every check be served beside 600 sites on real links, and do they return after an outage? How long does a change of a megabyte hold updates up when each voter has a disk of its own?
