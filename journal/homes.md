@@ -74,7 +74,7 @@ A home holds each key three times: in the change, by slot, and in the index by k
 
 `roster.toml` is still written whole at each change, twice at a voter, and so are `roster.proof` and the changes at the head of three records of the log. That is about 75 MB a change at 100,000. To append would need a file whose head does not change.
 
-**A voter that misses a round** fetches a whole view, which is 8 MB here. In each of two runs, one to three voters failed scans for seconds as the load began, and so did one in two of three admissions. That fetch is our guess at the cause. A view as a difference would need a new message.
+**A voter that misses a round** fetches a whole view, which is 8 MB here. In each of two runs, voters failed calls as the load began, in one only three of them and for seconds, and so did one in two of three admissions. That fetch is our guess at the cause. A view as a difference would need a new message.
 
 ## The question for many machines
 
