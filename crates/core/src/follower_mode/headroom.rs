@@ -1,6 +1,7 @@
 //! Decides when a voter that is away could keep up with the rounds again.
 //!
-//! The feed must leave half of its link free, and a [probe](super::probe) must come in time.
+//! The feed must leave half of its link free, large views must come at the rate that the rounds need, and a
+//! [probe](super::probe) must come in time.
 
 use std::time::Duration;
 
@@ -15,12 +16,19 @@ use crate::{NodeId, Time};
 
 /// Fewer bytes say little about the link's rate.
 const TIMED_BYTES_MIN: usize = 4 << 10;
+/// Fewer gaps between pieces may all be waits for TCP's window.
+const TIMED_GAPS_MIN: usize = 6;
 
 /// A view that is arriving.
+#[derive(Default)]
 struct Arrival {
     began_at: Time,
     first_bytes: usize,
     bytes: usize,
+    /// When its last piece came, how many have followed the first, and how many of those more slowly than the rounds need.
+    piece_at: Time,
+    gaps: usize,
+    slow_gaps: usize,
 }
 
 #[derive(Default)]
@@ -37,14 +45,22 @@ pub(super) struct Headroom {
     verdict: Option<(bool, Time)>,
     /// The round and the time from which it measures the rounds' pace.
     pace_from: Option<(Round, Time)>,
+    /// The bytes a second that the rounds would bring, once it has measured that.
+    needed: f64,
 }
 
 impl Headroom {
     pub fn note_piece(&mut self, now: Time, (bytes, is_last): (usize, bool)) {
-        let view =
-            self.arrival.get_or_insert(Arrival { began_at: now, first_bytes: bytes, bytes: 0 });
-        view.bytes += bytes;
-        let Some(Arrival { began_at, first_bytes, bytes }) = self.arrival.take_if(|_| is_last)
+        if let Some(view) = &mut self.arrival {
+            let gap = now - view.piece_at;
+            view.gaps += 1;
+            view.slow_gaps += usize::from(gap.as_secs_f64() * self.needed > bytes as f64);
+        }
+        let new = Arrival { began_at: now, first_bytes: bytes, ..Arrival::default() };
+        let view = self.arrival.get_or_insert(new);
+        (view.bytes, view.piece_at) = (view.bytes + bytes, now);
+        let Some(Arrival { began_at, first_bytes, bytes, gaps, slow_gaps, .. }) =
+            self.arrival.take_if(|_| is_last)
         else {
             return;
         };
@@ -52,13 +68,25 @@ impl Headroom {
         let period = began_at - self.last_at.replace(began_at).unwrap_or(began_at);
         if bytes >= first_bytes + TIMED_BYTES_MIN {
             let took = (now - began_at).mul_f64(bytes as f64 / (bytes - first_bytes) as f64);
-            self.crowded_until = now + if took * 2 > period { period.max(took) * 2 } else { took };
+            // A probe cannot show this: its few bytes fit in a shaper's burst, and TLS hands them on together.
+            let is_thin = gaps >= TIMED_GAPS_MIN && slow_gaps * 2 > gaps;
+            let lasts = if is_thin || took * 2 > period { period.max(took) * 2 } else { took };
+            self.crowded_until = now + lasts;
         }
     }
 
     /// Call this whenever the snapshot is one that the feed has brought, or is as new.
     pub fn note_view(&mut self, base: &Base) {
-        self.pace_from.get_or_insert((base.round(), base.cx.now));
+        let (now, round) = (base.cx.now, base.round());
+        let (first_round, first_at) = *self.pace_from.get_or_insert((round, now));
+        if now >= first_at + LOOK_EVERY * 4 {
+            let pace = (round - first_round) as f64 / (now - first_at).as_secs_f64();
+            // A wave has signatures, and is packed less well than the feed.
+            let for_waves = self.last_bytes as f64 * 2.0 * pace;
+            self.needed = needed_rate(base.cx.roster.voters().len(), pace) + for_waves;
+        }
+        // The load may have changed since.
+        self.pace_from.take_if(|_| now > first_at + AWAY_FOR);
     }
 
     /// A view is awaited, and only that can show that the link is crowded no more.
@@ -109,28 +137,37 @@ impl Headroom {
     /// Call this once it is worth knowing. `clear_trip` is to the nearest peer, with no queue. Each probe goes
     /// to another of those who are not `away`, so that no liar can keep this voter out.
     pub fn advance(&mut self, base: &mut Base, clear_trip: Duration, away: &Members) {
-        let (now, round) = (base.cx.now, base.round());
+        let now = base.cx.now;
         if self.probe.as_ref().is_some_and(|it| base.cx.is_due(it.due_at)) {
             self.end_probe(now, false);
         }
-        let Some((first_round, first_at)) = self.pace_from else { return };
+        let Some((_, first_at)) = self.pace_from else { return };
         let due_at = self.probe_at.max(self.crowded_until).max(first_at + LOOK_EVERY * 4);
-        if self.probe.is_some() || !base.cx.is_due(due_at) {
+        if self.probe.is_some() || !base.cx.is_due(due_at) || self.needed == 0.0 {
             return;
         }
-        let pace = (round - first_round) as f64 / (now - first_at).as_secs_f64();
-        // The load may have changed since.
-        self.pace_from.take_if(|_| now > first_at + AWAY_FOR);
         let (cx, signers) = (&base.cx, &base.kernel.snapshot().certificate.votes.signers);
         let fit = Vec::from_iter(signers.iter().filter(|id| *id != cx.me && !away.contains(*id)));
         let is_near = |id: &NodeId| cx.grid.region_of(*id) == cx.grid.region_of(cx.me);
         let near = Vec::from_iter(cx.others().filter(|id| is_near(id) && !away.contains(*id)));
-        // A wave has signatures, and is packed less well than the feed.
-        let for_waves = self.last_bytes as f64 * 2.0 * pace;
-        let bytes_a_second = needed_rate(cx.roster.voters().len(), pace) + for_waves;
+        let bytes_a_second = self.needed;
         let limits = Limits { trip: clear_trip + SLOW_BY, slack: LOOK_EVERY / 4, bytes_a_second };
         let among =
             if near.is_empty() || base.cx.below(4) == 0 && !fit.is_empty() { fit } else { near };
         self.probe = base.cx.pick(&among).map(|peer| Probe::begin(base, peer, limits, false));
     }
+}
+
+/// Four sites share a line of 12 Mbit/s, on which a view takes a quarter of its period. The rounds need 19.
+#[test]
+fn views_that_come_more_slowly_than_the_rounds_need_show_that_there_is_no_room() {
+    let has_room = |gap_ms: u64, stall_ms: u64| {
+        let mut headroom = Headroom { needed: 2.4e6, ..Headroom::default() };
+        for (view, piece) in (0..3).flat_map(|view| (0..12).map(move |piece| (view, piece))) {
+            let at = view * 600 + piece * gap_ms + piece.min(3) * stall_ms;
+            headroom.note_piece(Time::from_millis(at), (16 << 10, piece == 11));
+        }
+        headroom.has_room(Time::from_millis(1799))
+    };
+    assert_eq!([has_room(11, 0), has_room(2, 0), has_room(2, 60)], [Some(false), None, None]);
 }

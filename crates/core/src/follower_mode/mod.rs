@@ -277,7 +277,7 @@ impl FollowerMode {
         let left_at = self.moved.map_or(base.cx.now, |(at, _)| at);
         // Each move is told to every voter, so in a large fleet they must be rare.
         let least = STARVED_FOR * (1 + base.cx.roster.voters().len() as u32 / 32);
-        if base.cx.is_due(left_at + doubled(least, self.relapses * 2, AWAY_FOR)) {
+        if base.cx.is_due(left_at + doubled(least, self.relapses * 2, least * 60)) {
             away.headroom.advance(base, session.clear_trip(), &away.others);
         }
         away.rotate(base);
