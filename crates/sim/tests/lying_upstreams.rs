@@ -8,7 +8,7 @@ use stillframe_core::message::feed::{CellBody, Down, Up};
 use stillframe_core::message::{Frame, Tunnel};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::{Load, ValueKind};
-use stillframe_sim::stalls::links::is_piece;
+use stillframe_sim::stalls::links::{frame, is_piece};
 use stillframe_sim::{Setup, Verdict, World, ms};
 
 const THIN: NodeId = 1;
@@ -38,9 +38,14 @@ impl Liar {
         let (taken, is_passing_on, is_left) =
             (liar.taken.clone(), liar.is_passing_on.clone(), liar.is_left.clone());
         let id = Rc::new(Cell::new(None));
-        let first = id.clone();
+        let (first, mut delivered) = (id.clone(), None);
         liar.world.filter(move |parcel, to| {
-            first.set(first.get().or(is_piece(&parcel.message).then_some(parcel.from)));
+            // One that has yet to deliver a view may only be racing the upstream.
+            if let Some(Frame::Down(_, Down::Certified(..))) = frame(&parcel.message) {
+                delivered = Some(parcel.from);
+            }
+            let is_next = is_piece(&parcel.message) && delivered == Some(parcel.from);
+            first.set(first.get().or(is_next.then_some(parcel.from)));
             let (Some(liar), Message::Tunnel(tunnel)) = (first.get(), &parcel.message) else {
                 return Verdict::Pass;
             };
