@@ -102,7 +102,10 @@ impl Collector {
             if let Subject::Cut(cut @ Cut { renewed: false, .. }) = &tally.subject {
                 let owners =
                     owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().to_members());
-                let awaited = owners.iter().filter(|id| base.cx.roster.voters().contains(*id));
+                let may_come = |id: &NodeId| {
+                    base.cx.roster.voters().contains(*id) && !base.peers.slow.contains(*id)
+                };
+                let awaited = owners.iter().filter(may_come);
                 let missing = awaited.filter(|id| !tally.voters.contains(*id)).count();
                 if missing > 8 && !base.cx.is_due(quorum_at + OWNER_WORTH * missing as u32) {
                     continue;
