@@ -471,6 +471,9 @@ impl Cuts {
             if rank == 0 && self.first.is_none() {
                 self.timed = Some((offer.proposal.cut, offer.arrived_at));
             }
+            if stock.wave.cut_at.is_none() {
+                self.incumbency.time_cut(base, &stock.wave, (cutter, rank), offer.arrived_at);
+            }
             base.stopwatch.end(Stage::Cut, offer.arrived_at);
             stock.wave.note_cut(base, offer.arrived_at, &offer.proposal);
             // Where so many cutters have failed, the collectors may well fail too.

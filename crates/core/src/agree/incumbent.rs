@@ -2,13 +2,19 @@
 //!
 //! With a new order in every round, liars would cut first in a third of them, and cost a step each time.
 //! Nodes learn the **incumbent** from whose cuts are sealed, so one that has missed it knows a round later.
+//!
+//! The cutter's machine decides much of a round's length, so one that is slower than the others **resigns**. It judges
+//! that itself, since all must agree. A liar gains nothing by that, as no word gives anyone the turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Stock;
 use crate::base::Base;
 use crate::lattice::{Cut, Round};
-use crate::{NodeId, Time};
+use crate::samples::SAMPLE_MAX;
+use crate::spread::Wave;
+use crate::{Message, NodeId, Time};
 
 /// Each multiple of this begins with no incumbent, so that one which only just does well enough is rid of.
 const TERM_ROUNDS: Round = 128;
@@ -21,6 +27,12 @@ pub(crate) struct Incumbency {
     was_stifled: bool,
     /// Whether its advocate had to cut.
     was_censored: bool,
+    /// How long after its wave's first entry another member's cut has come, on average. Those that failed count too.
+    others_take: Option<Duration>,
+    /// Whether the last round's cut was this node's, and took hardly longer.
+    was_quick: bool,
+    /// The last round in which each member has resigned.
+    resigned: BTreeMap<NodeId, Round>,
 }
 
 impl Incumbency {
@@ -33,6 +45,34 @@ impl Incumbency {
     /// The cutter that had its turn counts as the cut's author, before any whose copy came sooner.
     pub fn note_vouch(&mut self, cutter: NodeId, cut: Cut) {
         self.cuts.insert(cutter, (cut, Time::ZERO));
+    }
+
+    /// The round's first cut has come `at`, from a cutter of that rank.
+    pub fn time_cut(
+        &mut self,
+        base: &mut Base,
+        wave: &Wave,
+        (cutter, rank): (NodeId, u32),
+        at: Time,
+    ) {
+        let (me, round) = (base.cx.me, base.round());
+        let took = at.saturating_sub(wave.first_entry_at.unwrap_or(at)).min(SAMPLE_MAX);
+        let usual = self.others_take.unwrap_or(took);
+        let is_quick = took <= usual + base.pace.linger() / 2;
+        let was_quick = std::mem::replace(&mut self.was_quick, cutter == me && is_quick);
+        if cutter != me || rank > 0 {
+            return self.others_take = Some((usual * 3 + took) / 4);
+        }
+        let would_stay = base.incumbent() == Some(me) || base.order(round).drawn() != me;
+        // Among liars, the next cutter may well be one.
+        let may_resign = base.cx.roster.has_takes() && !base.pace.is_troubled(base.cx.now);
+        if !is_quick && !was_quick && would_stay && may_resign && !base.cx.grid.is_flat() {
+            base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Resign(round));
+        }
+    }
+
+    pub fn handle_resign(&mut self, from: NodeId, round: Round) {
+        self.resigned.insert(from, round);
     }
 
     /// How many members have offered a cut of `round`.
@@ -78,7 +118,7 @@ impl Incumbency {
                 // Nodes differ over who is absent or late, and must still agree on this.
                 false => was_stifled || base.order(ended).drawn() != cutter,
             };
-            incumbent = stays.then_some(cutter);
+            incumbent = (stays && self.resigned.get(&cutter) != Some(&ended)).then_some(cutter);
         } else if self.was_stifled {
             incumbent = None;
         }
