@@ -9,6 +9,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use stillframe_core::grid::Grid;
 use stillframe_core::members::Members;
+use stillframe_core::message::Read;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
@@ -363,4 +364,68 @@ fn a_fleet_with_slow_voters_to_spare_asks_few_further_hubs() {
     let row = report.lines().find(|line| line.starts_with(" Poll ")).unwrap();
     let polls: f64 = row.split_whitespace().nth(1).unwrap().parse().unwrap();
     assert!(polls < 75.0, "{report}");
+}
+
+/// 120 members in the shape of [`small_fleet`], a quarter of whom have said that their links are slow.
+fn with_no_spare_block() -> World {
+    let mut setup = Setup::new(120);
+    (setup.tuning.poll_block, setup.tuning.poll_gap) = (15, ms(60));
+    setup.tuning.wave_gap_min = ms(150);
+    let mut world = World::new(setup);
+    world.network.uplink.iter_mut().step_by(4).for_each(|it| *it = (ms(60), 0.0));
+    world.clients.loads[1].updates_per_second = 2.0;
+    world.start_all();
+    world.run_for(ms(8000)).unwrap();
+    world
+}
+
+/// How long a scan at member 1 takes.
+fn time_scan(world: &mut World) -> Duration {
+    let (began, request) = (world.now(), world.scan(1));
+    assert!(world.run_until(ms(1000), |world| world.clients.answer(request).is_some()).unwrap());
+    world.clients.answer(request).unwrap().at - began
+}
+
+/// No hub of one block hears member 1, so no further hub helps it.
+#[test]
+fn the_slow_voters_make_up_for_a_block_whose_hub_fails() {
+    let mut world = with_no_spare_block();
+    let grid = Grid::new(&world.roster, &world.setup.tuning);
+    world.filter(move |parcel, to| match &parcel.message {
+        Message::Read(Read::Poll(poll)) if parcel.from == 1 && poll.request.thorough => {
+            Verdict::Drop
+        }
+        Message::Read(Read::Poll(_)) if parcel.from == 1 && grid.block_of(to) == 7 => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let wait = time_scan(&mut world);
+    assert!(wait > ms(60) && wait < ms(110), "{wait:?}");
+}
+
+#[test]
+fn a_hub_that_was_late_once_keeps_its_turns_where_no_block_is_spare() {
+    let mut world = with_no_spare_block();
+    let mut late = Members::default();
+    let mut waits = Vec::from_iter((0..60).map(|_| {
+        // Each scan holds up the report of one hub that has not been late before.
+        let (picked, before) = (Rc::new(Cell::new(None)), late.clone());
+        let seen = picked.clone();
+        world.filter(move |parcel, to| {
+            let is_report = to == 1 && matches!(parcel.message, Message::Read(Read::Report(_)));
+            if is_report && seen.get().is_none() && !before.contains(parcel.from) {
+                seen.set(Some(parcel.from));
+            }
+            if is_report && seen.get() == Some(parcel.from) { Verdict::Hold } else { Verdict::Pass }
+        });
+        world.scan(1);
+        world.run_for(ms(60)).unwrap();
+        world.filter(|_, _| Verdict::Pass);
+        world.release();
+        late.extend(picked.get());
+        world.run_for(ms(97)).unwrap();
+        time_scan(&mut world)
+    }));
+    waits.drain(..40);
+    waits.sort_unstable();
+    assert!(late.len() > 40 && waits[10] < ms(40), "{waits:?}");
 }

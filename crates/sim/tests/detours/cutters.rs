@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 use stillframe_core::Message;
 use stillframe_core::lattice::round_of;
+use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, ms, wire};
 
 use crate::fleet::{Fleet, MEMBERS, X, count, cuts, views_wanted};
@@ -168,4 +169,37 @@ fn a_third_that_cut_no_wave_are_stood_in_for_before_any_update_is_overdue() {
         assert!(plot.dupes().into_iter().all(|id| count(&log, Some(id), "Plea") == 0));
     }
     fleet.finish();
+}
+
+/// The slow one's machine stalls for 24 ms at a time, which is too short for anyone to stand in.
+#[test]
+fn an_incumbent_that_is_slower_than_other_cutters_resigns_and_a_quick_one_stays() {
+    for is_slow in [false, true] {
+        let geography = Geography { regions: 4, round_trip_far: ms(20), ..Geography::default() };
+        let mut setup = Setup { geography, wire_version: 9, ..Setup::new(MEMBERS) };
+        setup.tuning.wave_gap_min = ms(90);
+        let mut fleet = Fleet::settled(setup, 5000);
+        // The member after one that is known to be absent becomes the incumbent.
+        fleet.hang(&[fleet.orders()(fleet.round() + 30).drawn()]);
+        fleet.watch(6000);
+        let (round, mut fleet) = (fleet.round() + 32, Fleet::loaded(fleet));
+        fleet.world.clients.loads.iter_mut().for_each(|it| it.updates_per_second = 40.0);
+        while fleet.round() < round {
+            fleet.watch(10);
+        }
+        let (incumbent, _) = cuts(&fleet.watch(200)).last().unwrap();
+        let log = Vec::from_iter((0..80).flat_map(|_| {
+            fleet.world.set_paused(incumbent as usize, is_slow);
+            let mut log = fleet.watch(24);
+            fleet.world.set_paused(incumbent as usize, false);
+            log.extend(fleet.watch(2));
+            log
+        }));
+        let turns = BTreeSet::from_iter(cuts(&log).map(|(from, it)| (it.cut.round, from)));
+        let rounds = BTreeSet::from_iter(turns.iter().map(|(round, _)| round));
+        assert_eq!(turns.len(), rounds.len(), "not all agree on the turns: {turns:?}");
+        let own = turns.iter().take_while(|(_, id)| *id == incumbent).count();
+        assert!(if is_slow { (1..10).contains(&own) } else { own == turns.len() }, "{turns:?}");
+        fleet.finish();
+    }
 }
