@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::poll::HEDGE_AFTER_MAX;
 use super::proxy::GUESTS_PER_QUESTION_MAX;
-use super::scanner::direct_cost;
+use super::scanner::direct_ration;
 use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{LastVote, Nonce, Read};
@@ -52,7 +52,7 @@ impl Answering {
             true => {
                 (cx.roster.voters().len() + GUESTS_PER_QUESTION_MAX, tick * (mates * 2 / 5).max(1))
             }
-            false => (1, direct_cost(cx) / 4),
+            false => (1, direct_ration(cx)),
         };
         let allows =
             |budget: &mut Budget, every| budget.try_spend(cx.now, every, every * QUESTIONS_SAVED);
