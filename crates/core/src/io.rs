@@ -181,6 +181,9 @@ pub struct Status {
     /// Members, in neither of those lists, that lately kept missing polls or lagging in their votes
     /// where their neighbours did not.
     pub slow: Vec<NodeId>,
+    /// Voters, this node included, that can be dialled and have not said that their links are slow. There are none
+    /// while a quorum needs slow voters, since cuts would then overtake the values that those must have.
+    pub quick: Members,
     /// One proof for each owner that was caught signing two values for one seq (R5).
     pub equivocations: Vec<Equivocation>,
     /// Peers that have lately sent this node something provably false.

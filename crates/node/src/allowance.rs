@@ -105,6 +105,12 @@ impl Allowances {
         (*bytes < 0.0).then(|| Time::from_secs_f64(-*bytes / BYTES_PER_SECOND))
     }
 
+    /// Whether a connection of that peer's would now go unread.
+    pub fn is_spent(&mut self, now: Time, peer: NodeId) -> bool {
+        self.pushes_paid_at.get(&peer).is_some_and(|at| *at > now + PUSHES_SAVED)
+            || *self.balance(now, peer) < 0.0
+    }
+
     fn note_pushed(&mut self, now: Time, from: NodeId, length: usize) -> Option<Time> {
         let cost = Time::from_secs_f64(length as f64 / self.wave_bytes_per_second as f64)
             / PUSHED_WAVES_MAX;
@@ -181,6 +187,22 @@ mod tests {
             assert_eq!(allowances.note_received(now, 2, &bundle, 8500), None);
         }
         assert!((170_000_000..190_000_000).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn bundles_that_come_as_datagrams_have_the_same_limits() {
+        for (is_convicted, most) in [(false, 190_000_000), (true, 2 << 20)] {
+            let (mut allowances, mut bytes) = (allowances(), 0);
+            allowances.set_convicted(is_convicted.then_some(1).into_iter().collect());
+            for now in (0..100_000).map(|at| Time::from_micros(at * 100)) {
+                if !allowances.is_spent(now, 1) {
+                    bytes += 16_000;
+                    allowances.note_received(now, 1, &Message::Bundle(Vec::new()), 16_000);
+                }
+                assert!(!allowances.is_spent(now, 2));
+            }
+            assert!((most / 2..most).contains(&bytes), "{bytes}");
+        }
     }
 
     #[test]

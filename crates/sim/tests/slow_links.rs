@@ -429,3 +429,12 @@ fn a_hub_that_was_late_once_keeps_its_turns_where_no_block_is_spare() {
     waits.sort_unstable();
     assert!(late.len() > 40 && waits[10] < ms(40), "{waits:?}");
 }
+
+#[test]
+fn the_status_names_the_quick_voters_only_while_they_are_a_quorum() {
+    let mut world = with_one_slow_owner(9);
+    assert_eq!(world.status(1).unwrap().quick, (1..25).collect());
+    (17..25).for_each(|pid| world.crash(pid));
+    world.run_for(ms(6000)).unwrap();
+    assert!(world.status(1).unwrap().quick.is_empty());
+}

@@ -151,6 +151,7 @@ pub fn healthy() -> Status {
         unheard: Vec::new(),
         silences: Vec::new(),
         not_voting: Vec::new(),
+        quick: Default::default(),
         slow: Vec::new(),
         equivocations: Vec::new(),
         shunned: Vec::new(),

@@ -97,6 +97,7 @@ fn healthy(round: u64) -> Status {
         unheard: Vec::new(),
         silences: Vec::new(),
         not_voting: Vec::new(),
+        quick: Default::default(),
         slow: Vec::new(),
         equivocations: Vec::new(),
         shunned: Vec::new(),

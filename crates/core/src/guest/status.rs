@@ -78,6 +78,7 @@ impl Guest {
             unheard: Vec::new(),
             silences: Vec::new(),
             not_voting: Vec::new(),
+            quick: Default::default(),
             slow: Vec::new(),
             equivocations: self.kernel.equivocations().values().copied().collect(),
             shunned: Vec::new(),

@@ -2,12 +2,14 @@
 //!
 //! Such a path is **poor**, and its messages go by TCP too. They still go by UDP, which shows when it
 //! has mended. What a full line drops does not count. A path that loses nothing costs nothing here.
+//!
+//! It also notes any loss at all, since only a path with none may carry bundles.
 
 use stillframe_core::Time;
 
 use super::path::Path;
 use super::socket::Batch;
-use super::wire::{FULL, GOT_FULL, LOSSY, MISSED};
+use super::wire::{FULL, GOT_FULL, LOSSY, LOST, MISSED};
 
 /// A datagram that arrives takes one from the score, so it grows on a path that loses over a fifth.
 const SCORE_OF_LOSS: u64 = 4;
@@ -27,6 +29,9 @@ const TRIAL_GAP: Time = Time::from_secs(3);
 pub struct Quality {
     score: u64,
     lossy_until: Time,
+    /// The datagrams that have been skipped since the last review, less those that came after all.
+    missing: i64,
+    has_lost_until: Time,
     /// The peer has missed a datagram, which may have been too large.
     is_in_doubt: bool,
     tries: u32,
@@ -41,6 +46,11 @@ impl Quality {
             None => self.score.saturating_sub(SCORE_OF_LOSS + 1),
         }
         .min(2 * SCORE_LOSSY);
+        self.missing = self.missing.saturating_add(skipped.map_or(-1, |it| it.min(GAP_MAX) as i64));
+        if flags & LOST != 0 {
+            self.has_lost_until = now + LOSSY_FOR;
+            path.has_lost.set(true);
+        }
         let is_crowded = path.is_crowded.get();
         if is_crowded {
             (self.score, self.lossy_until) = (0, Time::ZERO);
@@ -64,6 +74,10 @@ impl Quality {
     }
 
     pub fn review(&mut self, now: Time, path: &Path, batch: &mut Batch) {
+        if std::mem::take(&mut self.missing) > 0 {
+            path.tell(LOST);
+        }
+        path.has_lost.set(now < self.has_lost_until);
         if (path.is_silent.get() || path.is_wide.get()) && self.tries <= TRIES {
             // Small ones are lost too, or large ones only to a full queue.
             self.tries = 0;

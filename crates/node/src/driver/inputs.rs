@@ -39,6 +39,12 @@ impl<P: Machine> Driver<P> {
         for _ in 0..CROSSED_MAX {
             let Some((from, news)) = self.from_reads.take() else { return };
             match news {
+                // Datagrams cannot be left unread, as a connection is.
+                ForDriver::Message(_, message, _)
+                    if message.lane() == Lane::Bulk && self.allowances.is_spent(now, from) =>
+                {
+                    self.metrics.crowded.inc();
+                }
                 ForDriver::Message(key, message, length) => {
                     self.deliver_from((from, key), message, length, None);
                 }

@@ -241,3 +241,22 @@ fn a_new_address_is_reported_but_no_new_port_and_no_swinging_between_two_address
     net.run(5000);
     assert_eq!(speak_from(&mut net, 3), [(0, [127, 0, 0, 2].into())]);
 }
+
+#[test]
+fn one_loss_keeps_bundles_off_a_path_for_half_a_minute_and_an_overtaken_datagram_does_not() {
+    for is_lost in [false, true] {
+        let mut net = Net::settled(2);
+        let is_clean = |net: &Net| net.ends[0].endpoint.sender().is_clean(1);
+        assert!(is_clean(&net));
+        (0..2).for_each(|_| _ = net.send(0, 1, b"one of two"));
+        net.step();
+        net.flying.reverse();
+        net.flying.truncate(2 - usize::from(is_lost));
+        stream(&mut net, 1000);
+        assert_eq!(is_clean(&net), !is_lost);
+        stream(&mut net, 28_000);
+        assert_eq!(is_clean(&net), !is_lost);
+        stream(&mut net, 2000);
+        assert!(is_clean(&net));
+    }
+}
