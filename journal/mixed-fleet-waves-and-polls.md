@@ -133,3 +133,5 @@ An update's p99 is about 2.2 rounds, so the aim needs rounds of 400 ms, and the 
 An earlier cut and shorter waits at the relays both lost, above. Next we would let the cutter hear two sources in each row, or have subscribers leave a source whose bundles are always late but whole.
 
 A poll needs 35 ms of the network, and the median takes 81. It needs all eight blocks, so it meets the busiest of eight hubs' machines twice.
+
+[The next runs](polls-on-uneven-machines.md) traced both.
