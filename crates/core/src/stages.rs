@@ -67,10 +67,6 @@ impl Stopwatch {
         self.ended_at[stage as usize].get_or_insert(at);
     }
 
-    pub fn trace(&self) -> String {
-        Vec::from_iter(self.ended_at.map(|at| at.map_or(0, crate::trial::t).to_string())).join(" ")
-    }
-
     /// Idle time is no wait, so a round counts only from when an update waits or some stage ends.
     pub fn note_turn(&mut self, now: Time, has_update: bool) {
         self.has_update = has_update;

@@ -53,7 +53,6 @@ impl Post {
         let (lane, kind, bytes) = (message.lane(), message.kind(), message.encode());
         if let (Message::Bundle(_), Some(sender)) = (message.bare(), &mut self.sender)
             && Sender::can_carry(&bytes)
-            && stillframe_core::trial::on("udp")
         {
             let clean = take_clean(&mut to, &self.quick, |id| sender.is_clean(id));
             to.extend(sender.send(now, &clean, kind, &bytes));

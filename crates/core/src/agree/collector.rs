@@ -49,9 +49,6 @@ impl Collector {
         }
         tally.voters.insert(from);
         tally.grew_at = base.cx.now;
-        if tally.voters.len() * 2 <= base.cx.roster.quorum() {
-            tally.half_at = base.cx.now;
-        }
         tally.unchecked.insert(from, share);
         let place = self.places.entry(from).or_default();
         place.push_back(key);
@@ -106,7 +103,7 @@ impl Collector {
                 let owners =
                     owners(base, cut).unwrap_or_else(|| base.cx.roster.voters().to_members());
                 let may_come = |id: &NodeId| {
-                    base.cx.roster.voters().contains(*id) && (crate::trial::on("noowner") || !base.peers.slow.contains(*id))
+                    base.cx.roster.voters().contains(*id) && !base.peers.slow.contains(*id)
                 };
                 let awaited = owners.iter().filter(may_come);
                 let missing = awaited.filter(|id| !tally.voters.contains(*id)).count();
@@ -119,7 +116,6 @@ impl Collector {
             match conclude(base, tally.subject, sum) {
                 Some(outcome) => {
                     tally.is_done = true;
-                    crate::trial::log(&base.cx, || format!("sum {} {} {} {} {}", tally.subject.round(), u8::from(matches!(tally.subject, Subject::Ballot(_))), crate::trial::t(tally.half_at), crate::trial::t(quorum_at), tally.voters.len()));
                     return Some(outcome);
                 }
                 None => tally.begin_search(base, shares),

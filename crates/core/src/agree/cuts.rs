@@ -197,7 +197,6 @@ pub(crate) struct Cuts {
     jammed_in: Option<Round>,
     /// How many seals the kernel had when the offers were weighed.
     seals: usize,
-    checked_in: Round,
 }
 
 impl Cuts {
@@ -319,16 +318,6 @@ impl Cuts {
     ) {
         self.forget(base, stock);
         self.vouched.batches().for_each(|filled| stock.batches.hold(filled));
-        if crate::trial::on("ahead")
-            && voter.first_vote_at.is_none()
-            && self.checked_in != self.round
-            && voter.first_share_at.is_some_and(|at| base.cx.is_due(at + base.pace.linger() / 2))
-        {
-            self.checked_in = self.round;
-            let all = self.vouched.batches().flat_map(|it| it.items());
-            let slow = all.filter(|it| base.peers.slow.contains(it.entry().slot));
-            Held::check_all(&base.cx.roster, slow, &mut base.cx.rng);
-        }
         if self.offers.is_empty() {
             return;
         }

@@ -65,7 +65,7 @@ impl Incumbency {
         }
         let would_stay = base.incumbent() == Some(me) || base.order(round).drawn() != me;
         // Among liars, the next cutter may well be one.
-        let may_resign = !crate::trial::on("noresign") && base.cx.roster.has_takes() && !base.pace.is_troubled(base.cx.now);
+        let may_resign = base.cx.roster.has_takes() && !base.pace.is_troubled(base.cx.now);
         if !is_quick && !was_quick && would_stay && may_resign && !base.cx.grid.is_flat() {
             base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Resign(round));
         }
@@ -125,6 +125,6 @@ impl Incumbency {
         // A hidden member's cuts would pass through relays.
         incumbent.take_if(|id| base.hidden().contains(*id));
         // Among a few, a failed cutter costs little.
-        incumbent.filter(|_| !crate::trial::on("noinc") && !base.round().is_multiple_of(TERM_ROUNDS) && !base.cx.grid.is_flat())
+        incumbent.filter(|_| !base.round().is_multiple_of(TERM_ROUNDS) && !base.cx.grid.is_flat())
     }
 }

@@ -50,7 +50,7 @@ impl Strain {
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
         // Under two ticks would spare no question, and would still cost the scanner its further hubs.
-        let spacing = self.spacing * u32::from(!crate::trial::on("nospace") && self.spacing >= tick_length(cx) * 2);
+        let spacing = self.spacing * u32::from(self.spacing >= tick_length(cx) * 2);
         self.level.saturating_sub(FREE).max(spacing.min(STRAINED_GAP_MAX * 2))
     }
 }

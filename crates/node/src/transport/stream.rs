@@ -50,9 +50,6 @@ impl Stream {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         let options = SockRef::from(&socket);
-        if stillframe_core::trial::on("reno") {
-            options.set_tcp_congestion(b"reno").ok();
-        }
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
         options.set_tcp_notsent_lowat(AHEAD_BYTES as u32)?;
         session.set_buffer_limit(None);
