@@ -63,6 +63,17 @@ A codec that splits digits from text might match level 14 at the speed of level 
 
 The index is redb, and holds nothing that the segments lack, but for the ends of quiet spans and what expired views told the ledger. We tried no other store.
 
+### A real hour
+
+Until then every figure came from views that a benchmark had made. 600 sites at the full rates fill a 32-core machine, so the hour had four voters and 596 light sites, each a process with its own key. Each wrote every 16th reading, which changes a slot as much between two views a second apart.
+It took 2.7 cores, beside other work that kept the load average above 200. All 2,667,353 updates were saved, of 2,700,000 that were due. [The manual](../docs/performance.md#the-archive) has the figures.
+
+- 14.4 GB a day is below the benchmark's 15.8, although sales added views. The gaps took 2% of the hour, and slow spells made some views share a second's changes.
+- A sale's extra view was cheap, since few slots change in a round at this rate. So this run says nothing of the 58 GB above.
+- We had expected most sales to have their very view, and 37% did. A grant's view can be later than the one in which its claim first showed, and a starved observer skips views. We did not tell the two apart.
+
+With views a second apart, the benchmark's median answer took 17 to 22 ms among 3,600 views, and 17 to 20 among 7.4 times as many.
+
 ## The ledger
 
 A give-back overwrites a claim's amount, so what was claimed shows only in an earlier view. If the node skipped all of those, nothing can bring it back, and the row says `partial`. In a model tester's run on a loaded machine, where each give-back followed its grant at once, that hit about a third of the rows of seven claims each. With a pause of up to 150 ms between them, it hit none of 450 rows of one claim.

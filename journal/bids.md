@@ -85,6 +85,20 @@ Merging bids into the old list would have lost their ids.
 | Scan p99, ms | 15.3, 20.5 | 15.1, 14.9 | 12.8, 15.4 |
 
 The scans' p99 was 1.34, 0.99 and 1.20 times as long with bids held, and its medians differ by 2%. The first run waited most for its host. Three runs cannot tell that from noise, and the case with bids always came second.
+
+Three more runs, with thin LTO and the lists that say what they have forgotten:
+
+| | Run 4 | Run 5 | Run 6 |
+|---|---|---|---|
+| One reservation, and a day on two lines | 37.8, 41.1 | 35.2, 39.5 | 41.5, 44.3 |
+| Races that just one rival won | 20 of 20 | 20 of 20 | 20 of 20 |
+| Sent by a node, Mbit/s: none, held | 21.5, 22.3 | 22.4, 22.6 | 22.6, 21.3 |
+| Its disk writes, KB/s | 263, 269 | 274, 272 | 274, 258 |
+| Acknowledgment p99, ms | 177, 154 | 154, 144 | 139, 193 |
+| Scan p99, ms | 21.3, 18.6 | 18.8, 16.8 | 14.9, 22.2 |
+
+Over all six, the median ratio is 1.02 for acknowledgments and 1.10 for scans. The slower half of a run also sent less, whichever it was, which points to the machine. That does not prove the aim of 1.1 for scans.
+
 On 0.4.1 a day took 192 calls and 19.5 MB of receipts. Its one receipt is now 253 KB, nearly all of it the other sites' lists.
 
 ### Three days by the manual
