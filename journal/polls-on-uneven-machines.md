@@ -55,7 +55,8 @@ So acknowledgments were the widest gap. Reports are next: a block sends three, w
 
 **Datagrams have no congestion control, and a lost bundle must be fetched.** So they are used only among 256 voters or more, between members that have not said that they are slow, and for up to 17 KB.
 A path's first loss sends it back to TCP for 30 s. An overtaken datagram is no loss, since two threads share each session. They also stop while a quorum needs slow voters: see below.
-**The trial had none of the rules on loss,** so the build that was kept has not run on 600 sites.
+**The trial had none of the rules on loss,** so the build that was kept has not run on 600 sites. Among 256 nodes on one overloaded machine, its history passed, and TCP carried a tenth of the bytes once values went as differences.
+Connections that carry nothing close after 60 s, so a killed source may then be noticed only as a hung one is. No run was that long without TCP.
 
 ## In turn with 0.4.1
 
