@@ -76,7 +76,7 @@ No fixture has a wide slot, since its roster alone would take 2 MB. And each ans
 
 - Four seeds of the simulator, with changes, guests and followers, gave the same 78,874 lines of trace before and after the type was widened, but for 6 among lies and writes. Three earlier comparisons had "passed" on a usage error.
 - 127 seeds of `--followers --feed-lies --homes` passed, from 100 on and with up to 11 voters.
-- Two voters, a light site and an observer of 0.4.1 ran beside the same of this build under version 8. Each build verified the other's proofs and receipts.
+- Two voters, a light site and an observer of 0.4.1 ran beside the same of this build under version 8. Each build verified the other's proofs and receipts. `.ci/checks/rolling`, `releases` and `upgrade` pass.
 - `wide_slots_are_written_scanned_proved_sold_and_added_up` has real sites in slots 16,384, 65,535 and 65,536, and then needs a voter in 65,537 for its quorum.
 - The compiler finds `usize::from`, but not a test that decodes a tuple with an inferred id. Three did.
 - To cut the table of peers at the last voter would have panicked: a cutter asks when it last heard from any owner. Reads past the end now give the default.
