@@ -94,15 +94,6 @@ fn f_lying_voters_and_a_fifth_of_the_followers_cost_a_few_moves_and_then_little(
 }
 
 #[test]
-fn a_gateway_that_drops_polls_delays_no_scan_while_the_voters_have_room_for_two() {
-    let mut world = fleet(10, crowd(30), u64::MAX);
-    world.turn_feed_liars(&cast(&world, "drop-polls", &[3], 0));
-    let [scans, _] = run(&mut world, ms(2000));
-    assert!(guests(&world).lies_told > 0);
-    assert!(scans[scans.len() - 1] < ms(60), "{:?}", scans.last());
-}
-
-#[test]
 fn one_liar_near_the_root_costs_those_below_it_one_move() {
     [FeedLie::Drip, FeedLie::Stall, FeedLie::Creep].into_par_iter().for_each(|lie| {
         let mut world = fleet(4, crowd(30), 0);

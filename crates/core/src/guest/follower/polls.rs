@@ -9,13 +9,13 @@ use stillframe_kernel::Nonce;
 
 use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, Host, LinkId};
+use crate::Time;
 use crate::context::{Budget, doubled};
 use crate::guest::pace::WAIT_MAX;
 use crate::guest::{TAGS_PER_VOTER_MAX, WARY_FOR};
 use crate::message::Tags;
 use crate::message::feed::Up;
 use crate::samples::Samples;
-use crate::{Roster, Time};
 
 /// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
 const POLL_COSTS: Duration = Duration::from_millis(20);
@@ -30,20 +30,13 @@ const VIEW_SLACK: Duration = Duration::from_millis(150);
 /// When the whole fleet is slow, most polls are late. Beyond this budget, each waits four times as long for its hedge.
 const HEDGE_COSTS: Duration = Duration::from_secs(1);
 const HEDGES_SAVED: u32 = 4;
-/// Each poll goes to both voters at once, so that neither's pause delays it, if there are no more followers than
-/// this for each voter. Among more, only far followers' polls do. None does on a link that is known to be full.
-const DOUBLED_PER_VOTER_MAX: usize = 5;
 /// From this call for a round on, each counts against the gateway, even if no other does better.
 const BLAMED_FROM: u32 = 3;
-
-fn have_voters_room(roster: &Roster) -> bool {
-    roster.followers() <= roster.voters().len() * DOUBLED_PER_VOTER_MAX
-}
 
 struct Poll {
     nonce: Nonce,
     began_at: Time,
-    /// The gateway that it asked first and when, and whether the other had it as soon.
+    /// The gateway that it asked first and when, and whether the other had it as soon, as for a far follower.
     link: LinkId,
     asked_at: Time,
     is_doubled: bool,
@@ -156,8 +149,7 @@ impl Polls {
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
-                is_doubled: (gateways.is_far() || have_voters_room(cx.kernel.roster()))
-                    && cx.kernel.link_delay().is_zero(),
+                is_doubled: gateways.is_far() && cx.kernel.link_delay().is_zero(),
                 singly,
                 since: cx.now,
                 repeats: 0,
