@@ -32,6 +32,9 @@ const MESSAGE_COSTS: Duration = Duration::from_millis(2);
 const MESSAGES_SAVED: u32 = 2000;
 /// A subscription can begin with the packing of every value.
 const SUBSCRIPTION_COSTS: Duration = Duration::from_millis(500);
+/// A guest floods if so many of its polls give way to newer ones before one is served. One that is only in debt
+/// must pay the usual price, or five scans a second would keep it there.
+const FLOOD_FROM: u32 = 4;
 /// The follower unpacks each message while the next is on its way.
 const PIECE_BYTES: usize = 16 << 10;
 
@@ -77,6 +80,8 @@ struct Seat {
     rank: Option<Rank>,
     /// Its newest poll and its newest entry, until their rations allow them.
     waiting: [Option<Up>; 2],
+    /// How many polls it has sent while one was waiting, since the last was served.
+    outdated: u32,
 }
 
 impl Seat {
@@ -256,6 +261,7 @@ impl Feeder {
             Up::Poll { .. } | Up::Publish(_) => {
                 let at = usize::from(matches!(message, Up::Publish(_)));
                 let has_waited = seat.waiting[0].is_some();
+                seat.outdated += u32::from(has_waited && at == 0);
                 seat.waiting[at] = Some(message);
                 self.serve_waiting(now, id, has_waited);
             }
@@ -269,7 +275,8 @@ impl Feeder {
     }
 
     fn serve_waiting(&mut self, now: Time, id: SeatId, has_waited: bool) {
-        let poll = if has_waited { Work::LatePoll } else { Work::Poll };
+        let floods = self.seats.get(&id).is_some_and(|it| it.outdated >= FLOOD_FROM);
+        let poll = if floods { Work::LatePoll } else { Work::Poll };
         for (at, work) in [poll, Work::Entry].into_iter().enumerate() {
             let Some(seat) = self.seats.get(&id).filter(|it| it.waiting[at].is_some()) else {
                 continue;
@@ -277,7 +284,9 @@ impl Feeder {
             let rank = seat.rank;
             let is_allowed = self.is_allowed(now, rank, work);
             let seat = self.seats.get_mut(&id).filter(|_| is_allowed);
-            let Some(mut message) = seat.and_then(|it| it.waiting[at].take()) else { continue };
+            let Some(seat) = seat else { continue };
+            let Some(mut message) = seat.waiting[at].take() else { continue };
+            seat.outdated *= u32::from(at > 0);
             // The further hubs that a late poll may have are kept for regulars that do not flood.
             let is_plain = has_waited || rank.is_some_and(|it| !self.rations.polls_regularly(it));
             if let (Up::Poll { effort, .. }, true) = (&mut message, is_plain) {
@@ -470,6 +479,27 @@ mod tests {
             feeder.handle_seat(seat, keys(id).signing);
         }
         assert_eq!(closed(&mut feeder), [0, 2, 1, 5]);
+    }
+
+    #[test]
+    fn a_follower_that_scans_five_times_a_second_gets_out_of_debt_while_the_pool_is_spent() {
+        let mut feeder = feeder(3);
+        let roster = feeder.offer.roster.clone();
+        feeder.rations.review(Time::ZERO, &roster, || Some((0, 0)));
+        feeder.handle_seat(0, keys(4).signing);
+        let mut waits = Vec::new();
+        for millis in (0..4000).step_by(10) {
+            let (now, other) = (Time::from_millis(millis), Rank::of(&roster, 5, None));
+            (0..200).for_each(|_| feeder.rations.spend(now, other, Work::Poll, Duration::ZERO));
+            if millis < 30 || millis % 200 == 0 {
+                let nonce = crate::message::Nonce(Default::default());
+                let poll = Up::Poll { nonce, effort: 0, singly: false };
+                feeder.handle_message(now, 0, ToGateway::Feed(poll));
+                waits.push(feeder.seats[&0].waiting[0].is_some());
+            }
+            feeder.advance(now);
+        }
+        assert!(waits[1] && !waits[12..].contains(&true), "{waits:?}");
     }
 
     #[test]

@@ -26,7 +26,7 @@ const POOL_SAVED: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy)]
 pub(super) enum Work {
     Poll,
-    /// One that has had to wait. Its guest is over its budget, and gets less than one that keeps within it.
+    /// One of a flood. Its guest gets less than one that keeps within its budget.
     LatePoll,
     Entry,
     View,
