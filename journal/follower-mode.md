@@ -93,8 +93,8 @@ With `--mixed-fleet`, which charges for work, the whole fleet made under 2 round
 | The longest call across a change of the roster, under wire version 9. The aim is 15 s | 16.4 s | 15.4 s |
 | The longest call in a quorum that needs the voter, under that version | 5.9 s | Under 4.75 s |
 
-Of [mixed seeds](bugs/late-mixed-seeds.md) 0 to 1,499, the lifeline had 772, 1202, 1389 and 1400 late, by up to 3.2 s. Now 673, 1152 and 1389 are, by up to 1.4 s. The first two are not traced.
-In 1389 a hidden voter leaves just after an outage, and then takes 6 s to ask the other hidden voters again for the answers that its start needs.
+Of [mixed seeds](bugs/late-mixed-seeds.md) 0 to 1,499, the lifeline had 772, 1202, 1389 and 1400 late, by up to 3.2 s. With 7fedf7d9, 673, 1152 and 1389 were, by up to 1.4 s. That range has not been run since.
+Seeds 673 and 1389 are [traced there](bugs/late-mixed-seeds.md#waits-that-an-outage-has-stretched). Seed 1152 now passes, with no change that was aimed at it, and was not traced.
 
 At d05d5ef3, seeds 275 and 1052 also failed as `uncertified`: a scan got a view for which the simulator had seen no quorum's votes sent. **Both answers were right.** In the replays, a whole quorum of correct voters named that view in their answers to polls (R18): 11 of 16, and 9 of 13.
 The check counts only shares that it has seen sent, and two of the 11 and one of the 9 sent none. In seed 275, both had synced their votes just before they named them. Three voters had just gone away there, and a share for one of those is dropped, which we take for the reason.
@@ -104,16 +104,59 @@ The check counts only shares that it has seen sent, and two of the 11 and one of
 
 Among 16 voters of which five had 200 kbit/s, the checked load passed, and so did `stillframe-chaos slow-link`, with first scans of 16 s. Among 100, of which 33 said falsely that they lag, one on 500 kbit/s finished all 18 of its calls. Among 13, one on 200 kbit/s failed no call from 8 s after its link shrank, both as the only voter of this release among those of 0.4.1, and the other way round.
 
+## Among 600 real voters
+
+These are the 28 thin sites of [the mixed fleet's runs](polls-on-uneven-machines.md), three of each build in turn. The new build had this design as of 202a7990. Pairs are p50 / p99, in ms.
+
+| | Scans | Acknowledgments | Calls that failed in the 8 s of warm-up | And in the next 12 s |
+|---|---|---|---|---|
+| 0.4.1 | 1,996-2,136 / 3,258-4,162 | 2,786-2,952 / 4,108, 4,260 and over 1% failed | 2,431 to 2,613 | 3 to 107 |
+| Follower mode | 586-615 / 1,360-1,594 | 1,443-1,496 / 2,416-2,799 | 968 to 1,376 | 20, 0 and 0 |
+| The aim | 1,200 | 2,000 | None | None |
+
+**So the aim is missed.** Among 28 histories of thin sites from two runs, no scan failed. But the first view came after 2.9 to 4.7 s, and the first update ended after 5.2 to 7.5 s, so those of the first 0.5 to 2.7 s timed out.
+The simulator is kinder because its rounds take 130 ms, and the real ones about 400. A fibre site's first update takes 1.4 to 1.7 s there.
+
+| Stage | Its least time on this fleet, by arithmetic |
+|---|---|
+| The takes' rounds, and then the first wave of values | 1.2 s |
+| Seeing that it has missed that wave, and a handshake | 1.3 s |
+| The first view, which shows the take, and a second, after which it may write (R23) | 1.2 s |
+| The entry's way up, its round, and the view that shows it | 1.3 s |
+
+That is 5 s, of the 4.75 allowed. **A voter that meets the flood cannot meet the aim.** It would have to leave before the load begins, or hold its slot by then.
+
+**They came back, and failed again.** In the one run of 80 s, 15 of the 28 failed their calls for a further 2 to 5 s each, all after the 19 s for which a voter stays away at least. No log was kept, so that they returned is our inference.
+Four thin sites share a line of 12 Mbit/s, where the probe asks for about 19. We think that it passed because TLS hands its small pieces on together, which hides their gaps. Runs of 20 s cannot show this, and nor can the simulator.
+A voter now also stays out while most pieces of its large views come more slowly than the rounds need. And each relapse puts the next try off four times as long, up to 19 minutes among 600, where that was one. **Only a unit test covers this. It has not run on real links.**
+
+In one further run, whose nodes started late, the thin sites were still catching up when the load began, and failed calls for 8 to 20 s. That was not traced.
+
+A voter whose link had become longer never passed the probe, which allowed only the round trip from before it left. It now allows the quickest of its tunnels.
+
+## Observers
+
+An observer takes the feed whenever wire version 9 is in force, since every voter then has one. Under version 8 it asks as a light site does, so sites can be upgraded in any order. The setting `peers.feed` went.
+The price is that an observer now receives every view, asked for or not. A reader on a metered link should be a light site.
+
 ## What went, and what came
 
-`lifeline`'s transfer, race, errands and remnants went, with the carried scans: 1,397 lines. But 2,271 came, so **the code has grown**, and core and node have nine more named durations.
-The tunnel, with its order and its window, takes about 700 lines. The voter's host, roll call and link delay take 330, and the way through sponsors 170. That and the sponsors' answers can go with wire version 8.
+| In the sources of core, node and wire | Lines that went | Lines that came | Named durations |
+|---|---|---|---|
+| ca2fbd79: the lifeline's transfer, race, errands and remnants, and the carried scans | 1,396 | 2,295 | 8 more |
+| Skipping, with its resets in the transport and the stripes of a fetched view. The cures above, up to the observers | 424 | 297 | 5 fewer |
+
+So there are two client paths, but **the code has grown by about 770 lines, and by three durations.**
+The tunnel, with its order and its window, takes about 700 lines. The voter's host, roll call and link delay take 330, and the way through sponsors 170.
+That way was kept: without it, a thin voter that is upgraded before the rest finishes nothing until they follow. It can go with wire version 8, and so can the sponsors' answers and `Message::Skipping`.
+A voter of 0.4.1 that skips now gets no reset from its peers, which by its code costs it 2 s. That was not run.
 
 ## Next
 
-1. Delete skipping, and keep its test for stale bundles as a sign in `lag`. Leave sooner: a link that is still bringing the bundles of certified rounds need not wait a second.
-2. `degraded`, which was the draft, is still needed by a bare quorum. It can go once repeats pass one gate.
-3. A voter's feeder runs on the rounds' thread, and only the eight tunnels bound it. Give its seats the guests' rations.
-4. A subscriber whose base its upstream has forgotten gets every value again, where the lifeline sent only the slots that had changed.
-5. A follower's view of over 5 s is never dated, since its certificate comes after it.
-6. Observers take the feed only with `peers.feed`.
+1. Run the mixed fleet for 80 s, to see that thin voters stay out.
+2. Let a voter probe its link as it starts, and begin in follower mode if the fleet's polls alone would fill it. Its first update would then be a follower's. The price is a voter fewer in an idle fleet.
+3. Where a view takes 8 s, the follower still races a correct upstream about once a view, which wastes a part of the link.
+4. `degraded`, which was the draft, is still needed by a bare quorum. It can go once repeats pass one gate.
+5. A voter's feeder runs on the rounds' thread, and only the eight tunnels bound it. Give its seats the guests' rations.
+6. A subscriber whose base its upstream has forgotten gets every value again, where the lifeline sent only the slots that had changed.
+7. A follower's view of over 5 s is never dated, since its certificate comes after it.

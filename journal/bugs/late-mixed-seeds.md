@@ -22,6 +22,15 @@ In seed 200006 an update took 8.3 s. A voter came back, and sent its entries to 
 
 **Fix.** A node subscribes again to each neighbour that returns, which costs one small message. **Test.** `a_row_mate_that_returns_is_asked_again_for_its_values`.
 
+## Waits that an outage has stretched
+
+In seed 1389, a voter restarted in an outage. Its step had grown to 11 s, and it set the next repeat of its inquiry by that. So it asked again only 10 s after the healing, and could sign nothing meanwhile.
+
+**Fix.** It asks again once so long a step has halved. **Test.** `a_restarted_voter_soon_asks_again_once_its_outage_has_ended`.
+
+Seed 673 looks alike, and is still late. Four thin voters had restarted in the outage, and a quorum needed them all. They held the newest view 4 s after the healing, but voted only 5.4 s later.
+That fits the wait before a muster, which is two steps from the last view, and their inquiries had been 5.35 s apart. No fix was tried.
+
 ## Still open
 
 | Seed | A call took | Cause | State |
@@ -29,9 +38,9 @@ In seed 200006 an update took 8.3 s. A voter came back, and sent its entries to 
 | 305 | 5.7 s | Four voters that had returned did not vouch for the cutter that the rest followed, so each round took over a second. We suspect that they kept an incumbent of their own, since its cuts were the same | No fix was tried |
 | 200244 | 5.4 s | Not traced | It passes since [dead sources are left](dead-source-is-kept.md), which may only have changed its course |
 | 1202 | 8.2 s | A needed voter was away and hidden. Its relays were cut off from the healed members, and the only healed public site was away too. So most never learned that it had left, and too few called it. It came back 12 s after the healing, having tried sponsor after sponsor | No fix was tried |
-| 1389 | 6.0 s | A hidden voter came back after an outage, left again a second later, and returned after 4 s. It then needed 2 s to find a relay to the other hidden members, which it asked for a view, and 3 s more to have an entry saved | No fix was tried. The last wait was not traced |
+| 673 | 5.8 s | See above | No fix was tried |
 | 1400 | 5.2 s in 0.4.1, and 8.0 later | Five voters were away, and a quorum needed all. The last came back 6 s after the healing. They then vouched for each rival cut up to 3 s apart, so one round took 5 s | No fix was tried |
 
-With 305, those were all the late ones from 0 to 2,499. Seed 305 now passes, with no change that was aimed at it, so the test runs all four. Each begins with a voter that leaves the rounds and returns.
+Seeds 305, 1202, 1389 and 1400 were all the late ones from 0 to 2,499 when a lifeline served such voters. Seeds 305 and 1202 now pass, with no change that was aimed at them, so the test runs those too. Each begins with a voter that leaves the rounds and returns.
 
 Seed 1737 failed as `early`, by a fault of the set-up. An aged fleet began with one certificate, so the check took a live cut of that very round for one whose round had not begun. The check now gets the certificates of the rounds before it too.
