@@ -70,11 +70,3 @@ fn thin_voters_time_out_when_a_load_begins() {
         "-n 25 --thin 2 --sync 60ms --updates 10 --value-bytes 16000 --warm-up 0s --span 3s";
     assert_in_time(flags, "--warm-up 10s", 10_000.0);
 }
-
-#[test]
-#[should_panic(expected = "an update took")]
-fn starved_machines_stall_a_bare_quorum() {
-    let flags = "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --dead 13 --side-by-side \
-         --start-speedup 256 --settle 2s --span 3s --drain 25s";
-    assert_in_time(flags, "--work-spread 1", 25_000.0);
-}

@@ -39,6 +39,29 @@ fn stand_ins_wait_for_full_processors() {
     assert!(longest_wait(&format!("{CROWDED} --work 20 --span 2s --drain 90s")).is_finite());
 }
 
+/// If polls do not make way for late rounds, they take most of the slowest machines' time, and a fifth of the calls
+/// time out.
+#[test]
+fn a_bare_quorum_that_needs_starved_machines_meets_the_timeout() {
+    let flags = "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --dead 13 --side-by-side \
+                 --start-speedup 256 --settle 2s --span 3s --drain 25s";
+    for seed in 0..4 {
+        let longest = longest_wait(&format!("{flags} --seed {seed}"));
+        assert!(longest < 5.0, "seed {seed}: an operation took {longest} s");
+    }
+}
+
+/// The two have a fiftieth of a core each. Half of all calls once timed out.
+#[test]
+fn a_bare_quorum_that_needs_two_starved_voters_meets_the_timeout() {
+    let flags = "-n 28 --work 1 --cores 1 --dead 9 --side-by-side --starved 3,10 --starved-by 50 \
+                 --start-speedup 16 --settle 2s --warm-up 0s --span 10s --drain 25s";
+    for seed in 0..2 {
+        let longest = longest_wait(&format!("{flags} --seed {seed}"));
+        assert!(longest < 5.0, "seed {seed}: an operation took {longest} s");
+    }
+}
+
 #[test]
 fn slow_machines_recover_when_a_surge_ends() {
     let load = "--updates 0.4 --scans 0.1 --surge 50 --warm-up 20s --span 10s --drain 30s";

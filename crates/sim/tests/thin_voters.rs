@@ -116,23 +116,11 @@ fn a_bare_quorum_finds_its_pace_after_one_link_has_become_thin() {
     assert!(longest < ms(4750), "{longest:?}");
 }
 
-/// The longest operation just after the link has become thin, in any of a few seeds.
-fn longest_wait_as_the_link_becomes_thin() -> Duration {
-    let wait = |seed| longest_wait(&mut needed_from_the_start(seed), ms(3000), |pid| pid < 11);
-    (0..6).into_par_iter().map(wait).max().unwrap()
-}
-
+/// Polls and stand-ins once queued seconds of repeats for the link before its pings showed that it was thin.
 #[test]
 fn repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum() {
-    let longest = longest_wait_as_the_link_becomes_thin();
-    assert!(longest < ms(12_000), "{longest:?}");
-}
-
-/// Stand-ins queue seconds of repeats for the link before its pings show that it is thin.
-#[test]
-#[should_panic(expected = "an operation took")]
-fn known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin() {
-    let longest = longest_wait_as_the_link_becomes_thin();
+    let wait = |seed| longest_wait(&mut needed_from_the_start(seed), ms(3000), |pid| pid < 11);
+    let longest = (0..6).into_par_iter().map(wait).max().unwrap();
     assert!(longest < ms(5000), "an operation took {longest:?}");
 }
 

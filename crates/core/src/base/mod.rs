@@ -1,5 +1,6 @@
 //! What the components of the update path share.
 
+mod delay;
 mod order;
 mod pace;
 mod peers;
@@ -9,6 +10,7 @@ mod surge;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use delay::RoundDelay;
 pub(crate) use order::COLLECTORS;
 pub use order::{Order, Sum};
 pub(crate) use pace::{Pace, RETRY_GAP_MAX, stagger};

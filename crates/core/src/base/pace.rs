@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::RoundDelay;
 use super::surge::Surge;
 use crate::Time;
 use crate::context::Context;
@@ -29,6 +30,7 @@ pub(crate) struct Pace {
     pub trips: RoundTrips,
     pub lateness: Lateness,
     pub surge: Surge,
+    pub delay: RoundDelay,
     pub sync: Samples<9>,
     /// From a cut's arrival to its seal's, and from a vote to its certificate.
     pub to_seal: Samples<9>,
@@ -63,6 +65,7 @@ impl Pace {
             trips: RoundTrips::default(),
             lateness: Lateness::default(),
             surge: Surge::default(),
+            delay: RoundDelay::default(),
             sync: Samples::default(),
             to_seal: Samples::default(),
             to_certify: Samples::default(),
@@ -139,7 +142,10 @@ impl Pace {
         } else {
             self.usual(&self.to_certify)
         };
+        // Most samples may be from before the rounds became late. No cutter can stretch this one.
+        let newest = self.to_certify.newest() * u32::from(!self.delay.at(self.aged_at).is_zero());
         measured
+            .max(newest)
             .max(self.trips.far)
             .max(self.needed_trip)
             .max(self.crowding())

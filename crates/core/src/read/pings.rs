@@ -6,8 +6,9 @@ use std::time::Duration;
 use rand_chacha::rand_core::Rng;
 
 use super::rota::Rota;
-use super::{Board, LOOK_EVERY, RoundTrips};
+use super::{Board, LOOK_EVERY, Notices, RoundTrips};
 use crate::context::Context;
+use crate::members::Members;
 use crate::message::Read;
 use crate::samples::{SAMPLE_MAX, Samples, is_slower};
 use crate::{NodeId, Time};
@@ -21,6 +22,8 @@ const MISSED_MAX: u32 = 3;
 const CHECK_AFTER: usize = 3;
 /// After so many slow pongs on end, the last quick peer is more likely behind the same slow link.
 const CHECK_UNTIL: usize = 12;
+/// Loss is judged over about this many pings. A bare quorum waits for any one voter that overlooks it.
+const LOSS_PINGS: u32 = 48;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -76,6 +79,7 @@ impl Pings {
         }
         self.pinged_at = cx.now;
         self.is_slow = rota.slow.contains(cx.me);
+        self.note_loss(cx.now, &mut board.notices());
         board.notices().are_pings_late = self.are_late();
         self.missed = if cx.is_away() { 0 } else { self.missed + u32::from(self.far.is_full()) };
         let is_new = !self.far.is_full() && self.open.len() < OPEN_MAX;
@@ -105,6 +109,17 @@ impl Pings {
     /// A full link loses most pongs, so the round trips that it shows are slow to follow.
     pub fn are_late(&self) -> bool {
         self.missed >= MISSED_MAX
+    }
+
+    /// Finds whether the last pings show loss on the way to several peers. A full link loses only its own.
+    fn note_loss(&self, now: Time, notices: &mut Notices) {
+        let is_lost = |&&(_, peer, at, _): &&(u64, NodeId, Time, Kind)| {
+            let has_answered_since = notices.asked_at.get(peer as usize) > Some(&Some(at));
+            let lost_at = at + PING_EVERY * 2 + self.trips().far * 2;
+            has_answered_since && (lost_at..lost_at + PING_EVERY * LOSS_PINGS).contains(&now)
+        };
+        let peers = Members::from_iter(self.open.iter().filter(is_lost).map(|it| it.1));
+        notices.is_lossy = peers.len() > 1;
     }
 
     fn ping(&mut self, cx: &mut Context, peer: NodeId, kind: Kind) {

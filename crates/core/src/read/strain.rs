@@ -1,8 +1,9 @@
-//! How far apart a scanner leaves its asks while the processor is full.
+//! How polls make way for the rounds.
 //!
-//! Polls go before the rest of a node's work. Unchecked, late ones take all of the processor, and then no
-//! round ends. So the scanner holds back for as long as it finds the rest of its node overdue. In a large fleet
-//! it does so much sooner, at the node's word, since each question wakes a whole block however few scans it serves.
+//! Polls go before the rest of a node's work, and each question wakes a whole block however few scans it serves. So
+//! while the rounds are late, polls are gathered into fewer questions. Polls alone can fill a processor, so a scanner
+//! also leaves its asks further apart for as long as it finds the rest of its own node overdue. In a large fleet it
+//! does so much sooner, at the node's word.
 
 use std::time::Duration;
 
@@ -19,6 +20,11 @@ const FREE: Duration = Duration::from_millis(800);
 const GAP_MAX: Duration = Duration::from_secs(10);
 /// While the node keeps up, the gap at least halves in this time.
 const HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// For how long to gather polls while the rounds have that `delay`. Scans then wait a small part of what updates do.
+pub(super) fn gathering(delay: Duration) -> Duration {
+    (delay / 3).min(STRAINED_GAP_MAX)
+}
 
 #[derive(Default)]
 pub(super) struct Strain {
