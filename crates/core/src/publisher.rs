@@ -132,7 +132,7 @@ impl Publisher {
         }
         let is_uncovered = base.kernel.uncovered() > 0;
         // After a blackout, a whole fleet is behind for want of processor time.
-        let is_behind = is_behind && base.pace.poll_spacing() < LOOK_EVERY;
+        let is_behind = is_behind && base.pace.mean_crowding() < LOOK_EVERY;
         self.gauge.look(&mut base.cx, Signs { is_uncovered, are_values_late, is_behind });
     }
 

@@ -23,6 +23,12 @@ pub(crate) struct RoundDelay {
 }
 
 impl RoundDelay {
+    /// Whether rounds that end so far apart have the processor time that they need. A healthy one has a wave, a
+    /// seal and a certificate, and each may take the grace.
+    pub fn is_brisk(round_time: Duration) -> bool {
+        round_time <= GRACE * 3
+    }
+
     /// Call this in every turn. `shared_at` is when this node sent its first share of `round`, if that is still
     /// open. The links and disks need `needed` from then on.
     pub fn note(&mut self, now: Time, round: Round, shared_at: Option<Time>, needed: Duration) {

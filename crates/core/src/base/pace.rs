@@ -103,12 +103,19 @@ impl Pace {
 
     /// Whether a large fleet's processors are full, or a load has begun that may fill them.
     pub fn is_pressed(&self) -> bool {
-        !(self.poll_spacing() + self.for_surge()).is_zero()
+        !(self.mean_crowding() + self.for_surge()).is_zero()
     }
 
-    /// How far apart to leave polls. Unchecked, late ones take half of a full processor.
-    pub fn poll_spacing(&self) -> Duration {
+    /// What late turns add to a large fleet's quorum on average, if its processors are as full as this node's.
+    pub fn mean_crowding(&self) -> Duration {
         self.lateness.mean() * TURNS_A_QUORUM * u32::from(self.is_large())
+    }
+
+    /// How far apart to leave polls, if rounds have lately ended `round_time` apart. Unchecked, late ones take half of
+    /// a full processor. While the rounds are brisk, it is only busy as each wave passes.
+    pub fn poll_spacing(&self, round_time: Duration) -> Duration {
+        let round_time = round_time.max(self.aged_at.saturating_sub(self.round_at));
+        self.mean_crowding() * u32::from(self.is_returning || !RoundDelay::is_brisk(round_time))
     }
 
     fn for_surge(&self) -> Duration {
@@ -165,7 +172,7 @@ impl Pace {
 
     /// What a quorum takes if its processors are as full as this node's.
     pub fn crowding(&self) -> Duration {
-        (self.lateness.level() * TURNS_A_QUORUM).max(self.poll_spacing() * 2).min(SAMPLE_MAX)
+        (self.lateness.level() * TURNS_A_QUORUM).max(self.mean_crowding() * 2).min(SAMPLE_MAX)
     }
 
     /// The first round or two may have met a fault, and no further sample comes while a round lasts.

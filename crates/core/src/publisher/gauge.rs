@@ -140,7 +140,7 @@ impl Gauge {
         };
         let (left_at, back_at) = *believed.unwrap_or(&none);
         // A pause of this node's holds up every tracer, and so do full processors, which more tracers would fill further.
-        let slack = SLACK + pace.poll_spacing() * 2;
+        let slack = SLACK + pace.mean_crowding() * 2;
         let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + slack).max(pace.woke_at(now));
         let overdue_after = |returned: Time| {
             let next = self.sent.iter().find(|(_, at)| *at > returned);

@@ -2,8 +2,8 @@
 //!
 //! Polls go before the rest of a node's work, and each question wakes a whole block however few scans it serves. So
 //! while the rounds are late, polls are gathered into fewer questions. Polls alone can fill a processor, so a scanner
-//! also leaves its asks further apart for as long as it finds the rest of its own node overdue. In a large fleet it
-//! does so much sooner, at the node's word.
+//! also leaves its asks further apart for as long as it finds the rest of its own node overdue. In a large fleet whose
+//! rounds are slow it does so much sooner, at the node's word.
 
 use std::time::Duration;
 
