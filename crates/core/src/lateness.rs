@@ -5,9 +5,7 @@
 use std::time::Duration;
 
 use crate::samples::Samples;
-
-/// A machine that is only busy can be this late every time, and a quarter as late on average.
-const GRACE: Duration = Duration::from_millis(30);
+use crate::timing::BUSY_TIMER_LATE;
 
 #[derive(Clone, Default)]
 pub(crate) struct Lateness {
@@ -21,9 +19,9 @@ impl Lateness {
         self.timers.add(late_by);
         // A full processor has its lulls, and the waits must outlast them.
         let fading = (self.level / 2).saturating_sub(Duration::from_millis(1));
-        self.level = self.timers.usual().saturating_sub(GRACE).max(fading);
+        self.level = self.timers.usual().saturating_sub(BUSY_TIMER_LATE).max(fading);
         // A timer counts for only a few times the mean, so that one pause adds little.
-        let sample = late_by.min(self.mean * 4 + GRACE).min(GRACE * 16);
+        let sample = late_by.min(self.mean * 4 + BUSY_TIMER_LATE).min(BUSY_TIMER_LATE * 16);
         let weight = if sample > self.mean { 4 } else { 8 };
         self.mean = (self.mean * (weight - 1) + sample) / weight;
     }
@@ -33,10 +31,10 @@ impl Lateness {
         self.level
     }
 
-    /// How much later the timers are on average than a busy machine's. A processor that is full only while each
+    /// How much later the timers are on average than a busy machine's, which are a quarter of its worst. A processor that is full only while each
     /// wave passes shows here, and hardly in the level.
     pub fn mean(&self) -> Duration {
-        self.mean.saturating_sub(GRACE / 4)
+        self.mean.saturating_sub(BUSY_TIMER_LATE / 4)
     }
 }
 

@@ -14,13 +14,13 @@ use crate::context::doubled;
 use crate::lattice::{LIVE_ROUNDS, Round, Seq, has_seq, may_cut, seq_of};
 use crate::members::Members;
 use crate::read::LOOK_EVERY;
-use crate::samples::{SAMPLE_MAX, Samples};
+use crate::samples::Samples;
 use crate::spread::{Relay, is_own_turn};
+use crate::timing::{COSTLY_RETRY_GAP_MAX, SAMPLE_MAX};
 use crate::{Message, Time};
 
 /// With this many entries uncovered, the owner waits longer and longer between signings.
 const IN_FLIGHT_MAX: usize = 3;
-const WAIT_MAX: Duration = Duration::from_secs(1);
 /// A plea to all costs about this for each voter, besides its bytes.
 const PLEA_TAKES: Duration = Duration::from_micros(500);
 /// A pass goes to this many of the round's first cutters. The rest stand in too rarely to be worth a message.
@@ -156,7 +156,8 @@ impl Publisher {
         let waits = uncovered.checked_sub(if is_queued { 1 } else { IN_FLIGHT_MAX });
         base.kernel.has_unsigned_update()
             && waits.is_none_or(|waits| {
-                base.cx.is_due(at + doubled(self.patience(base), waits as u32, WAIT_MAX))
+                base.cx
+                    .is_due(at + doubled(self.patience(base), waits as u32, COSTLY_RETRY_GAP_MAX))
             })
     }
 
@@ -202,7 +203,11 @@ impl Publisher {
         let wait = self.patience(base) + stock.wave.period() * 2;
         // Rounds that go by show that the fleet is quicker than this node's measurements say.
         let is_prompt = is_passed_over && self.repeats <= 1 && !self.are_links_full;
-        let wait = if is_prompt { wait.min(WAIT_MAX.max(base.pace.queueing * 3)) } else { wait };
+        let wait = if is_prompt {
+            wait.min(COSTLY_RETRY_GAP_MAX.max(base.pace.queueing * 3))
+        } else {
+            wait
+        };
         if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
@@ -210,7 +215,8 @@ impl Publisher {
         let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
         // Where waves fill the links, a plea to all takes as long as one of them.
         let to_all = to_all.max(base.pace.queueing * 4);
-        let again_at = self.repeated_at + doubled(wait, self.repeats / 4, WAIT_MAX).max(to_all);
+        let again_at =
+            self.repeated_at + doubled(wait, self.repeats / 4, COSTLY_RETRY_GAP_MAX).max(to_all);
         if self.repeats == 0 || base.cx.is_due(again_at) {
             // Or the updates that have come since would wait for a plea of their own.
             if is_prompt

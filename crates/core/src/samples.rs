@@ -4,11 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
+use crate::timing::{LAPSE_AFTER, SAMPLE_MAX};
 
-/// A measurement may be of a fault that has ended since, so it stretches no wait for longer than
-/// this. That is less than the default timeout.
-pub(crate) const LAPSE_AFTER: Duration = Duration::from_secs(4);
-pub(crate) const SAMPLE_MAX: Duration = Duration::from_secs(2);
 /// A link is slow if even its quickest round trip takes this much longer than a quorum's do.
 pub(crate) const SLOW_BY: Duration = Duration::from_millis(50);
 

@@ -3,11 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
-
-/// The default timeout of an operation.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
-/// A node that clients have stopped asking cannot show that it is well again.
-const STALLED_FOR: Duration = Duration::from_secs(10);
+use crate::timing::{CALL_TIMEOUT, IDLE_AFTER};
 
 /// Whether one kind of work waits, and a number that changes whenever some of it is done.
 pub(crate) type Work = (bool, u64);
@@ -25,10 +21,11 @@ pub(crate) struct Wait {
 impl Wait {
     /// Takes the `span` that ends `now`. It counts only if the node `is_able` to do the work.
     pub fn note(&mut self, now: Time, span: Duration, is_able: bool, (is_waiting, done): Work) {
-        if !is_able || now > self.seen_at + STALLED_FOR {
+        // A node that clients have stopped asking cannot show that it is well again.
+        if !is_able || now > self.seen_at + IDLE_AFTER {
             *self = Self { done, span: Duration::ZERO, seen_at: now, late: 0 };
         } else if done != self.done {
-            let late = if self.span >= STALLED_AFTER { self.late + 1 } else { 0 };
+            let late = if self.span >= CALL_TIMEOUT { self.late + 1 } else { 0 };
             *self = Self { done, span: Duration::ZERO, seen_at: now, late };
         } else if is_waiting {
             (self.span, self.seen_at) = (self.span + span, now);
@@ -36,13 +33,13 @@ impl Wait {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.span >= STALLED_AFTER || self.late > 1
+        self.span >= CALL_TIMEOUT || self.late > 1
     }
 }
 
 #[test]
 fn work_that_always_ends_too_late_counts_as_stalled_until_some_is_prompt() {
-    let (mut wait, tick) = (Wait::default(), STALLED_AFTER / 5);
+    let (mut wait, tick) = (Wait::default(), CALL_TIMEOUT / 5);
     for ticks in 1..=40 {
         wait.note(tick * ticks, tick, true, (true, u64::from(ticks / 8)));
         assert!(wait.is_stalled() || ticks < 13, "after {ticks} ticks");

@@ -7,16 +7,15 @@
 use std::collections::HashMap;
 
 use stillframe_core::members::Members;
-use stillframe_core::{Message, NodeId, Roster, Time, Tuning};
+use stillframe_core::{Budget, Message, NodeId, Roster, Time, Tuning};
 
 /// Enough for a shunned peer's votes and tags, so that its requests behind them are still read.
 const BYTES_PER_SECOND: f64 = 32_000.0;
 /// Requests that were answered with little pay for at most this many later replies of the
 /// largest size, which is more than a peer's queue holds.
 const REQUESTS_SAVED_MAX: f64 = 16.0;
-/// One peer may push so many times what all waves together take, and save up for this long.
+/// One peer may push so many times what all waves together take.
 const PUSHED_WAVES_MAX: u32 = 2;
-const PUSHES_SAVED: Time = Time::from_secs(1);
 
 /// What a peer had left at a time, in bytes. It is negative for a debt.
 struct Balance {
@@ -28,8 +27,7 @@ pub struct Allowances {
     balances: HashMap<NodeId, Balance>,
     /// What a request adds. It is also the most that time alone adds, and the largest debt.
     message_bytes_max: f64,
-    /// When each peer will have earned all that it has pushed.
-    pushes_paid_at: HashMap<NodeId, Time>,
+    pushes: HashMap<NodeId, Budget>,
     wave_bytes_per_second: u64,
     shunned: Members,
     convicted: Members,
@@ -44,7 +42,7 @@ impl Allowances {
         Self {
             balances: HashMap::new(),
             message_bytes_max: bytes_max as f64,
-            pushes_paid_at: HashMap::new(),
+            pushes: HashMap::new(),
             wave_bytes_per_second: Tuning::default().wave_bytes_per_second,
             shunned: Members::default(),
             convicted: Members::default(),
@@ -107,17 +105,18 @@ impl Allowances {
 
     /// Whether a connection of that peer's would now go unread.
     pub fn is_spent(&mut self, now: Time, peer: NodeId) -> bool {
-        self.pushes_paid_at.get(&peer).is_some_and(|at| *at > now + PUSHES_SAVED)
+        self.pushes.get(&peer).is_some_and(|it| it.ready_at(Budget::SAVED) > now)
             || *self.balance(now, peer) < 0.0
     }
 
     fn note_pushed(&mut self, now: Time, from: NodeId, length: usize) -> Option<Time> {
         let cost = Time::from_secs_f64(length as f64 / self.wave_bytes_per_second as f64)
             / PUSHED_WAVES_MAX;
-        let paid_at = self.pushes_paid_at.entry(from).or_default();
+        let pushes = self.pushes.entry(from).or_default();
+        pushes.spend(now, cost);
         // What comes by UDP cannot be held back, and must not run up a debt without end.
-        *paid_at = (now.max(*paid_at) + cost).min(now + PUSHES_SAVED * 2);
-        paid_at.checked_sub(now + PUSHES_SAVED)
+        pushes.forgive_beyond(now + Budget::SAVED * 2);
+        pushes.ready_at(Budget::SAVED).checked_sub(now).filter(|wait| !wait.is_zero())
     }
 
     fn balance(&mut self, now: Time, peer: NodeId) -> &mut f64 {

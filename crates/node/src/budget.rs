@@ -1,4 +1,4 @@
-//! A token bucket.
+//! A token bucket for things that all cost the same.
 
 use std::time::Duration;
 
@@ -7,25 +7,20 @@ use std::time::Duration;
 pub struct Budget {
     gap: Duration,
     burst: u32,
-    /// When the bucket will be full again.
-    full_at: Duration,
+    spent: stillframe_core::Budget,
 }
 
 impl Budget {
     pub const fn new(burst: u32, gap: Duration) -> Self {
-        Self { gap, burst, full_at: Duration::ZERO }
+        Self { gap, burst, spent: stillframe_core::Budget::FULL }
     }
 
     /// When [`Budget::take`] will next succeed.
     pub fn ready_at(&self) -> Duration {
-        self.full_at.saturating_sub(self.gap * (self.burst - 1))
+        self.spent.ready_at(self.gap * (self.burst - 1))
     }
 
     pub fn take(&mut self, now: Duration) -> bool {
-        let is_ready = self.ready_at() <= now;
-        if is_ready {
-            self.full_at = self.full_at.max(now) + self.gap;
-        }
-        is_ready
+        self.spent.try_spend(now, self.gap, self.gap * (self.burst - 1))
     }
 }

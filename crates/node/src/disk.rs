@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
+use stillframe_core::timing::CHECK_EVERY;
 use stillframe_kernel::Kernel;
 use stillframe_kernel::roster::FIRST_WIRE_VERSION;
 use stillframe_store::Log;
@@ -15,8 +16,6 @@ use stillframe_store::format::{VERSION, WIRE_8_VERSION};
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 
-/// An idle node looks this often whether its log is still there, or it would go on counting as ready without one.
-const IDLE_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A stop waits this long for the log to be closed, since the disk may hang.
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -126,7 +125,8 @@ fn commit_all(
     loop {
         let mut mailbox = shared.mailbox.lock();
         let is_idle = |mail: &mut Mailbox| mail.waiting.is_empty() && !mail.closed;
-        if shared.work.wait_while_for(&mut mailbox, is_idle, IDLE_CHECK_EVERY).timed_out() {
+        // An idle node looks whether its log is still there, or it would go on counting as ready without one.
+        if shared.work.wait_while_for(&mut mailbox, is_idle, CHECK_EVERY).timed_out() {
             drop(mailbox);
             let Err(error) = log.check() else { continue };
             shared.mailbox.lock().outcome = Some(Err(error));

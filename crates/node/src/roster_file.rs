@@ -11,10 +11,9 @@ use stillframe_config::{lists_roster, note_submitted, read_proof, replace_proof,
 use stillframe_core::Roster;
 use stillframe_core::handover::{Fate, Note};
 use stillframe_core::lattice::Certificate;
+use stillframe_core::timing::CHECK_EVERY;
 
 use crate::roster_note::{self, NoteGate};
-
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Makes the folder's file list `roster` as submitted, or by `certificate` as in force. Later changes stay in it,
 /// also those that an operator has copied there since the node started.
@@ -86,7 +85,7 @@ impl RosterFile {
         let write_all = move || {
             loop {
                 let is_restless = writer.is_behind() || taker.is_watching();
-                let pause = if is_restless { RETRY_AFTER } else { Duration::MAX };
+                let pause = if is_restless { CHECK_EVERY } else { Duration::MAX };
                 match chores.recv_timeout(pause) {
                     Ok(Chore::Roster(roster)) => writer.list(roster),
                     Ok(Chore::Proof(roster, certificate)) => {

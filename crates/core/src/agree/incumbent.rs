@@ -12,8 +12,8 @@ use std::time::Duration;
 use super::Stock;
 use crate::base::Base;
 use crate::lattice::{Cut, Round};
-use crate::samples::SAMPLE_MAX;
 use crate::spread::Wave;
+use crate::timing::SAMPLE_MAX;
 use crate::{Message, NodeId, Time};
 
 /// Each multiple of this begins with no incumbent, so that one which only just does well enough is rid of.

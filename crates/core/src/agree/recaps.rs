@@ -2,21 +2,18 @@
 //! it lacks: a certificate, seals, proofs and shares.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::seals::SEALS_SHOWN_MAX;
 use super::voter::matters;
 use super::{Cuts, Voter};
-use crate::base::{Base, Chore, RETRY_GAP_MAX};
+use crate::base::{Base, Chore};
 use crate::context::doubled;
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::message::Recap;
 use crate::spread::Evidence;
+use crate::timing::{CHECK_EVERY, RETRY_GAP_MAX};
 use crate::{Message, NodeId, Time};
-
-/// Even with nothing to wait for, a node recaps with some peer this often.
-const IDLE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Recaps {
@@ -178,8 +175,9 @@ impl Recaps {
             self.ask_at = base.cx.after(base.pace.linger() * 2);
             base.cx.send(peer, recap(base, wanted_round, false, false));
         }
+        // Even with nothing to wait for, a node recaps with some peer.
         if base.cx.is_due(self.idle_at) {
-            self.idle_at = base.cx.after(IDLE_EVERY);
+            self.idle_at = base.cx.after(CHECK_EVERY);
             let any = base.cx.pick(&Vec::from_iter(base.cx.others()));
             base.cx.send_all(Vec::from_iter(any), recap(base, wanted_round, false, false));
         }

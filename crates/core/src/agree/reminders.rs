@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use super::voter::SHARES_SENT_MAX;
 use super::{Collector, Recaps, Voter};
-use crate::base::{Base, COLLECTORS, Chore, RETRY_GAP_MAX};
+use crate::base::{Base, COLLECTORS, Chore};
 use crate::context::doubled;
 use crate::lattice::{Cut, Round};
 use crate::members::Members;
 use crate::message::{Proposal, Subject};
+use crate::timing::RETRY_GAP_MAX;
 use crate::{Message, NodeId, Time};
 
 /// The gap between a round's reminders doubles after this many, so that lateness makes little work.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::lattice::Round;
-use crate::samples::LAPSE_AFTER;
+use crate::timing::LAPSE_AFTER;
 
 /// Busy machines and a stand-in can add this much to a healthy round.
 const GRACE: Duration = Duration::from_millis(250);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub(crate) use delay::RoundDelay;
 pub(crate) use order::COLLECTORS;
 pub use order::{Order, Sum};
-pub(crate) use pace::{Pace, RETRY_GAP_MAX, stagger};
+pub(crate) use pace::{Pace, stagger};
 pub(crate) use peers::{Peers, SLOW_DEMERITS};
 pub(crate) use rations::Chore;
 use rations::Rations;

@@ -13,12 +13,11 @@ use crate::Time;
 use crate::context::Context;
 use crate::lateness::Lateness;
 use crate::read::{LOOK_EVERY, RoundTrips};
-use crate::samples::{SAMPLE_MAX, Samples};
+use crate::samples::Samples;
+use crate::timing::{RETRY_GAP_MAX, SAMPLE_MAX};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
-/// Stand-ins, and a node's recaps, follow each other ever more slowly, down to this.
-pub(crate) const RETRY_GAP_MAX: Duration = Duration::from_millis(500);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
 /// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most

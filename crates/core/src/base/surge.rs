@@ -47,7 +47,7 @@ impl Surge {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::samples::LAPSE_AFTER;
+    use crate::timing::LAPSE_AFTER;
 
     #[test]
     fn a_load_is_allowed_for_until_its_rounds_are_timed_and_again_after_a_lull() {

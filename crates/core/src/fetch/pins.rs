@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::base::Base;
 use crate::crypto::Digest;
+use crate::timing::IDLE_AFTER;
 use crate::{NodeId, Snapshot, Time};
 
 /// Once half of them are taken, new pins come so slowly that each lasts its whole time.
@@ -18,8 +19,6 @@ const RECENT_MAX: usize = 3;
 const RECENT_FOR_SLOW_MAX: usize = 8;
 /// Liars can fill their slots with the largest values, so fewer of each are kept beyond this.
 const BYTES_MAX: usize = 16 << 20;
-/// A hold ends when it has not been used for this long.
-const IDLE_MAX: Duration = Duration::from_secs(10);
 /// A pin lasts long enough for a link of this rate.
 const BYTES_PER_SECOND_MIN: u64 = 12_000;
 
@@ -55,7 +54,7 @@ impl Pins {
 
     fn release(&mut self, base: &Base, peer: Option<NodeId>) {
         self.pins.retain_mut(|pin| {
-            pin.holders.retain(|id, at| Some(*id) != peer && base.cx.now < *at + IDLE_MAX);
+            pin.holders.retain(|id, at| Some(*id) != peer && base.cx.now < *at + IDLE_AFTER);
             !pin.holders.is_empty()
         });
     }

@@ -9,7 +9,7 @@ use super::probe::{Limits, Probe};
 use super::{AWAY_FOR, STARVED_FOR};
 use crate::base::Base;
 use crate::read::LOOK_EVERY;
-use crate::samples::LAPSE_AFTER;
+use crate::timing::LAPSE_AFTER;
 use crate::{NodeId, Time};
 
 /// A link works if it brings messages from so many peers.

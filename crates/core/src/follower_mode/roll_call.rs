@@ -11,7 +11,8 @@ use crate::Time;
 use crate::context::Context;
 use crate::guest::TAGS_PER_VOTER_MAX;
 use crate::message::{Nonce, Tags};
-use crate::read::{Board, CENSUS_EVERY};
+use crate::read::Board;
+use crate::timing::CHECK_EVERY;
 
 const OPEN_MAX: usize = 8;
 
@@ -43,7 +44,7 @@ impl RollCall {
 
     /// The nonce of a new one, if that is due.
     pub fn begin(&mut self, cx: &mut Context) -> Option<Nonce> {
-        self.open.back().is_none_or(|(_, at)| cx.is_due(*at + CENSUS_EVERY)).then_some(())?;
+        self.open.back().is_none_or(|(_, at)| cx.is_due(*at + CHECK_EVERY)).then_some(())?;
         if self.open.len() == OPEN_MAX {
             self.freshness.end_poll(self.open.pop_front()?.0);
         }

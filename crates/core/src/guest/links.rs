@@ -25,13 +25,13 @@ pub const DIALLED_MAX: usize = 256;
 const DIALLED_WITH_LINK_MAX: usize = 32;
 pub(super) const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
 /// While no voter is up, thousands of guests must not dial without pause.
-const DIAL_EVERY: Duration = Duration::from_millis(250);
+pub const DIAL_EVERY: Duration = Duration::from_millis(250);
 const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
 /// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
 /// this many have given way to others, one more does only after [`HANDSHAKE_MAX`], or later in a large crowd.
 const SWAPS_SAVED: u32 = 4;
 /// A site that is not listed yet may wait for weeks on a metered link. Each refusal adds [`DIAL_EVERY`] to its pause, up to this.
-const UNLISTED_PAUSE_MAX: Duration = Duration::from_secs(20);
+pub const UNLISTED_PAUSE_MAX: Duration = Duration::from_secs(20);
 
 /// Numbers a guest's connections. None is used twice.
 pub type LinkId = u64;

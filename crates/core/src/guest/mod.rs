@@ -24,7 +24,7 @@ use self::coming::Ended;
 pub(crate) use self::coming::{add_shown, can_hold};
 pub(crate) use self::follower::{Context as FollowerContext, Follower, Host};
 use self::job::Job;
-pub use self::links::{DIALLED_MAX, LinkId};
+pub use self::links::{DIAL_EVERY, DIALLED_MAX, LinkId, UNLISTED_PAUSE_MAX};
 pub(crate) use self::links::{Links, distance, order_of};
 pub(crate) use self::pace::poll_gathering;
 use self::pace::{Pace, WAIT_MAX};
@@ -35,6 +35,7 @@ use crate::lattice::{Certificate, Equivocation, Height, Round, Seq, has_seq, slo
 use crate::message::Tags;
 use crate::message::guest::{Errand, MARKS_MAX, Padded, ToGateway, ToGuest};
 use crate::stall::Wait;
+use crate::timing::SUSPECT_FOR;
 use crate::{NodeId, RequestId, Roster, Snapshot, Time};
 
 /// [`Errand::lane`] of each kind of request.
@@ -46,8 +47,6 @@ const WATCHES: usize = 2;
 const IDLE_POLL_EVERY: Duration = Duration::from_secs(60);
 /// With no link either, no gateway can tell it of a change, so it polls sooner.
 const UNLINKED_POLL_EVERY: Duration = Duration::from_secs(5);
-/// After a spoilt sum it asks for single tags, and after a late poll for more hubs, for this long.
-const WARY_FOR: Duration = Duration::from_secs(60);
 /// Several hubs may report one voter. A liar must not keep the guest hashing for longer than that takes.
 pub(crate) const TAGS_PER_VOTER_MAX: usize = 16;
 /// A light site may save up this many entries. Voters allow more, so that delays do not cost it one.
@@ -289,7 +288,7 @@ impl Guest {
             let voters = Vec::from_iter(voters.iter().take(left));
             left -= voters.len();
             if self.kernel.take_tags(*voted, &voters, tags).len() < voters.len() {
-                self.singly_until = now + WARY_FOR;
+                self.singly_until = now + SUSPECT_FOR;
             }
         }
         if self.jobs[SCANS].as_ref().is_some_and(|job| job.has_shown(link)) {
@@ -510,7 +509,7 @@ impl Guest {
         let (effort, singly) = ((now < self.hard_until).into(), now < self.singly_until);
         self.begin(now, Errand::Poll { nonce, effort, singly }, chosen);
         if self.paces[SCANS].is_troubled() {
-            self.hard_until = now + WARY_FOR;
+            self.hard_until = now + SUSPECT_FOR;
         }
     }
 

@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_kernel::{Contents, Held};
@@ -20,9 +19,9 @@ use crate::base::ENTRY_OVERHEAD_BYTES;
 use crate::crypto::Digest;
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::{Certificate, Entry, Published, Seq, View, is_annex};
+use crate::timing::RETRY_GAP_MAX;
 use crate::{Message, NodeId, Roster, Time};
 
-const TRACE_EVERY: Duration = Duration::from_millis(500);
 /// A chunk after a late answer is this many times halved. Each timely one undoes two of those.
 const HALVINGS_MAX: u32 = 4;
 
@@ -140,7 +139,7 @@ impl Site {
             (0..count).for_each(|_| self.ask_for_chunk());
         }
         if self.node.base.cx.is_due(self.fetch.trace_at) {
-            self.fetch.trace_at = self.node.base.cx.after(TRACE_EVERY);
+            self.fetch.trace_at = self.node.base.cx.after(RETRY_GAP_MAX);
             let tracer = Message::Tracer(self.fetch.requests_made);
             self.node.base.cx.send_all(self.fetch.to_trace(), tracer);
         }
@@ -195,7 +194,7 @@ impl Site {
             _ => unasked[cx.below(unasked.len())],
         };
         if open == 0 && !self.fetch.has_any_failed {
-            self.fetch.trace_at = cx.after(TRACE_EVERY);
+            self.fetch.trace_at = cx.after(RETRY_GAP_MAX);
         }
         let want = Note::WantValues { view, seqs: seqs.clone(), first, bytes: bytes as u32 };
         self.send(vec![peer], want);

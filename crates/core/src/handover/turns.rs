@@ -18,7 +18,8 @@ const CONTESTED_FROM_LEVEL: u32 = 4;
 /// Time for a campaign's round trip and for the next bid to spread. Every member must reckon it alike, so
 /// it is not measured, and grows while the contest lasts.
 const TURN_MIN: Duration = Duration::from_millis(500);
-const TURN_MAX: Duration = Duration::from_secs(30);
+/// No step of a contest waits longer.
+pub(super) const TURN_MAX: Duration = Duration::from_secs(30);
 /// Liars may be first for a few bids in a row, and each of those costs a turn.
 const LEVELS_PER_DOUBLING: u32 = 3;
 

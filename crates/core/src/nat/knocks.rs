@@ -1,18 +1,13 @@
 //! Tells who is hidden, and keeps the paths between hidden and public members open.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::Nat;
 use crate::context::{Context, doubled, shuffle};
 use crate::members::Members;
+use crate::timing::{KEEP_OPEN_GAP, PROBE_GAP_MIN, WORD_HOLDS_FOR};
 use crate::{NodeId, Time};
 
-/// The gaps between knocks double between these. Routers forget an idle path after 30 s at the least.
-const GAP_MIN: Duration = Duration::from_millis(250);
-const GAP_MAX: Duration = Duration::from_secs(18);
-/// What a knock or its answer says holds for this long, which outlasts the loss of the next two.
-const HOLDS_FOR: Duration = Duration::from_secs(60);
 /// So many of the listed get a knock all the same, since liars may be the only ones to be asked.
 const DOUBTED: usize = 3;
 
@@ -40,7 +35,7 @@ impl Knocks {
 
     pub fn handle_knock(&mut self, cx: &mut Context, from: NodeId, lists: bool) {
         self.public.remove(&from);
-        self.hidden.insert(from, cx.now + HOLDS_FOR);
+        self.hidden.insert(from, cx.now + WORD_HOLDS_FOR);
         if !self.is_hidden {
             cx.send(from, Nat::Open(lists.then(|| self.hidden.keys().copied().collect())));
         }
@@ -48,7 +43,7 @@ impl Knocks {
 
     pub fn handle_open(&mut self, cx: &Context, from: NodeId, hidden: Option<Members>) {
         self.hidden.remove(&from);
-        self.public.insert(from, cx.now + HOLDS_FOR);
+        self.public.insert(from, cx.now + WORD_HOLDS_FOR);
         if let Some(hidden) = hidden.filter(|_| self.lister == Some(from)) {
             self.listed = hidden;
         }
@@ -83,7 +78,7 @@ impl Knocks {
         if !is_hidden || !cx.is_due(self.knock_at) {
             return;
         }
-        self.knock_at = cx.after(doubled(GAP_MIN, self.count, GAP_MAX));
+        self.knock_at = cx.after(doubled(PROBE_GAP_MIN, self.count, KEEP_OPEN_GAP));
         self.count = self.count.saturating_add(1);
         self.lister = cx.pick(&Vec::from_iter(self.public.keys().copied()));
         let mut listed = std::mem::take(&mut self.listed);

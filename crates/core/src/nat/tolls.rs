@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Letter;
 use crate::NodeId;
 use crate::context::{Budget, Context};
+use crate::timing::SUSPECT_FOR;
 
 /// A small message costs about as much work as a full packet.
 const BYTES_MIN: usize = 1500;
@@ -13,8 +14,6 @@ const BYTES_MIN: usize = 1500;
 const SMALL_SHARE: u32 = 16;
 /// Once all writers together have spent a reader's rate, each has one part in so many of its own.
 const CROWDED_SHARE: u32 = 16;
-/// The longest that a reader can have a writer's letters dropped by asking once.
-const HUSH_MAX: Duration = Duration::from_secs(60);
 /// A writer can draw one answer in this time by each way. A relay may be repeating what it brings, so
 /// once it has spent a rate of its own, its writers have the slower one, which no other can spend.
 const ANSWER_COSTS: Duration = Duration::from_millis(10);
@@ -65,7 +64,7 @@ impl Tolls {
         self.sweep(cx);
         let pair = self.pairs.entry((from, to, is_bulk)).or_default();
         *pair = Budget::default();
-        pair.spend(cx.now, Budget::SAVED + wait.min(HUSH_MAX));
+        pair.spend(cx.now, Budget::SAVED + wait.min(SUSPECT_FOR));
     }
 
     /// Whether to answer what `from` has sent by way of `via`, which may be itself.

@@ -16,49 +16,38 @@ use super::fan::Fan;
 use crate::context::{Budget, Context, doubled};
 use crate::lateness::Lateness;
 use crate::members::Members;
+use crate::strikes::Strikes;
+use crate::timing::{
+    ANSWER_WAIT_MAX, CHECK_EVERY, COSTLY_RETRY_GAP_MAX, IDLE_AFTER, LAPSE_AFTER, PROBE_GAP_MIN,
+    SAMPLE_MAX,
+};
 use crate::{NodeId, Time};
 use stillframe_wire::nat::{Echo, Life, Probe};
 
 const REVIEW_GAP: Duration = Duration::from_millis(50);
-/// Between the probes of a way in use, and between those of one whose last echo showed no loss.
+/// Between the probes of a way in use, unless its last echo showed no loss.
 const CHECK_GAP: Duration = Duration::from_millis(400);
-const CALM_CHECK_GAP: Duration = Duration::from_secs(1);
 /// How much longer than its quickest round trip a way may leave its probes unanswered. Bulk has
 /// twice that, since it may wait for two connections.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// While most echoes are late, the network or the machines are full, and probes only add to that. So
-/// gaps and patience grow by twice the median round trip of so recent a time, up to a limit.
-const LATENESS_LAPSES: Duration = Duration::from_secs(5);
-const LATENESS_MAX: Duration = Duration::from_secs(4);
-/// A relay's slowest trip counts for this long, so that a quick one does not end a race.
-const TRIP_LAPSES: Duration = Duration::from_secs(2);
 /// A race tries the direct way at its first step, and at one in so many.
 const DIRECT_EVERY: usize = 4;
-/// A later echo shows nothing about the present.
-const ECHO_TAKES_MAX: Duration = Duration::from_secs(8);
-/// The gap between the steps of a search is an eighth of its age, within these.
-const STEP_GAP_MIN: Duration = Duration::from_millis(200);
-const STEP_GAP_MAX: Duration = Duration::from_secs(1);
 /// A search this old has had its chance, and goes after the newer ones.
 const SEARCH_OLD: Duration = Duration::from_secs(3);
-/// Nothing is sought for a way that has had no message for this long.
-const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// While a relay works, the way that would be tried first is probed, at gaps that double between these.
-const RETRY_GAP_MIN: Duration = Duration::from_millis(500);
-const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+const RETURN_GAP_MIN: Duration = Duration::from_millis(500);
+const RETURN_GAP_MAX: Duration = Duration::from_secs(30);
 /// What a check costs, and a step or a retry: 200 and 20 a second, for all ways together.
 const CHECK_COSTS: Duration = Duration::from_millis(5);
 const STEP_COSTS: Duration = Duration::from_millis(50);
 const SAVED: Duration = Duration::from_secs(2);
 /// While a node can do without all that it has lost, only so many steps of each search are sure.
 const SURE_STEPS: u32 = 2;
-/// For the rest, new searches share one step in each [`STEP_GAP_MAX`], and all share another. So many of
+/// For the rest, new searches share one step in each [`COSTLY_RETRY_GAP_MAX`], and all share another. So many of
 /// each can be saved up.
 const SPARE_STEPS_SAVED: u32 = 40;
 /// A relay may lose one letter in this time, and two at once.
 const LOSS_COSTS: Duration = Duration::from_secs(5);
-/// A relay that a way had to leave comes later for this long, and for longer if more did.
-const STRIKE_FOR: Duration = Duration::from_secs(60);
 const STRIKES_MAX: u32 = 4;
 /// So many relays are checked at a time while one in use is silent.
 const CHECKED_AHEAD: usize = 16;
@@ -96,9 +85,11 @@ struct Way {
     quickest: Option<Duration>,
     /// For small messages: when its last echo came, and how long that took.
     latest: Option<(Time, Duration)>,
-    /// See [`LATENESS_LAPSES`].
+    /// While most echoes are late, the network or the machines are full, and probes only add to that. So gaps and
+    /// patience grow by twice the recent median round trip.
     lateness: Duration,
-    /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
+    /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt. It is kept
+    /// until it lapses, so that a quick one does not end a race.
     trip: Option<(Time, Duration)>,
     /// Whether its relay's last letters all came, and in good time.
     is_served: bool,
@@ -165,7 +156,7 @@ impl Way {
             (self.latest, self.trip, self.races, self.is_served) = (None, None, 0, false);
         }
         (self.retried, self.set_at, self.has_followed) = (None, now, false);
-        let wait = if state == State::Proven { RETRY_GAP_MIN } else { Duration::ZERO };
+        let wait = if state == State::Proven { RETURN_GAP_MIN } else { Duration::ZERO };
         (self.state, self.awaited_since, self.step_at, self.steps) = (state, None, now + wait, 0);
     }
 
@@ -181,8 +172,8 @@ pub(super) struct Ways {
     /// Those that count as hidden, and those of them for which a relay is tried first.
     hidden: Members,
     far: Members,
-    /// When each relay's last strike will be forgiven.
-    forgiven_at: BTreeMap<NodeId, Time>,
+    /// A relay that a way had to leave comes later.
+    strikes: BTreeMap<NodeId, Strikes<STRIKES_MAX>>,
     /// The public members whose direct way has been lost, until the router takes them.
     pub lost_relays: Members,
     fan: Fan,
@@ -301,7 +292,7 @@ impl Ways {
         let way = self.ways.get_mut(&(peer, is_bulk))?;
         let took = now.checked_sub(Time::from_micros(at_micros))?;
         let relay = (via != peer).then_some(via);
-        if took > ECHO_TAKES_MAX || (relay.is_some() && at_micros <= way.echoed_micros) {
+        if took > ANSWER_WAIT_MAX || (relay.is_some() && at_micros <= way.echoed_micros) {
             return None;
         }
         way.quickest = Some(way.quickest.map_or(took, |quickest| quickest.min(took)));
@@ -311,7 +302,7 @@ impl Ways {
         if relay == way.relay {
             way.latest = (!is_bulk).then_some((now, took));
             let trip = took + Duration::from_micros(echo.lag_micros.into());
-            if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + TRIP_LAPSES <= now) {
+            if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + LAPSE_AFTER <= now) {
                 way.trip = Some((now, trip)).filter(|_| relay.is_some() || !is_bulk);
             }
             way.is_served = (way.is_served || !numbers.is_empty())
@@ -355,7 +346,7 @@ impl Ways {
         way.echoed_micros = way.echoed_micros.max(at_micros);
         way.awaited_since = None;
         if echo.missing == 0 && (relay, State::Proven) == (left, was) {
-            way.check_at = way.check_at.max(now - took + CALM_CHECK_GAP);
+            way.check_at = way.check_at.max(now - took + CHECK_EVERY);
         }
         if (relay, State::Proven) != (left, was) {
             way.set(now, relay, State::Proven);
@@ -396,7 +387,7 @@ impl Ways {
         }
         let is_seeking = |way: &&mut Way| relay.is_none() && way.is_lost() && way.is_in_use(now);
         for way in self.ways.values_mut().filter(is_seeking) {
-            way.step_at = way.step_at.min(now + STEP_GAP_MIN);
+            way.step_at = way.step_at.min(now + PROBE_GAP_MIN);
         }
     }
 
@@ -405,8 +396,11 @@ impl Ways {
         for way in self.ways.values_mut().filter(|way| way.relay == Some(relay) && !way.is_lost()) {
             way.step_at = now;
         }
-        let at = self.forgiven_at.entry(relay).or_default();
-        *at = (now.max(*at) + STRIKE_FOR).min(now + STRIKE_FOR * STRIKES_MAX);
+        self.strikes.entry(relay).or_default().add(now);
+    }
+
+    fn strikes_of(&self, relay: NodeId, now: Time) -> u32 {
+        self.strikes.get(&relay).map_or(0, |it| it.count(now))
     }
 
     /// Whether `peer`'s direct way is lost, as of now or of when it was last used.
@@ -457,14 +451,12 @@ impl Ways {
         let mut relays =
             Vec::from_iter(others.filter(|id| !self.ways.get(&(*id, false)).is_some_and(is_out)));
         relays.sort_by_cached_key(|&id| {
-            let owed = self.forgiven_at.get(&id).map_or(Time::ZERO, |at| at.saturating_sub(cx.now));
-            let strikes = owed.as_secs().div_ceil(STRIKE_FOR.as_secs());
             let is_elsewhere = cx.grid.row_of(id) != cx.row();
             (
                 self.is_lost(id),
                 self.hidden.contains(id),
                 self.is_silent(cx.now, id),
-                strikes,
+                self.strikes_of(id, cx.now),
                 !self.fan.serving.contains(id),
                 is_elsewhere,
             )
@@ -474,7 +466,7 @@ impl Ways {
 
     /// See [`Fan::serving`]. In calm times the nearest relay is to come first, whichever is in use.
     fn serving(&self, now: Time) -> Members {
-        let is_wary = self.forgiven_at.values().any(|at| now < *at);
+        let is_wary = self.strikes.values().any(|it| it.count(now) > 0);
         let is_served = |way: &Way| {
             let is_silent = way.awaited_since.is_some_and(|since| since + PATIENCE / 2 <= now);
             way.is_served && !way.is_lost() && !is_silent
@@ -486,7 +478,7 @@ impl Ways {
     /// See [`Fan::likely`].
     fn likely(&self, now: Time, relays: &[NodeId]) -> Members {
         let is_likely = |&id: &NodeId| {
-            let is_struck = self.forgiven_at.get(&id).is_some_and(|at| now < *at);
+            let is_struck = self.strikes_of(id, now) > 0;
             !(is_struck || self.hidden.contains(id) || self.is_lost(id) || self.is_silent(now, id))
         };
         relays.iter().copied().take_while(is_likely).collect()
@@ -524,7 +516,7 @@ impl Ways {
     /// Few ways may be probed, and all of them liars'. So a way takes on others' lateness only if over f show it.
     fn measure_lateness(&mut self, now: Time, faults: usize) {
         let recent =
-            |way: &Way| way.latest.filter(|(at, _)| now < *at + LATENESS_LAPSES).map(|it| it.1);
+            |way: &Way| way.latest.filter(|(at, _)| now < *at + LAPSE_AFTER).map(|it| it.1);
         let mut trips = Vec::from_iter(self.ways.values().filter_map(recent));
         trips.sort();
         let median = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
@@ -534,7 +526,7 @@ impl Ways {
         for (&(peer, _), way) in &mut self.ways {
             last = recent(way).map(|took| (peer, took)).or(last).filter(|it| it.0 == peer);
             let trip = median.min(borne_out.max(last.unwrap_or_default().1));
-            way.lateness = (trip * 2).max(self.own_lateness.level() * 16).min(LATENESS_MAX);
+            way.lateness = (trip * 2).max(self.own_lateness.level() * 16).min(SAMPLE_MAX * 2);
         }
     }
 
@@ -651,14 +643,15 @@ impl Ways {
                     .extend(direct.into_iter().chain(via).map(|via| way.probe(now, life, id, via)));
                 way.retried = first.filter(|_| !is_slow);
                 way.steps = way.steps.saturating_add(1);
-                way.step_at = now + doubled(RETRY_GAP_MIN, way.steps, RETRY_GAP_MAX);
+                way.step_at = now + doubled(RETURN_GAP_MIN, way.steps, RETURN_GAP_MAX);
                 continue;
             };
             if self.steps.ready_at(SAVED) > now {
                 return;
             }
-            let spend =
-                |it: &mut Budget| it.try_spend(now, STEP_GAP_MAX, STEP_GAP_MAX * SPARE_STEPS_SAVED);
+            let spend = |it: &mut Budget| {
+                it.try_spend(now, COSTLY_RETRY_GAP_MAX, COSTLY_RETRY_GAP_MAX * SPARE_STEPS_SAVED)
+            };
             let is_allowed = needs_lost
                 || way.steps < SURE_STEPS
                 || (way.is_new_search(now) && spend(&mut self.new_spare_steps))
@@ -682,7 +675,7 @@ impl Ways {
             probes.extend(vias.map(|via| way.probe(now, life, id, via)));
             way.steps = way.steps.saturating_add(1);
             way.step_at =
-                now + ((now - since) / 8).clamp(STEP_GAP_MIN, STEP_GAP_MAX) + way.lateness;
+                now + ((now - since) / 8).clamp(PROBE_GAP_MIN, COSTLY_RETRY_GAP_MAX) + way.lateness;
         }
     }
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use crate::base::Base;
 use crate::io::Standing;
 use crate::samples::{SLOW_BY, is_slower};
+use crate::timing::WORD_HOLDS_FOR;
 use crate::{Message, NodeId, Time};
 
-const SAID_FOR: Duration = Duration::from_secs(60);
 /// A member that cannot keep up gives this as its round trip. No word stretches the waits further, since a
 /// liar's counts once correct members are absent too.
 const LAGGARD_TRIP: Duration = Duration::from_millis(500);
@@ -40,7 +40,8 @@ pub(super) struct Slowness {
 
 impl Slowness {
     pub fn handle_slow(&mut self, base: &mut Base, from: NodeId, millis: u16) {
-        self.said.insert(from, (Duration::from_millis(millis.into()), base.cx.now + SAID_FOR));
+        self.said
+            .insert(from, (Duration::from_millis(millis.into()), base.cx.now + WORD_HOLDS_FOR));
         self.is_counted = false;
         if from != base.cx.me && self.said[&from].0 == LAGGARD_TRIP {
             self.lagged_at.insert(from, base.cx.now);
@@ -103,7 +104,8 @@ impl Slowness {
     /// same holds once more have lately said so than a quorum can do without, which liars alone cannot.
     fn is_lateness_common(&self, base: &Base) -> bool {
         let spare = base.cx.roster.voters().len() - base.cx.roster.quorum();
-        let laggards = self.lagged_at.values().filter(|at| base.cx.now < **at + SAID_FOR).count();
+        let laggards =
+            self.lagged_at.values().filter(|at| base.cx.now < **at + WORD_HOLDS_FOR).count();
         base.cx.roster.voters().len() > TOLD_FREELY
             && (base.kernel.standing() != Standing::Voting || laggards > spare)
     }
@@ -115,7 +117,9 @@ impl Slowness {
         // A node that missed the word would differ from the rest over whose turn it is, so one that
         // counts is soon said again.
         let is_pressing = has_changed || (self.is_new && base.peers.slow.contains(base.cx.me));
-        if (is_pressing && is_due(SAID_FOR / 30)) || (trip >= SLOW_BY && is_due(SAID_FOR / 3)) {
+        if (is_pressing && is_due(WORD_HOLDS_FOR / 30))
+            || (trip >= SLOW_BY && is_due(WORD_HOLDS_FOR / 3))
+        {
             (self.own, self.is_new) = ((trip, Some(now)), has_changed);
             let millis = trip.as_millis().try_into().unwrap_or(u16::MAX);
             base.cx.send_all(base.cx.roster.voters().iter().collect(), Message::Slow { millis });

@@ -13,14 +13,12 @@ use rand_chacha::rand_core::Rng;
 use crate::base::{Pace, Peers};
 use crate::context::{Context, shuffle};
 use crate::read::LOOK_EVERY;
-use crate::samples::LAPSE_AFTER;
 use crate::spread::LARGE_BYTES_MIN;
+use crate::timing::{BUSY_TIMER_LATE, LAPSE_AFTER};
 use crate::{Message, NodeId, Time};
 
 /// A delay that a link of this rate would not explain is a stall, which a slower pace does not mend.
 const BYTES_PER_SECOND_MIN: f64 = 25_000.0;
-/// A busy machine can take this long.
-const SLACK: Duration = Duration::from_millis(30);
 /// Among few, an entry is worth a tracer if it takes this many bytes to reach all.
 const TRACED_FROM_BYTES: usize = 8 << 10;
 /// Among many, if its value has this many.
@@ -140,7 +138,7 @@ impl Gauge {
         };
         let (left_at, back_at) = *believed.unwrap_or(&none);
         // A pause of this node's holds up every tracer, and so do full processors, which more tracers would fill further.
-        let slack = SLACK + pace.mean_crowding() * 2;
+        let slack = BUSY_TIMER_LATE + pace.mean_crowding() * 2;
         let due_at = |at: Time| (at + pace.trips.far * 5 / 4 + slack).max(pace.woke_at(now));
         let overdue_after = |returned: Time| {
             let next = self.sent.iter().find(|(_, at)| *at > returned);

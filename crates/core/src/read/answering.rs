@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::poll::HEDGE_AFTER_MAX;
 use super::proxy::GUESTS_PER_QUESTION_MAX;
 use super::scanner::direct_ration;
 use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
 use crate::message::{LastVote, Nonce, Read};
+use crate::timing::RETRY_GAP_MAX;
 use crate::{NodeId, Time};
 
 const QUESTIONS_SAVED: u32 = 32;
@@ -71,7 +71,7 @@ impl Answering {
         };
         let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
         // A stall alone never holds this node's own polls back further than that. Only a full processor does.
-        let is_full = cx.strain > HEDGE_AFTER_MAX || board.notices().is_needed_on_full_link;
+        let is_full = cx.strain > RETRY_GAP_MAX || board.notices().is_needed_on_full_link;
         if !is_own && is_full && is_spared() {
             return false;
         }

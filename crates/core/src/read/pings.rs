@@ -10,7 +10,8 @@ use super::{Board, LOOK_EVERY, Notices, RoundTrips};
 use crate::context::Context;
 use crate::members::Members;
 use crate::message::Read;
-use crate::samples::{SAMPLE_MAX, Samples, is_slower};
+use crate::samples::{Samples, is_slower};
+use crate::timing::SAMPLE_MAX;
 use crate::{NodeId, Time};
 
 const PING_EVERY: Duration = Duration::from_millis(500);

@@ -10,9 +10,8 @@ use std::time::Duration;
 use super::{LOOK_EVERY, STRAINED_GAP_MAX, tick_length};
 use crate::Time;
 use crate::context::Context;
+use crate::timing::BUSY_ANSWER_LATE;
 
-/// A machine that is only busy can be this late every time.
-const GRACE: Duration = Duration::from_millis(100);
 /// The gap grows this many times as fast as time passes while the node is overdue.
 const RISE: u32 = 4;
 /// This much of the level costs nothing, so that one long turn of the node holds back no poll.
@@ -40,19 +39,19 @@ impl Strain {
     /// The rest of the node has looked at the board since the read path's last turn, and asks for this `spacing`.
     pub fn note_look(&mut self, now: Time, spacing: Duration) {
         self.spacing = spacing;
-        (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + GRACE), None);
+        (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + BUSY_ANSWER_LATE), None);
     }
 
     pub fn gap(&mut self, cx: &mut Context) -> Duration {
         let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
         // After a start, polls can keep the rest of the node from its very first look.
-        let due_at = self.due_at.get_or_insert(now + LOOK_EVERY + GRACE);
+        let due_at = self.due_at.get_or_insert(now + LOOK_EVERY + BUSY_ANSWER_LATE);
         // Time in which the read path did not run either is a pause, which fewer polls would not shorten.
         let paused = self.wake_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
         *due_at += paused;
         let overdue = now.saturating_sub(*due_at).min(passed.saturating_sub(paused));
-        self.wake_at = Some(cx.after(due_at.saturating_sub(now).max(GRACE)));
+        self.wake_at = Some(cx.after(due_at.saturating_sub(now).max(BUSY_ANSWER_LATE)));
         let kept = self.level.mul_f64(HALF_LIFE.div_duration_f64(HALF_LIFE + passed - overdue));
         self.level = (kept + overdue * RISE).min(FREE + GAP_MAX);
         // Under two ticks would spare no question, and would still cost the scanner its further hubs.

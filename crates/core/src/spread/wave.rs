@@ -11,7 +11,8 @@ use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
 use crate::members::Members;
 use crate::message::Proposal;
-use crate::samples::{LAPSE_AFTER, is_slower};
+use crate::samples::is_slower;
+use crate::timing::LAPSE_AFTER;
 use crate::{NodeId, Snapshot, Time};
 
 /// An owner is awaited until it has sat out this many rounds.
@@ -23,7 +24,7 @@ const QUIET_SPEED_UP: u32 = 4;
 /// Rounds that are quick are open, from the cut to the certificate, for no more of the time than this.
 const OPEN_PERCENT: u32 = 40;
 /// Values that arrive this long after their wave began have queued.
-const QUEUED_AFTER: Duration = Duration::from_secs(1);
+pub(super) const QUEUED_AFTER: Duration = Duration::from_secs(1);
 /// A quiet spell counts as a round of this length.
 const ROUND_TIME_MAX: Duration = Duration::from_secs(1);
 

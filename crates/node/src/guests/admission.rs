@@ -12,18 +12,20 @@ use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use stillframe_config::{Folder, keys, read_roster_and_fate, replace_roster};
-use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::handover::Fate;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::message::guest::{Ask, Errand, ToGateway, ToGuest};
 use stillframe_core::roster::{Member, SigningKey};
+use stillframe_core::timing::CHECK_EVERY;
+use stillframe_core::{DIAL_EVERY, Roster, UNLISTED_PAUSE_MAX};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::doors::{CROWD, Doors};
+use super::frames::PATIENCE;
 use super::link::{Arrival, Dialler};
 use super::routes::Routes;
 use crate::metrics::PeerMetrics;
@@ -31,11 +33,6 @@ use crate::notify::Notifier;
 use crate::transport::Tls;
 
 const STATUS: &str = "waiting for the operator to add this site's public.key to the roster";
-/// The gap between two knocks grows by this much each time, up to [`GAP_MAX`].
-const GAP_STEP: Duration = Duration::from_millis(250);
-/// A knock takes about 3 KB, and a site may wait for weeks on a metered link.
-const GAP_MAX: Duration = Duration::from_secs(20);
-const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 type Way<'a> = (&'a TlsConnector, &'a Rc<Routes>);
 
@@ -85,7 +82,7 @@ async fn feed_watchdog() {
     let mut notifier = Notifier::start();
     loop {
         notifier.report(STATUS, true);
-        sleep(Duration::from_secs(1)).await;
+        sleep(CHECK_EVERY).await;
     }
 }
 
@@ -114,7 +111,7 @@ async fn knock_until_listed(
             Some(ended) = knocks.next() => ended,
             () = sleep_until(turn_at) => {
                 knocks.extend(doors.take_turn().into_iter().map(&knock));
-                gap = GAP_MAX.min(gap + GAP_STEP);
+                gap = UNLISTED_PAUSE_MAX.min(gap + DIAL_EVERY);
                 turn_at = Instant::now() + gap;
                 continue;
             }
@@ -174,7 +171,7 @@ async fn ask(
     link.send(ToGateway::Ask(ask.into()));
     let mut roster = known.follow(&[]).ok()?;
     loop {
-        let message = match timeout(SILENCE_MAX, arrived.recv()).await.ok()??.1 {
+        let message = match timeout(PATIENCE, arrived.recv()).await.ok()??.1 {
             Arrival::Opened | Arrival::PartOfChange(_) | Arrival::Part => {
                 *under = Some(0);
                 continue;

@@ -21,14 +21,13 @@ use stillframe_config::keys::random;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{SecretKeys, encode};
 use stillframe_core::lattice::Seq;
+use stillframe_core::timing::CHECK_EVERY;
 
 use self::absence::Absence;
 use self::title::Title;
 
 /// After a process first meets a peer, a twin that runs has this long to be found out.
 pub const PROBATION: Duration = Duration::from_secs(3);
-/// If that twin is far from the peers, it has time to poll them and to shake hands again instead.
-const POLLS_WITHIN: Duration = Duration::from_secs(2);
 const ROUND_TRIPS: u32 = 4;
 const PROBATION_MAX: Duration = Duration::from_secs(10);
 
@@ -286,7 +285,8 @@ impl Twins {
 fn probation(mut round_trips_ms: Vec<u16>) -> Duration {
     let middle = (round_trips_ms.len() - 1) / 2;
     let median = Duration::from_millis((*round_trips_ms.select_nth_unstable(middle).1).into());
-    (POLLS_WITHIN + median * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
+    // A twin that is far from the peers has time to poll them, and to shake hands again.
+    (CHECK_EVERY * 2 + median * ROUND_TRIPS).clamp(PROBATION, PROBATION_MAX)
 }
 
 #[cfg(test)]

@@ -11,11 +11,12 @@ use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, Host, LinkId};
 use crate::Time;
 use crate::context::{Budget, doubled};
+use crate::guest::TAGS_PER_VOTER_MAX;
 use crate::guest::pace::WAIT_MAX;
-use crate::guest::{TAGS_PER_VOTER_MAX, WARY_FOR};
 use crate::message::Tags;
 use crate::message::feed::Up;
 use crate::samples::Samples;
+use crate::timing::SUSPECT_FOR;
 
 /// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
 const POLL_COSTS: Duration = Duration::from_millis(20);
@@ -96,7 +97,7 @@ impl Polls {
             is_spoilt |= cx.kernel.take_tags_on(nonce, *voted, &voters, tags).len() < voters.len();
         }
         if is_spoilt {
-            self.singly_until = cx.now + WARY_FOR;
+            self.singly_until = cx.now + SUSPECT_FOR;
             if !std::mem::replace(&mut poll.singly, true) {
                 cx.send(link, poll.message(1));
             }
