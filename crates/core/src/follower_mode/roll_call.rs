@@ -70,7 +70,7 @@ impl RollCall {
             left -= voters.len();
             let right = self.freshness.take_tags(nonce, *voted, &voters, tags);
             let heard = Vec::from_iter(right.into_iter().map(|id| (id, voted.height.round)));
-            notices.note_report(cx, (cx.me, sent_at), &heard, &[]);
+            notices.health.note_answers(cx, (cx.me, sent_at), &heard, &[]);
         }
         let is_news = self.freshness.fresh_from(nonce).is_some()
             && self.answered.is_none_or(|(last, _)| last < sent_at);

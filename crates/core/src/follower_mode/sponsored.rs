@@ -123,7 +123,7 @@ impl Sponsored {
                     let right = voter.take_tags_on(request.nonce, voted, &voters, &tags);
                     let heard =
                         Vec::from_iter(right.into_iter().map(|id| (id, voted.height.round)));
-                    voter.board.notices().note_report(
+                    voter.board.notices().health.note_answers(
                         &voter.base.cx,
                         (voter.id(), request.began_at),
                         &heard,

@@ -115,7 +115,7 @@ impl Pings {
     /// Finds whether the last pings show loss on the way to several peers. A full link loses only its own.
     fn note_loss(&self, now: Time, notices: &mut Notices) {
         let is_lost = |&&(_, peer, at, _): &&(u64, NodeId, Time, Kind)| {
-            let has_answered_since = notices.asked_at.get(peer as usize) > Some(&Some(at));
+            let has_answered_since = notices.health.of(peer).asked_at > Some(at);
             let lost_at = at + PING_EVERY * 2 + self.trips().far * 2;
             has_answered_since && (lost_at..lost_at + PING_EVERY * LOSS_PINGS).contains(&now)
         };

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::{Health, time_for_censuses};
 use crate::context::Context;
 use crate::lattice::Round;
 use crate::members::Members;
@@ -14,6 +15,8 @@ use crate::samples::median;
 use crate::timing::BUSY_ANSWER_LATE;
 use crate::{NodeId, Time};
 
+/// A member that has been silent in so many censuses is down, not slow.
+const DOWN_AFTER_CENSUSES: u32 = 3;
 /// A healthy voter is caught between two rounds now and then, but not this far behind.
 const ROUNDS_BEHIND: Round = 2;
 /// A slow member has missed this many of the last 64 censuses, besides three times what is usual.
@@ -23,7 +26,7 @@ const LAGS_MIN: u32 = 16;
 
 /// The last 64 verdicts, a bit each.
 #[derive(Clone, Copy, Default)]
-struct Marks(u64);
+pub(super) struct Marks(u64);
 
 impl Marks {
     fn add(&mut self, is_bad: bool) {
@@ -47,37 +50,30 @@ struct Count {
 }
 
 #[derive(Default)]
-pub(crate) struct Census {
+pub(super) struct Census {
     open: Option<Count>,
-    misses: BTreeMap<NodeId, Marks>,
-    lags: BTreeMap<NodeId, Marks>,
     /// The reports that never came. They show how much is lost between this node and each hub.
     blocks: BTreeMap<usize, Marks>,
 }
 
-impl Census {
-    /// A poll that wants every voter's answer has gone out, and should take no longer than `wait`.
-    /// Members that are not `expected` get no verdict on the last one. In a block that sent no report,
-    /// only those that other polls have found `late` do.
-    pub fn note_poll(
-        &mut self,
-        cx: &Context,
-        (nonce, wait): (Nonce, Duration),
-        late: &Members,
-        expected: impl Fn(NodeId) -> bool,
-    ) {
-        if let Some(last) = self.open.take_if(|it| cx.now >= it.until) {
-            self.judge(cx, &last, late, expected);
+impl Health {
+    /// A poll that wants every voter's answer has gone out, and its round trips should take `trips`. In a block that
+    /// sent no report on the last one, only the members that other polls have found `late` get a verdict.
+    pub fn note_census(&mut self, cx: &Context, nonce: Nonce, trips: Duration, late: &Members) {
+        self.polled_at = cx.now;
+        if let Some(last) = self.census.open.take_if(|it| cx.now >= it.until) {
+            self.judge(cx, &last, late);
         }
-        let (sent_at, until, (hubs, rounds)) = (cx.now, cx.now + wait, Default::default());
-        self.open.get_or_insert(Count { nonce, sent_at, until, hubs, rounds });
+        let (sent_at, until, (hubs, rounds)) =
+            (cx.now, cx.now + trips + BUSY_ANSWER_LATE, Default::default());
+        self.census.open.get_or_insert(Count { nonce, sent_at, until, hubs, rounds });
     }
 
     /// The tags go unchecked, since a hub could as well leave a voter out.
     pub fn note_report(&mut self, cx: &Context, from: NodeId, report: &Report) {
         let block = usize::from(report.block);
         let is_its = |it: &&mut Count| cx.now <= it.until && it.nonce == report.nonce;
-        let Some(count) = self.open.as_mut().filter(is_its) else { return };
+        let Some(count) = self.census.open.as_mut().filter(is_its) else { return };
         let (hub, first_at) = *count.hubs.entry(block).or_insert((from, cx.now));
         let took = first_at.saturating_sub(count.sent_at);
         let is_timely = hub == from && cx.now <= count.sent_at + took * 2 + BUSY_ANSWER_LATE;
@@ -89,24 +85,21 @@ impl Census {
         }
     }
 
-    fn judge(
-        &mut self,
-        cx: &Context,
-        count: &Count,
-        late: &Members,
-        expected: impl Fn(NodeId) -> bool,
-    ) {
+    fn judge(&mut self, cx: &Context, count: &Count, late: &Members) {
         let round = |id: &NodeId| count.rounds.get(id).copied();
         for block in 0..cx.grid.blocks() {
             let has_report = count.hubs.contains_key(&block);
-            self.blocks.entry(block).or_default().add(!has_report);
-            let is_judged = |id: &&NodeId| expected(**id) && (has_report || late.contains(**id));
+            self.census.blocks.entry(block).or_default().add(!has_report);
             for group in regions(cx, cx.grid.block_members(block)) {
                 let usual = median(group.iter().flat_map(round)).unwrap_or_default();
-                for id in group.iter().filter(is_judged) {
+                for id in group.iter().filter(|id| has_report || late.contains(**id)) {
+                    if !self.is_present(*id, cx.now, time_for_censuses(DOWN_AFTER_CENSUSES)) {
+                        continue;
+                    }
                     let behind = round(id).map(|it| usual.saturating_sub(it));
-                    self.misses.entry(*id).or_default().add(behind.is_none());
-                    self.lags.entry(*id).or_default().add(behind >= Some(ROUNDS_BEHIND));
+                    let peer = &mut self.peers[*id as usize];
+                    peer.misses.add(behind.is_none());
+                    peer.lags.add(behind >= Some(ROUNDS_BEHIND));
                 }
             }
         }
@@ -114,12 +107,12 @@ impl Census {
 
     /// What is usual is taken from the whole region, since slow neighbours can be most of a block.
     pub fn slow(&self, cx: &Context) -> Members {
-        let lost = median(self.blocks.values().map(|it| it.count())).unwrap_or_default();
+        let lost = median(self.census.blocks.values().map(|it| it.count())).unwrap_or_default();
         let voters =
             Vec::from_iter((0..cx.grid.blocks()).flat_map(|it| cx.grid.block_members(it)).copied());
         let mut slow = Members::default();
-        for (all, least, own) in [(&self.misses, MISSES_MIN, lost), (&self.lags, LAGS_MIN, 0)] {
-            let marks = |id: &NodeId| all.get(id).map_or(0, |it| it.count());
+        for (kind, (least, own)) in [(MISSES_MIN, lost), (LAGS_MIN, 0)].into_iter().enumerate() {
+            let marks = |id: &NodeId| [self.of(*id).misses, self.of(*id).lags][kind].count();
             for region in regions(cx, &voters) {
                 let usual = median(region.iter().map(marks)).unwrap_or_default().max(own);
                 slow.extend(region.iter().copied().filter(|id| marks(id) >= least + 3 * usual));
