@@ -1,8 +1,6 @@
 //! Makes up for lost messages. Two nodes tell each other where they stand, and each sends the other what
 //! it lacks: a certificate, seals, proofs and shares.
 
-use std::collections::BTreeMap;
-
 use super::seals::SEALS_SHOWN_MAX;
 use super::voter::matters;
 use super::{Cuts, Voter};
@@ -30,8 +28,6 @@ pub(crate) struct Recaps {
     /// Peers that seem to be ahead, and when the next may be asked.
     ahead: Members,
     ask_at: Time,
-    /// Until when each peer's recaps count as repeats, by whether it collects.
-    repeats_until: BTreeMap<(NodeId, bool), Time>,
 }
 
 fn recap(base: &Base, wanted_round: Round, collects: bool, is_reply: bool) -> Message {
@@ -81,9 +77,6 @@ impl Recaps {
         {
             self.urged = theirs.wanted_round;
         }
-        if self.is_repeat(base, from, &theirs) {
-            return;
-        }
         let is_behind = theirs.height < snapshot.height();
         if is_behind {
             base.cx.send(from, Message::Certificate(Box::new(snapshot.certificate.clone())));
@@ -120,21 +113,6 @@ impl Recaps {
         if has_more && !theirs.is_reply {
             base.cx.send(from, recap(base, 0, false, true));
         }
-    }
-
-    /// A peer's recaps pile up while this node's processor is full, and answers to them all would keep it so.
-    fn is_repeat(&mut self, base: &Base, from: NodeId, theirs: &Recap) -> bool {
-        let gap = base.pace.crowding().min(RETRY_GAP_MAX * 2);
-        // After a blackout it soon has more to tell, and the first round waits for that.
-        if gap.is_zero() || base.pace.is_returning {
-            return false;
-        }
-        let until = self.repeats_until.entry((from, theirs.collects)).or_default();
-        let is_repeat = base.cx.now < *until;
-        if !is_repeat {
-            *until = base.cx.now + gap;
-        }
-        is_repeat
     }
 
     /// `is_wanted`: this node needs the round to end. `is_open`: it knows that the round has begun.
