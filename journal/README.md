@@ -124,7 +124,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [beside-etcd-and-simplex](beside-etcd-and-simplex.md) | Every run of the three systems in turn |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |
 | [fixes-left-to-try](fixes-left-to-try.md) | Which losses and wrong answers no fix can cure, and what is left to try for the rest |
-| [counting-durations](counting-durations.md) | How the durations in the core and the node are counted |
+| [counting-durations](counting-durations.md) | How the durations in the core and the node are counted, and which were merged or deleted |
 | [mixed-seeds](mixed-seeds.md) | Seeds that see a voter stay out |
 | [fixes-after-0.4](fixes-after-0.4.md) | What the fixes after 0.4.0 cost, and what has yet to be checked |
 | [figures-before-0.4](figures-before-0.4.md) | The figures of 0.2.0, 0.3.0 and a draft of 0.4.0 |
@@ -173,6 +173,6 @@ That core had a lead, and was replaced whole. [no-lead](no-lead.md) says why.
 | [penalties](penalties.md) | Each penalty fits its lie, and liars are still served | Replaced by [no-lead](no-lead.md) |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout | Replaced by [blackouts](blackouts.md) |
 | [overload](overload.md) | Timeouts grow when a node is short of processor | Replaced by [lateness](lateness.md) |
-| [backing-off](backing-off.md) | Polls make way for rounds that are late, by one measure that every node takes | Not merged, until two fault tests pass |
+| [backing-off](backing-off.md) | Polls make way for rounds that are late, by one measure that every node takes | In use |
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help | Replaced by [threads-and-cost](threads-and-cost.md) |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else | Replaced by [threads-and-cost](threads-and-cost.md) |

@@ -1,6 +1,6 @@
 # Backing off: lateness makes less work
 
-**Neither design here is in the product yet.** The second is the commit "Gather polls while the rounds are late", which the next commit reverts. [Two fault tests](#why-it-is-not-merged) fail with it.
+The second design here is in the product. The first lost.
 
 **The problem.** A voter that is short of processor time, or on a link that has just become thin, got more work for being late. With f of 28 real nodes dead and two more held to 2% of a core,
 a third to nine tenths of all updates timed out. Each of those two sent 400 datagrams a second, mostly for polls, and spent 16 ms on a round that takes 7. In the simulator, one round had six rival cuts, and the starved voters vouched for several.
@@ -11,13 +11,14 @@ All simulated figures are from `stillframe-sim stalls`, which was built for this
 
 Rounds pace themselves: one is open at a time, so a starved fleet has fewer of them. Polls come at the clients' rate, and each question wakes a whole block. So polls take their pace from the rounds too.
 
-1. **The rounds' delay** (`base/delay.rs`) is the time from a node's first share to the certificate, less two round trips, two syncs and 250 ms. It grows while a round is open. It shows a full processor or link at any voter that the rounds need,
+1. **The rounds' delay** (`base/delay.rs`) is the time from a node's first share to the certificate, less three round trips, two syncs and 250 ms. It grows while a round is open. It shows a full processor or link at any voter that the rounds need,
    and every node sees much the same. That matters, since one scanner that does not gather costs every voter a question for each of its scans. One slow round alone gets 500 ms more, since it is most likely a cutter's fault.
 2. **Polls are gathered** for a third of the delay, up to 200 ms. Meanwhile a scanner asks one hub a block, only at the gathered turns, and asks the voters itself a sixteenth as often.
 3. **Waits follow the newest round** while there is a delay. They follow only the time from a vote to its certificate, which no cutter can stretch.
 4. **Loss turns all that off.** A node whose pings to two peers that are up have lately been lost has no delay.
-5. **A large fleet spaces its polls only while rounds end over 500 ms apart.** Today a third of the healthy sites in a calm fleet of 600 do so, since their processors are full while each wave passes.
+5. **A large fleet spaces its polls only while rounds end over 750 ms apart,** or after a blackout. Before, a third of the healthy sites in a calm fleet of 600 did so, since their processors are full while each wave passes.
    Alone, in one seed of `measure --mixed-fleet`, that took the quick sites' scan p99 from 259 ms to 232, but their update p99 from 839 to 911. That is no clear gain.
+   But on 600 real sites, a few starved machines set the scans' p99 by their own spacing. Rounds there take 345 to 550 ms, so a first bound of 500 ms was too close.
 
 ## The table
 
@@ -35,14 +36,24 @@ Eight seeds each, or twelve for the last row. The two builds also differ by thre
 | `link/lossy` | None, 4.1 s | **3.1%**, 4.6 s |
 | `link/thin-called-back` | 8.6%, 5.3 s | 2.6%, 4.9 s |
 
-## Why it is not merged
+## What kept it out at first
 
-| Test | Cause |
-|---|---|
-| `the_wire_version_goes_up_and_down_among_faults_and_liars`, seed 78 | A node says that another has written its slot. That is the symptom of [an open bug](bugs/displaced-in-a-switch.md) in the folder's note, which polls do not touch. We did not trace this seed's steps |
-| `a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry` | A call takes 4.89 s, where 4.75 are allowed. The test is one seed of `link/thin-called-back`. Without this design, eight of twelve seeds take over 5 s, and with it four. So the cure is a quicker call back |
+| Test | Cause | Cure |
+|---|---|---|
+| `the_wire_version_goes_up_and_down_among_faults_and_liars`, seed 78 | [A bug in the folder's note](bugs/displaced-in-a-switch.md), which the seed's new course met | That bug is fixed |
+| `a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry` | A call took 4.89 s, where 4.75 are allowed, since the thin voter was called back slowly | [Follower mode](follower-mode.md) |
+| `known_issue_very_far_links_stay_slow_after_they_clear` | 13 of 96 seeds were late, where 12 are allowed. At round trips of 600 ms, one repeat passed for a delay | The third round trip, which is the least of late |
 
-About a quarter of the simulator's tests have not run on it, and no sweep of seeds has. `known_issue_very_far_links_stay_slow_after_they_clear` may no longer meet its case.
+`link/lossy` had three late seeds of eight with the design, and none without it. A bare quorum waits for any one voter that overlooks the loss, and so stretches its waits.
+Judging loss over 48 pings in place of 16 left one late seed, with 6.8 s against 8.9. Pinging four times as often during a delay added nothing to that.
+
+## What it replaces
+
+| Damper | Without it | Verdict |
+|---|---|---|
+| The ration of answers to recaps on a full processor | The tests of `surges.rs` on recovery pass, and both rows of starved quorums stay free of late calls | Deleted |
+| The scanner's gap while polls stall | The same. But it also acts where no round is open, or where loss has turned the delay off. Without both dampers, `link/lossy` took 6.8 s against 4.7 | Kept |
+| The scanner's own strain, and a large fleet's spacing | [See below](#what-failed) | Kept |
 
 ## On real processes
 
@@ -58,7 +69,25 @@ Each row is from three runs in turn on an idle 32-core machine, with both progra
 | f dead, and two on 2% | 67, 71, 19% | | **35, 46, 26%** |
 
 In the draft's second run of the last case, 16% of scans failed too, where 0.4.1 failed none. So the aim of 1% is missed there.
-Why bee76f96 fails more than 0.4.1 long after its takes is not isolated. It used 4% more processor time over the runs, and under version 9 a value waits one round more if it meets a reservation.
+bee76f96 also used 4% more processor time than 0.4.1 over the runs.
+
+These later runs had four to nine such fleets side by side on an idle 32-core machine, which makes the same work cost more. Each figure is the percentage of updates that failed in one run.
+
+| Build | All on 3% | Of those, the timeouts | f dead, and two on 2% |
+|---|---|---|---|
+| 0.4.1 | 11.0, 6.5, 3.4, 0.9, 1.9, 3.5 | 4.2, 0.5, 0.1, 0, 0.4, 0.2 | 50, 56, 61, 55, 41, 38 |
+| This release, with the delay held at zero | 13.6, 6.5, 5.7 | 3.2, 3.7, 1.8 | 69, 62, 67 |
+| The same, with no reservations | 2.4, 12.1, 1.3 | 0.1, 7.6, 0 | |
+| **With the design,** before its third round trip | 7.0, 0.3, 2.1 | 0.6, 0, 0.7 | **9, 17, 9** |
+| The delay counts from the least round trips and syncs | 9.2, 2.2, 0.8 | 0.1, 0.1, 0 | 44, 25, 56 |
+| That, and polls are gathered for the whole delay | 5.2, 2.4, 3.1 | 0.4, 0, 1.0 | 18, 21, 56 |
+
+So the design brings the first case back to the level of 0.4.1. Most of what still fails there is at the three sites that are three times as busy. Their client threads fall seconds behind, in both releases.
+The two variants that back off harder gain nothing there, and lose where the quorum is bare. We did not trace why.
+
+**Why version 9 had made it worse** is likely, but not proved. Takes are over long before the limit begins. But a value that meets a reservation waits until the claims are certified, and only then is signed.
+Under the limit, four updates in ten meet one, though a site reserves only once in 10 s. With no reservations, two runs of three had almost no timeouts, and so had one on a crowded machine, against 7% with them. The third run is unexplained.
+An owner could sign its value in the round after its claims, without waiting for them. That would save a round whenever entries are a round late, and was not built.
 
 **The roofline of the last case.** A starved voter has 20 ms a second. These figures are from a crowded machine. Its own clients take 6.4, polls 4.8, and rounds the other 8.6, at about 12 ms each. With no polls at all it could end 1.1 rounds a second.
 An update takes two or three rounds, and one more if it meets a reservation. So that voter must also shed its own clients, or the timeout stays near. It also makes keys for handshakes with the dead, which take about 1 ms a second.
@@ -83,13 +112,14 @@ These are from drafts, with three to eight seeds each.
 - **Following the newest seal too** took `link/thin-quorum` to 0.7%. But a lying cutter sets that time, and could make the next round's steps 4 s.
 - **Gathering by how long polls take** cut datagrams on real processes from 230 a second to 160, and the read thread's time by only a tenth. Its cost is mostly in waking.
 - **A delay that only halves** never reached zero, so direct asks stayed rare, and a quorum that needs slow members took over five of their round trips for a scan.
+- **A grace of 450 ms, and polls gathered for the whole delay.** `link/lossy` had no late seed of six, but `link/needed-becomes-thin` had two, with up to 8.1 s.
 - **Judging loss by the peers that may be hubs** saw none behind NAT, where all but one are excused.
 
 ## What is left
 
 - No scan is refused early, and the client thread has no share. A node whose clients fill its processor answers them up to 4 s after their timeout.
-- Loss shows only after a few pings. That probably explains the late calls of `link/lossy`.
-- The draft, the scanner's gap for a stall, the surge, the recaps' ration and the waits that follow a node's own lateness all stay.
+- Loss shows only after a few pings. That probably explains the late calls that are left in `link/lossy`.
+- The degraded mode, the scanner's gap for a stall, the surge and the waits that follow a node's own lateness all stay.
 - None of this has run on 600 real nodes.
 
 ## The first design, which lost

@@ -24,7 +24,7 @@ The longest operation as the five die now meets the timeout. In a draft of the f
 
 **Cost.** The tests take 3 KB a second of that link. Any voter can draw 8 KB of zeros a second from each peer. Peers on 0.4.0 send none, so among those the slower pace lasts for as long as the need.
 
-## A link that becomes thin while the quorum needs it (partly open)
+## A link that becomes thin while the quorum needs it
 
 Operations then waited for 30 s. In the first second, peers sent the voter six seconds' worth of repeats. Each small cut drew a larger share, so its uplink stayed full, and its word that it is slow was lost or late.
 
@@ -42,7 +42,7 @@ Each row adds to the one above. The figures are the longest wait in simulated se
 The last would let a hiccup of 0.2 s draft a voter. Drafting on three lost pings, with no late pong, took 2 to 8 s, but would slow a fleet whose links only lose packets.
 Rationing answers by the round's age, with no pings, took 21 to 28 s.
 
-**Tests.** `repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum`. `known_issue_a_bare_quorum_stalls_as_one_link_becomes_thin` has what is left: repeats still queue for about 3 s, and the round that they have split is slow to end.
+**Tests.** `repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum`. Repeats still queued for about 3 s, until [polls and waits followed late rounds](../backing-off.md). That test now allows only 5 s, where it allowed 12.
 
 **Cost.** Six more pings a second in a busy bare quorum. On near links, a message that is lost several times is repeated up to 250 ms later.
 

@@ -46,6 +46,8 @@ Both are kept. Without them, those seeds took 9, 7, 6, 0, 9, 9, 3 and 8 s in the
 
 The first also made one seed of `polls_leave_slow_processors_to_the_shards_after_a_blackout` take 6.0 s. A node that is back from a blackout therefore answers every recap.
 
+The ration of recaps has since been deleted, as [gathered polls](../backing-off.md#what-it-replaces) leave it nothing to do.
+
 **Tests.** `a_longer_overload_leaves_a_bare_quorum_no_longer_backlog` and `starved_machines_serve_most_of_their_updates_as_a_load_begins`.
 
 **Cost.** A full node's lost answer is made up for up to a second later. With the flags of `updates_time_out_at_starved_machines`, the longest update of eight seeds rose from 6.4 to 6.9 s on average.

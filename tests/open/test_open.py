@@ -70,7 +70,7 @@ def test_the_known_issues_name_just_the_expected_failures() -> None:
         ):
             if file.stem == "known_issues" or name.startswith("known_issue_"):
                 expected.add(name)
-    issues = (REPO / "docs/limits.md").read_text().split("## Known issues")[1]
+    issues = (REPO / "docs/limits.md").read_text()
     issues += (REPO / "docs/assumptions.md").read_text()
     # Names of tests have at least four words, unlike those of errors and settings.
     assert set(re.findall(r"`((?:[a-z0-9]+_){3,}[a-z0-9]+)`", issues)) == expected
