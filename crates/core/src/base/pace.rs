@@ -114,7 +114,9 @@ impl Pace {
     /// a full processor. While the rounds are brisk, it is only busy as each wave passes.
     pub fn poll_spacing(&self, round_time: Duration) -> Duration {
         let round_time = round_time.max(self.aged_at.saturating_sub(self.round_at));
-        self.mean_crowding() * u32::from(self.is_returning || !RoundDelay::is_brisk(round_time))
+        // After a blackout, or as a load begins, the last rounds say nothing of the next.
+        let is_unproven = self.is_returning || !self.for_surge().is_zero();
+        self.mean_crowding() * u32::from(is_unproven || !RoundDelay::is_brisk(round_time))
     }
 
     fn for_surge(&self) -> Duration {
