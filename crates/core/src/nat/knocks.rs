@@ -1,13 +1,16 @@
 //! Tells who is hidden, and keeps the paths between hidden and public members open.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Nat;
 use crate::context::{Context, doubled, shuffle};
 use crate::members::Members;
-use crate::timing::{KEEP_OPEN_GAP, PROBE_GAP_MIN, WORD_HOLDS_FOR};
+use crate::timing::{KEEP_OPEN_GAP, WORD_HOLDS_FOR};
 use crate::{NodeId, Time};
 
+/// The gaps between knocks double from this.
+const GAP_MIN: Duration = Duration::from_millis(250);
 /// So many of the listed get a knock all the same, since liars may be the only ones to be asked.
 const DOUBTED: usize = 3;
 
@@ -78,7 +81,7 @@ impl Knocks {
         if !is_hidden || !cx.is_due(self.knock_at) {
             return;
         }
-        self.knock_at = cx.after(doubled(PROBE_GAP_MIN, self.count, KEEP_OPEN_GAP));
+        self.knock_at = cx.after(doubled(GAP_MIN, self.count, KEEP_OPEN_GAP));
         self.count = self.count.saturating_add(1);
         self.lister = cx.pick(&Vec::from_iter(self.public.keys().copied()));
         let mut listed = std::mem::take(&mut self.listed);

@@ -18,8 +18,7 @@ use crate::lateness::Lateness;
 use crate::members::Members;
 use crate::strikes::Strikes;
 use crate::timing::{
-    ANSWER_WAIT_MAX, CHECK_EVERY, COSTLY_RETRY_GAP_MAX, IDLE_AFTER, LAPSE_AFTER, PROBE_GAP_MIN,
-    SAMPLE_MAX,
+    ANSWER_WAIT_MAX, CHECK_EVERY, COSTLY_RETRY_GAP_MAX, IDLE_AFTER, PROBE_GAP_MIN, SAMPLE_MAX,
 };
 use crate::{NodeId, Time};
 use stillframe_wire::nat::{Echo, Life, Probe};
@@ -30,6 +29,10 @@ const CHECK_GAP: Duration = Duration::from_millis(400);
 /// How much longer than its quickest round trip a way may leave its probes unanswered. Bulk has
 /// twice that, since it may wait for two connections.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// An echo's round trip counts towards the ways' lateness for this long.
+const LATENESS_LAPSES: Duration = Duration::from_secs(5);
+/// A relay's slowest trip counts for this long, so that a quick one does not end a race.
+const TRIP_LAPSES: Duration = Duration::from_secs(2);
 /// A race tries the direct way at its first step, and at one in so many.
 const DIRECT_EVERY: usize = 4;
 /// A search this old has had its chance, and goes after the newer ones.
@@ -88,8 +91,7 @@ struct Way {
     /// While most echoes are late, the network or the machines are full, and probes only add to that. So gaps and
     /// patience grow by twice the recent median round trip.
     lateness: Duration,
-    /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt. It is kept
-    /// until it lapses, so that a quick one does not end a race.
+    /// Its slowest recent round trip, had the slowest letter been the probe, and when that was learnt.
     trip: Option<(Time, Duration)>,
     /// Whether its relay's last letters all came, and in good time.
     is_served: bool,
@@ -302,7 +304,7 @@ impl Ways {
         if relay == way.relay {
             way.latest = (!is_bulk).then_some((now, took));
             let trip = took + Duration::from_micros(echo.lag_micros.into());
-            if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + LAPSE_AFTER <= now) {
+            if way.trip.is_none_or(|(at, slowest)| slowest <= trip || at + TRIP_LAPSES <= now) {
                 way.trip = Some((now, trip)).filter(|_| relay.is_some() || !is_bulk);
             }
             way.is_served = (way.is_served || !numbers.is_empty())
@@ -516,7 +518,7 @@ impl Ways {
     /// Few ways may be probed, and all of them liars'. So a way takes on others' lateness only if over f show it.
     fn measure_lateness(&mut self, now: Time, faults: usize) {
         let recent =
-            |way: &Way| way.latest.filter(|(at, _)| now < *at + LAPSE_AFTER).map(|it| it.1);
+            |way: &Way| way.latest.filter(|(at, _)| now < *at + LATENESS_LAPSES).map(|it| it.1);
         let mut trips = Vec::from_iter(self.ways.values().filter_map(recent));
         trips.sort();
         let median = trips.get(trips.len().saturating_sub(1) / 2).copied().unwrap_or_default();
