@@ -111,12 +111,13 @@ impl Pace {
     }
 
     /// How far apart to leave polls, if rounds have lately ended `round_time` apart. Unchecked, late ones take half of
-    /// a full processor. While the rounds are brisk, it is only busy as each wave passes.
+    /// a full processor. While the rounds are brisk and some timers are prompt, it is only busy as each wave passes.
     pub fn poll_spacing(&self, round_time: Duration) -> Duration {
         let round_time = round_time.max(self.aged_at.saturating_sub(self.round_at));
         // After a blackout, or as a load begins, the last rounds say nothing of the next.
         let is_unproven = self.is_returning || !self.for_surge().is_zero();
-        self.mean_crowding() * u32::from(is_unproven || !RoundDelay::is_brisk(round_time))
+        let is_full = !self.lateness.level().is_zero() || !RoundDelay::is_brisk(round_time);
+        self.mean_crowding() * u32::from(is_unproven || is_full)
     }
 
     fn for_surge(&self) -> Duration {
