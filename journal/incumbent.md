@@ -65,4 +65,17 @@ Few tests need either, so we switched each off in `measure -n 600 --work 1 --lie
 | No probe | 692 / 1,753 | 539 / 1,372 |
 | No incumbent | 200 / 344 | Not finished |
 
-The probe stays, since updates take three times as long without it. The incumbent stays too: one seed settles nothing, and it [gains much against single lies](#lying-cutters).
+The probe stays, since updates take three times as long without it. One seed settled nothing about the incumbent.
+
+## The incumbent, decided
+
+| Acknowledgment p50 / p99, among 199 liars | With the incumbent | Without |
+|---|---|---|
+| `mixed`, at [600 real sites](polls-on-uneven-machines.md#in-turn-with-041), three runs in turn | 522 / 1,165, 575 / 1,391, 503 / 1,216 | 538 / 1,051, 562 / 1,194, 580 / 1,339 |
+| `stall`, simulated, seeds 0 and 1 | 96 / 164, 108 / 240 | 128 / 283, 162 / 669 |
+| `silent`, the same | 102 / 265, 108 / 1,169 | 106 / 279, 108 / 501 |
+
+The simulated runs are `measure -n 600 --lie LIE --wire-version 9 --value-bytes 200 --wave-budget 1200000 --scans 0.5 --updates 8 --settle 2s --warm-up 1s --span 5s`.
+
+**It stays, for liars that answer polls and never cut.** Without it those take a third of the turns for ever, and the p99 is 1.7 to 2.8 times as long. Among mixed liars it gains nothing, since few of them fail as cutters.
+Silent ones are soon passed over anyway. We have not traced why the second seed's tail is worse with it. In a calm fleet it was a loss, until [slow incumbents resigned](polls-on-uneven-machines.md#what-each-change-gains).
