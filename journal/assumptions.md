@@ -54,6 +54,7 @@ Another model tester later added two rows.
 A third model tester read all 16 rows at eef1c366, and moved none back. Only two need neither an operator's deed, a stolen key nor over f voters. One is the update with no answer, whose history stays linearizable.
 The other is the guest's mark, which no promise covers: a correct site's grants count the same whether or not a liar is marked.
 
-## What did not move
+## What moved last
 
-Too early a `--free-from` is an operator's wrong word too. But a pool can be made to need no such word, so it stays a known issue.
+Too early a `--free-from` first stayed a known issue, since the commands took one that was only a little early. It now needs a thief or a disaster to erase a sale, and then an operator who overrules the check, or a sale 200 periods past all that other sites list.
+The third tester confirmed that row only after [a hole in the check](audit-of-0.5.md#what-showed) had been closed.
