@@ -399,6 +399,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [hand-over-of-takes-alone](hand-over-of-takes-alone.md) | A change of the roster stalls in a fleet that has takes and no value yet |
 | [offers-fill-a-thin-link](offers-fill-a-thin-link.md) | A voter on a thin link never fetched a hand-over, since its peers kept offering it |
 | [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
+| [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive names an open gap, and then finds a view in it |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
 | [hidden-voter-misses-moved-sites](hidden-voter-misses-moved-sites.md) | A hidden voter misses the move of all public sites |
 | [hidden-voters-not-called-back](hidden-voters-not-called-back.md) | Hidden voters that were away were not called back |
