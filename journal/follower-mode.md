@@ -132,7 +132,14 @@ A voter now also stays out while most pieces of its large views come more slowly
 
 In one further run, whose nodes started late, the thin sites were still catching up when the load began, and failed calls for 8 to 20 s. That was not traced.
 
-A voter whose link had become longer never passed the probe, which allowed only the round trip from before it left. It now allows the quickest of its tunnels.
+By its code, the probe allowed only the round trip from before the voter left, so a link that had become longer should have failed it. It now allows the quickest of the tunnels.
+But `one_whose_link_has_become_longer_and_has_room_votes_again` passes without that change too, so **neither the fault nor the cure has been shown.**
+
+## What became worse
+
+- A thin voter's longest call across a change of the roster was under 15 s in 0.4.1, and still is under wire version 8. Under version 9 it must take its slot again, and the call is longer: `known_issue_a_thin_voter_takes_its_slot_slowly_when_the_roster_changes`.
+- When follower mode came back, the median update of starved voters as a load begins went from 4.5 s to a timeout, in `starved_machines_serve_most_of_their_updates_as_a_load_begins`.
+- A model tester ran 7 real voters, one on 400 kbit/s, once each. That one failed none of 147 calls with 0.4.1 everywhere, none of 174 with this release, and none of 136 as the only old voter. As the only new one it failed 5 of 112.
 
 ## Observers
 
@@ -149,7 +156,7 @@ The price is that an observer now receives every view, asked for or not. A reade
 So there are two client paths, but **the code has grown by about 770 lines, and by three durations.**
 The tunnel, with its order and its window, takes about 700 lines. The voter's host, roll call and link delay take 330, and the way through sponsors 170.
 That way was kept: without it, a thin voter that is upgraded before the rest finishes nothing until they follow. It can go with wire version 8, and so can the sponsors' answers and `Message::Skipping`.
-A voter of 0.4.1 that skips now gets no reset from its peers, which by its code costs it 2 s. That was not run.
+A voter of 0.4.1 that skips now gets no reset from its peers, which by its code costs it 2 s.
 
 ## Next
 
