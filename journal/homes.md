@@ -52,8 +52,17 @@ A late answer still makes a home open three links, since it cannot tell a slow f
 
 An outage on one machine showed only that 100,000 homes cannot share one address: half of the generator's time went into the kernel's search for free ports, and no call succeeded in the two minutes after it. The script now keeps no closed ports. We did not run it there again.
 
-With 4 lying gateways of 13, and 10,000 homes that started at 1,500 a second, **9,624 of about 21,000 calls at homes timed out,** and a fifth still did after 55 s. No answer was wrong.
-The machine had a load average of 300 to 460, and the starts were faster than nine gateways admit. We did not separate those causes from the lies.
+## Liars
+
+4 of 13 gateways lied, and 10,000 homes started at 1,500 a second. No answer was wrong in either run, and both break the promise that calls finish.
+
+| Machine | Calls at homes that timed out, of about 21,000 |
+|---|---|
+| 32 cores with a load average of 300 to 460 | 9,624, and a fifth still did after 55 s. With no liar, 10,000 homes failed there too |
+| 8 idle cores | 13, with p99s of 1,484 / 1,026 |
+
+In the second, the slowest scans took the 1.5 s by which one liar delays each message, and the slowest updates three times that. A first update needs three views.
+We guess that such a liar wins a race against a silent one, and so teaches the home to wait for it. It was not traced, and 100,000 homes were not run among liars.
 
 ## Memory
 
@@ -76,7 +85,32 @@ A home holds each key three times: in the change, by slot, and in the index by k
 
 **A voter that misses a round** fetches a whole view, which is 8 MB here. In each of two runs, voters failed calls as the load began, in one only three of them and for seconds, and so did one in two of three admissions. That fetch is our guess at the cause. A view as a difference would need a new message.
 
-## The question for many machines
+## Beside the 600
 
 On one machine the homes, their 31 voters and one disk share everything, and the homes must share their pairings to fit. That leaves these questions.
 Can 100,000 homes that each make every check be served beside 600 sites on real links, and do they return after an outage? How long does a change of a megabyte hold updates up when each voter has a disk of its own?
+
+The mixed fleet ran with 121 voters and 479 followers, and ten machines of 8 cores ran the homes, for 11 minutes in all. The build had a fault in followers' polls, since mended, so their scans' p99 is high without homes too.
+One run had the admission. The next had 50 s of starts, a minute of warm-up, 30 calm seconds, a region hung for 20, and 15 s later all voters killed for 3. [Performance](../docs/performance.md#homes) has the table.
+The checker would need tens of gigabytes for all of the second run, so it had all homes and 30 of the 150 machines: 2 million operations. It had all of the first.
+
+| Aim | Outcome |
+|---|---|
+| No call fails | **Missed.** All 100,000 were ready in 50 s, and 5 of their calls failed in the calm. But 0.8% of the sites' did |
+| The 600 within 1.5 times calm | **Missed:** 2 / 3.2 times on fibre. The medians were 1.3 / 1.7 times |
+| Homes: 500 / 2,000 | **Missed** for scans, at 1,166 / 1,336. Met on one machine |
+| A voter: 256 MiB and 70 GB a day | **Missed** for memory. Writes are at the limit |
+| A home: 48 MiB | **Missed,** at 53 to 58 |
+| Admitting all in 10 minutes, with no update held up for over 1 s | It took 33 s. **Missed** for updates: each change stopped them for 0.5 to 1.7 s, and 107,270 calls failed, 11,076 of them at voters |
+| All homes back two minutes after an outage | **Missed** |
+| A total within 20 ms of a scan | Met on one machine, and at the median here. The p99s were 37 ms apart |
+
+**None of these was traced.** What we saw:
+
+- Voters logged 189 times that they could not keep up, and 168 times that a peer's unfinished message held too much memory. Those are only each machine's last 40 lines. Both fit whole views of 8 MB, so a view as a difference comes first.
+- `submit` sends each large change as soon as the last is in force. Failures grew with each, and nearly ended 3 s after the last. So sites probably never caught up in between, and `submit` should wait for them. Nearly all calls on thin links failed.
+- After the restart, sites' updates began to succeed again in about 55 s, and nine in ten did at the end. Homes' updates rose to a quarter by then, and fell again. Nearly all their scans still failed.
+  With 100,000 late polls, each on three links and repeated every 2 s, the 6,000 a second may go mostly on repeats. The rule that a late poll keeps its place was tested only with one link and no repeats.
+  A gateway that could say "busy", and a guest that then stayed on one link, is the next thing to try.
+
+A change of the roster while the homes are connected was not run.
