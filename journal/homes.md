@@ -58,7 +58,7 @@ An outage on one machine showed only that 100,000 homes cannot share one address
 
 | Machine | Calls at homes that timed out, of about 21,000 |
 |---|---|
-| 32 cores with a load average of 300 to 460 | 9,624, and a fifth still did after 55 s. With no liar, 10,000 homes failed there too |
+| 32 cores with a load average of 300 to 460 | 9,624, and a fifth still did after 55 s. With 31 voters, no liar and no shared pairings, 10,000 homes failed there too |
 | 8 idle cores | 13, with p99s of 1,484 / 1,026 |
 
 In the second, the slowest scans took the 1.5 s by which one liar delays each message, and the slowest updates three times that. A first update needs three views.
@@ -109,7 +109,7 @@ The checker would need tens of gigabytes for all of the second run, so it had al
 
 - Voters logged 189 times that they could not keep up, and 168 times that a peer's unfinished message held too much memory. Those are only each machine's last 40 lines. Both fit whole views of 8 MB, so a view as a difference comes first.
 - `submit` sends each large change as soon as the last is in force. Failures grew with each, and nearly ended 3 s after the last. So sites probably never caught up in between, and `submit` should wait for them. Nearly all calls on thin links failed.
-- After the restart, sites' updates began to succeed again in about 55 s, and nine in ten did at the end. Homes' updates rose to a quarter by then, and fell again. Nearly all their scans still failed.
+- After the restart, sites' updates began to succeed again in about 55 s, and nine in ten did at the end. A quarter of homes' updates succeeded at 55 s, and a tenth at the end. Nearly all their scans still failed.
   With 100,000 late polls, each on three links and repeated every 2 s, the 6,000 a second may go mostly on repeats. The rule that a late poll keeps its place was tested only with one link and no repeats.
   A gateway that could say "busy", and a guest that then stayed on one link, is the next thing to try.
 
