@@ -16,7 +16,7 @@ Rounds pace themselves: one is open at a time, so a starved fleet has fewer of t
 2. **Polls are gathered** for a third of the delay, up to 200 ms. Meanwhile a scanner asks one hub a block, only at the gathered turns, and asks the voters itself a sixteenth as often.
 3. **Waits follow the newest round** while there is a delay. They follow only the time from a vote to its certificate, which no cutter can stretch.
 4. **Loss turns all that off.** A node whose pings to two peers that are up have lately been lost has no delay.
-5. **A large fleet spaces its polls only while rounds end over 750 ms apart,** or after a blackout. Before, a third of the healthy sites in a calm fleet of 600 did so, since their processors are full while each wave passes.
+5. **A large fleet spaces its polls only while rounds end over 750 ms apart,** or after a blackout, as a load begins, or while its own timers are late on end. Before, a third of the healthy sites in a calm fleet of 600 did so, since their processors are full while each wave passes.
    Alone, in one seed of `measure --mixed-fleet`, that took the quick sites' scan p99 from 259 ms to 232, but their update p99 from 839 to 911. That is no clear gain.
    But on 600 real sites, a few starved machines set the scans' p99 by their own spacing. Rounds there take 345 to 550 ms, so a first bound of 500 ms was too close.
 
@@ -44,7 +44,7 @@ Eight seeds each, or twelve for the last row. The two builds also differ by thre
 | `a_quorum_that_needs_it_goes_at_a_pace_that_its_link_can_carry` | A call took 4.89 s, where 4.75 are allowed, since the thin voter was called back slowly | [Follower mode](follower-mode.md) |
 | `known_issue_very_far_links_stay_slow_after_they_clear` | 13 of 96 seeds were late, where 12 are allowed. At round trips of 600 ms, one repeat passed for a delay | The third round trip, which is the least of late |
 
-`link/lossy` had three late seeds of eight with the design, and none without it. A bare quorum waits for any one voter that overlooks the loss, and so stretches its waits.
+**One cost remains.** `link/lossy` had three late seeds of eight with the design, and none without it. A bare quorum waits for any one voter that overlooks the loss, and so stretches its waits.
 Judging loss over 48 pings in place of 16 left one late seed, with 6.8 s against 8.9. Pinging four times as often during a delay added nothing to that.
 
 ## What it replaces
@@ -115,12 +115,28 @@ These are from drafts, with three to eight seeds each.
 - **A grace of 450 ms, and polls gathered for the whole delay.** `link/lossy` had no late seed of six, but `link/needed-becomes-thin` had two, with up to 8.1 s.
 - **Judging loss by the peers that may be hubs** saw none behind NAT, where all but one are excused.
 
+## A starved voter left the rounds too late
+
+With skipping gone, `starved_machines_serve_most_of_their_updates_as_a_load_begins` failed, with or without this design. A voter left only after five looks, so that one pause would not send it away.
+On those machines a look came every 1.5 s, so that took 7 s. These are single runs with the test's flags.
+
+| It leaves | The starved voters' median update |
+|---|---|
+| With skipping, at eef1c366 | 4.5 s |
+| After five looks | Timed out |
+| Never for its processor | Timed out |
+| After five looks, and its own polls are at most 1 s apart | Timed out |
+| After three looks | 5.1 s |
+| After two | 4.6 s |
+
+A pause makes one late look, so a second one is enough. Over a tenth of those voters' calls still time out.
+
 ## What is left
 
 - No scan is refused early, and the client thread has no share. A node whose clients fill its processor answers them up to 4 s after their timeout.
 - Loss shows only after a few pings. That probably explains the late calls that are left in `link/lossy`.
 - The degraded mode, the scanner's gap for a stall, the surge and the waits that follow a node's own lateness all stay.
-- None of this has run on 600 real nodes.
+- The runs on real processes above are from before follower mode, the third round trip and the longer memory of loss. The case with half of the processor time was not run again.
 
 ## The first design, which lost
 

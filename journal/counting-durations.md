@@ -23,9 +23,9 @@ Followers and follower mode had brought the count to about 230. Many constants a
 |---|---|
 | `RETRY_GAP_MAX` | The longest gaps of stand-ins, hedges, inquiries and a hand-over's tracers |
 | `COSTLY_RETRY_GAP_MAX` | Those of entries, light entries, fetches, searches and dials |
-| `PROBE_GAP_MIN` | The first gaps of searches, calls by UDP, and knocks, which were 250 ms and are 200 |
+| `PROBE_GAP_MIN` | The first gaps of searches, and of calls by UDP |
 | `CHECK_EVERY` | The census, idle recaps, calm probes, the disk's two checks, reports, saving the roster, and a twin's time to poll |
-| `LAPSE_AFTER`, `SAMPLE_MAX` | Those of samples, a hub's open questions, and the router's three. Its lateness lapsed after 5 s and a relay's trip after 2, and both do after 4 |
+| `LAPSE_AFTER`, `SAMPLE_MAX` | Those of samples, a hub's open questions, and the router's most lateness |
 | `IDLE_AFTER` | Those of ways, pins, turnout and stalls |
 | `ANSWER_WAIT_MAX` | The longest waits for a fetch and an echo |
 | `SUSPECT_FOR` | Two kinds of strikes, two spells of single tags, and a hush |
@@ -34,9 +34,11 @@ Followers and follower mode had brought the count to about 230. Many constants a
 | `BUSY_TIMER_LATE`, `BUSY_ANSWER_LATE` | Five graces |
 | Another module's constant | Two budgets' savings, a supplier's ration, the longest time to spread, a contest's longest step, a full line's silence, and three of a joining site's |
 
-Three are really gone: the read thread's idle timer, the disk's earlier test in an idle fleet, and the census's own idea of when a member is down. Strikes and token buckets had each been written twice or more, and are written once.
+Only the read thread's idle timer is really gone. Strikes and token buckets had each been written twice or more, and are written once.
 
-That leaves about 185, and **the aim of 145 is missed.** Followers, their feed and follower mode have 46, guests and gateways 25, and the two transports 27. Most of the rest are prices in budgets, each of another kind of work.
+We also gave the router's two lapses and its first knock the shared figures, and dropped the disk's earlier test in an idle fleet. [A mixed seed](bugs/late-mixed-seeds.md#still-open) then took 11.7 s in place of 5.2, so all four keep their own.
+
+That leaves 185, and **the aim of 145 is missed.** Followers, their feed and follower mode have 46, guests and gateways 25, and the two transports 27. Most of the rest are prices in budgets, each of another kind of work.
 A follower estimates round trips in four places, each with its own first guess and slack. That is the largest duplicate left.
 
 ## One table of peers' health

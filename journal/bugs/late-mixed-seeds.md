@@ -43,4 +43,7 @@ That fits the wait before a muster, which is two steps from the last view, and t
 
 Seeds 305, 1202, 1389 and 1400 were all the late ones from 0 to 2,499 when a lifeline served such voters. Seeds 305 and 1202 now pass, with no change that was aimed at them, so the test runs those too. Each begins with a voter that leaves the rounds and returns.
 
+**Seed 1389, traced on another course,** on which a call took 11.7 s. For 10 s the hidden voter sent its word that it is away, and its inquiry, straight to the other hidden members, and so they never arrived.
+Those went on sending it the rounds through their relays. We think that it knew no public member after the outage, and that its next knock was up to 18 s off. Knocking sooner while it knows none was not tried.
+
 Seed 1737 failed as `early`, by a fault of the set-up. An aged fleet began with one certificate, so the check took a live cut of that very round for one whose round had not begun. The check now gets the certificates of the rounds before it too.

@@ -10,5 +10,7 @@
 
 **Test.** `a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order`. It passed with no change, so it is a guard and shows no bug.
 
+**It is no longer listed as a known issue,** since it has not shown after 0.2.0. In `stillframe-sim stalls paused`, with four of 13 members paused on and off, no call of eight seeds took a second.
+
 **Later tries,** with real nodes on a busy machine. Each wrote 2 KB and scanned, with pauses of 0.5 s. Five times, 20 of 40 were stopped for 10 s. Of the 7,391 calls that began in the 12 s after those pauses, none failed, and none took over 0.8 s.
 No UDP buffer overflowed, so the third lead stays untried. With 4 of 13 stopped five times, [no call failed](lateness-makes-work.md) at the others meanwhile, nor anywhere afterwards.
