@@ -36,3 +36,29 @@ Both wrong rules had passed their authors' searches, in which every site traded 
 - A grant that was answered is `undecided` in the ledger if its node dies within the next round, since the mark is a later write. The rule now holds only between faults.
 - A power cut is made by shutting ext4 down, and an archive that still ran then called its segment damaged. It is now paused first, like its node.
 - In **wide**, a list of the running sites stands for a whole view. A watch that outlasted a site's joining then looked like a view without that site's update, and is now judged as a part.
+
+## The final record, on 7921356a
+
+It ran beside CI and other work, with 9 to 16 runnable threads a core. **No run lost an update, showed a stale, mixed or forged view, or oversold.** But it is no clean pass, and `stall` means little on such a machine. So it needs repeating on a quiet one.
+
+| Runs | Result |
+|---|---|
+| **lying-feeds**, **bids-among-liars**, **main-slots**, **absent-archive**, **crashes**, **terms**, **writers**, **polls**, **thin**, **starved**, **away**, **relays**, **firewalls**, **manual** | Held |
+| **bids** | One bid at a light site timed out in a calm. Seed 1 held |
+| **roles** | No rule was broken with seeds 0 and 1, but neither drew all its faults in the time, so there is no verdict. It held on e936945a |
+| **history** | One `kept-other`: [an open gap that shrank](bugs/gap-outlasts-a-kept-view.md) |
+| **history** with 16 voters, 8 followers, 3 light sites and an observer, of which four lie | Calls timed out at 9 sites in a calm, and [a contested claim still counted](bugs/contested-claim-still-counts.md). With no liars it held on 4e9c32e9 |
+| **rolling** | Two calls timed out, one of them before any site had left 0.4.1. One did on e936945a, in the change that adds the follower. It held on three earlier commits |
+| **wide** | Every rule on nodes held. Its archive did not: see below |
+
+In **wide** the archive fell 14 s behind at the end, and reported that as an open gap. The 83 wrong rows of its ledger are for the last periods, in the samples that were read. The audit excuses a gap only where a row says `partial`, which no archive can say before the gap has ended, so that rule needs mending.
+It also had six `kept-other`, and two rows that stayed `undecided` although every call was answered and the next crash came 9 s later. Changes of the roster came in between, and the cause was not traced.
+An earlier try of **wide** ended when `roster submit` kept timing out with 65,000 slots, at over 20 runnable threads a core.
+
+The same seeds had run on e936945a ten minutes earlier, and 22 of 33 held. **polls**, **writers**, **thin**, **relays**, **starved**, **firewalls** and **away** then failed `stall` alone, and most of their errors said that the node had stood still for 28 to 65% of the time.
+**terms** and **absent-archive** missed their cases, **history** had the same `kept-other`, and the tester spoilt **manual** by deleting its folder.
+**power**, **followers**, **feeds**, **gateways**, **guests**, **joining**, **hidden**, **disasters**, **equivocators**, **echoes**, **host-lists** and five scripted cases held there, and were not run again. **upgrade** and the other scripted cases were not run.
+
+**roles** also found a stall for good. A voter that was off for its demotion and some later changes never became a follower, in 15 of 20 starts. It is fixed, and then showed in none of 8: `a_voter_that_was_off_for_its_demotion_and_later_changes_becomes_a_follower`.
+
+One voter of seven on 400 kbit/s also served in a half-upgraded fleet. It failed none of 136 calls as 0.4.1 among new voters, and 5 of 112 as a new voter among those of 0.4.1. With one release throughout it failed none. Each is one run.

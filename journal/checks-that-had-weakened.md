@@ -229,3 +229,6 @@ The same tester read the later changes as they landed.
 | Fault tests that give `--trust-free-from` | As strict | They keep their words, which are true and as early as can be. A later word would have hidden an oversale |
 | `far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow` | Narrower than its first form, which no release had | One case walked ahead day by day, and now leaps. The walk is a stated limit of pools with no calendar |
 | The simulator's test of the longest shard gained a pool, and two parsers' too large slots rose to 1,000,000 | As strict | The first is set-up, and the second is the first number past the new limit |
+| The thin voters' tests, ported from the lifeline to follower mode | As strict | Limits, seeds and times are the same. The test of helpers went with them. Under wire version 9, a thin voter misses 0.4.1's 15 s at a change of the roster, which is now a known issue |
+| `a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order` | **Weaker** | No simulated voter sends `Skipping` any more, so it no longer reaches its case |
+| Two known issues on bare quorums became plain tests, and four rows moved to the limits | Stricter, and as strict | A bound of 12 s is now 5 s. The four keep their expected failures |

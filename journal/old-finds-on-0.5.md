@@ -17,3 +17,19 @@
 | `stall_after_staggered_boot`, `restore_without_creation_times_is_believed` | 2 | They missed their case: the machine was too slow before the fault, and no inode number came again | Both held in a second run |
 | `read_token_blocks_upgrade`, `refused_version_stops_fleet_later`, `going_back_twice_goes_forward` | 3 | They need the make-believe next release | Not run |
 | `going_back_installs_0_3_0`, `marked_value_ruins_upgrade` | 2 | They need a build of 0.3.0 | Not run |
+
+## A second pass
+
+All ran again on 642d17a9, after wide ids, homes and follower mode had landed, with those copies and two new scripts for [the audit's finds](audit-of-0.5.md#what-showed). The machine had up to 24 runnable threads a core. 238 of 271 held, among them four of the five that had not run.
+
+| Scripts | Count | Why they did not hold | Then |
+|---|---|---|---|
+| The eight with no verdict, the two on copies that write, and `second_copy_erases_grant` | 11 | As above | |
+| `doubt_hides_listed_claims`, `settle_raises_limit_early`, `retirements_slow_reservations`, `thief_closes_future_periods`, `thief_leaves_no_room_for_claims`, `thiefs_claims_crash_new_key`, `guests_under_faults`, `agents_under_changes` | 8 | Their `--free-from` is now refused as too near the sales, which has an upgrade step. The last two did not say why they stopped | All hold with `--trust-free-from` |
+| `storms`, `everything_under_faults` | 2 | The same | With that flag, each timed out after its faults once, and held once |
+| `faults_over_bad_links` | 1 | The same | **With that flag two calls timed out after the faults.** It was not run again |
+| `refused_version_stops_fleet_later` | 1 | It takes version 9 for the next one | It holds with 10 |
+| `liars_keep_thin_voter_in`, `many_thin_voters`, `hidden_voters_not_called_back`, `tokenless_flood_delays_client`, `claims_slow_the_main_job`, `garbled_write_damages_log`, `liar_empties_shelf`, `order_on_raw_connections`, `owner_waits_ever_longer` | 9 | They were too slow, or missed their case | Each held in a later run. The first needed one more try, and the last three more. Those two held side by side with an earlier build |
+| `guests_never_return_after_outage` | 1 | Its 2,400 light sites failed calls before the fault | **Not run again** |
+
+No script reported a wrong answer. Those that held only in a later run need a quiet machine to count.

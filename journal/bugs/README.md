@@ -122,6 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
+| [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
 | [votes-bind-only-a-number](votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
