@@ -29,7 +29,7 @@ All ran again on 642d17a9, after wide ids, homes and follower mode had landed, w
 | `storms`, `everything_under_faults` | 2 | The same | With that flag, each timed out after its faults once, and held once |
 | `faults_over_bad_links` | 1 | The same | **With that flag two calls timed out after the faults.** It was not run again |
 | `refused_version_stops_fleet_later` | 1 | It takes version 9 for the next one | It holds with 10 |
-| `liars_keep_thin_voter_in`, `many_thin_voters`, `hidden_voters_not_called_back`, `tokenless_flood_delays_client`, `claims_slow_the_main_job`, `garbled_write_damages_log`, `liar_empties_shelf`, `order_on_raw_connections`, `owner_waits_ever_longer` | 9 | They were too slow, or missed their case | Each held in a later run. The first needed one more try, and the last three more. Those two held side by side with an earlier build |
+| `liars_keep_thin_voter_in`, `many_thin_voters`, `hidden_voters_not_called_back`, `tokenless_flood_delays_client`, `claims_slow_the_main_job`, `garbled_write_damages_log`, `liar_empties_shelf`, `order_on_raw_connections`, `owner_waits_ever_longer` | 9 | They were too slow, or missed their case | Each held in a later run: the first in its third, the last in its fourth, and the rest in their second. Those two then ran side by side with an earlier build, which held too |
 | `guests_never_return_after_outage` | 1 | Its 2,400 light sites failed calls before the fault | **Not run again** |
 
 No script reported a wrong answer. Those that held only in a later run need a quiet machine to count.
