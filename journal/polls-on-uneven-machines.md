@@ -106,6 +106,13 @@ Datagrams lost here. The cut overtook the cellular voters' bundles, so those wai
 Without the tenth, the medians' ratios are 1.02 / **1.15** calm and 1.04 / 0.98 among liars, where 1.05 is allowed. Calm rounds are 3 to 8% longer in every pair, mostly before the cut, and a node uses 0.130 of a core for 0.122.
 We have not traced that. The draft had the trace's code and the liars' hooks compiled in, and wire version 9 tries edits on every value. The two builds cast different liars. Calls failed in six of these runs, in both builds.
 
+| 100 nodes on one 32-core machine, three runs of 8 s in turn, with thin LTO | 0.4.1 | c42bc696 |
+|---|---|---|
+| p99s | 14.9 / 140, 14.9 / 136, 14.0 / 138 | 16.4 / 147, 14.2 / 139, 14.5 / 137 |
+| Cores a node | 0.186, 0.181, 0.185 | 0.197, 0.190, 0.190 |
+
+The medians' ratios are 0.97 / 1.01, and the worst pair's 1.10 / 1.05. That build has no trace, so at least 3% more processor time is the product's own.
+
 ## The roofline
 
 The rounds' stages are from the trace. The poll's are reckoned from its total.
