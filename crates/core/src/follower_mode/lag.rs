@@ -40,7 +40,9 @@ pub(super) enum Cause {
 struct Wait {
     certified: Round,
     since: Time,
+    /// Its looks, and those of them that were over a whole look late.
     looks: u32,
+    late_looks: u32,
     /// The part of it that a full processor does not explain.
     idle: Duration,
 }
@@ -121,13 +123,15 @@ impl LagDetector {
         // Even the thinnest link brings something. What it missed in an outage says nothing of the mended one.
         self.wait.take_if(|_| now > self.heard_at + STARVED_FOR + late_by);
         let Some(wait) = &mut self.wait else {
-            let wait = Wait { certified, since: now, looks: 0, idle: Duration::ZERO };
+            let wait =
+                Wait { certified, since: now, looks: 0, late_looks: 0, idle: Duration::ZERO };
             self.wait = (certified > held).then_some(wait);
             return None;
         };
         // A full processor makes looks late, which no link can.
         wait.idle = (wait.idle + LOOK_EVERY).saturating_sub(late_by * 4);
         wait.looks += 1;
+        wait.late_looks += u32::from(late_by > LOOK_EVERY);
         // A node that hears no more is cut off, and no upstream could help it.
         if now > self.newest.1 + STARVED_FOR {
             return None;
@@ -144,8 +148,9 @@ impl LagDetector {
         {
             return Some(Cause::Link);
         }
-        // A pause is one long look, and the node needs a few more to catch up.
-        let is_lasting = LOOK_EVERY * wait.looks > STARVED_FOR && lasted >= patience * 2;
+        // A pause is one long look, and the node needs a few more to catch up. A second long one is no pause.
+        let has_had_time = LOOK_EVERY * wait.looks > STARVED_FOR || wait.late_looks > 1;
+        let is_lasting = has_had_time && lasted >= patience * 2;
         let is_brisk = self.newest.1 == now && lasted <= BRISK_ROUND.saturating_mul(rounds as u32);
         let is_busy = wait.idle < lasted * 7 / 8;
         // A link that is only a little too thin is slow to clog, and meanwhile brings ever older values.
@@ -180,6 +185,11 @@ mod tests {
         assert_eq!(verdict(251, 300, true), Some((Cause::Link, 1004)));
         assert_eq!(verdict(400, 300, true), Some((Cause::Processor, 2000)));
         assert_eq!(verdict(250, 300, false), None);
+    }
+
+    #[test]
+    fn a_node_whose_looks_are_all_very_late_leaves_after_two() {
+        assert_eq!(verdict(1500, 300, false), Some((Cause::Processor, 3000)));
     }
 
     #[test]
