@@ -247,11 +247,10 @@ fn a_restarted_voter_soon_asks_again_once_its_outage_has_ended() {
     passes(&Plan::mixed(1389));
 }
 
-/// A change to the core may give each seed another course, and no script sets their case up yet.
+/// Each was late on some course, after thin voters had returned. No script sets their case up yet.
 #[test]
-#[should_panic(expected = ": late")]
-fn known_issue_voters_that_return_together_slow_a_bare_quorum() {
-    [673, 1400, 1202, 305].into_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
+fn seeds_with_voters_that_return_together_pass() {
+    [673, 1400, 1202, 305].into_par_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
 }
 
 /// The closed view has takes and no value, so its hand-over raises nothing in the next roster.
