@@ -33,7 +33,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [followers](followers.md) | Followers are pushed drafts of views, poll through a voter, and write with its wave | Stands |
 | [lying-feeds](lying-feeds.md) | A follower times only its upstream's rivals, and a voter keeps its budgets for those that rank it highest | Stands |
 | [followers-on-600-sites](followers-on-600-sites.md) | A follower signs before the certificate where a wave follows it closely. The cutter keeps its wait | Stands |
-| [quicker-followers](quicker-followers.md) | A follower polls through both voters, and blames no one for its own lateness. The waves keep their pace | Stands |
+| [quicker-followers](quicker-followers.md) | A follower blames no one for its own lateness, and polls through one voter. The waves keep their pace | Stands |
 | [changing-roles](changing-roles.md) | A promoted or demoted site keeps its key, and starts again by itself | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [homes](homes.md) | 100,000 light sites: their load generator, their budgets, and how a crowd collapsed | Stands, with most aims missed on real links |

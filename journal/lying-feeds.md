@@ -2,7 +2,7 @@
 
 **Decision.** A follower times only its upstream's rivals, never the upstream. A voter keeps its budgets for the followers that rank it highest. [The manual](../docs/followers.md#liars-and-outages) has the rules, and [faults.md](../docs/dev/faults.md#lies-of-the-feed) the lies.
 
-Pairs are scan / acknowledgment p99 at correct followers, in ms, from the moment that the lies begin. **These lies have not run on many machines.**
+Pairs are scan / acknowledgment p99 at correct followers, in ms, from the moment that the lies begin. [Their runs on 600 real sites](quicker-followers.md#liars-on-600-sites) came later.
 
 ## The problem
 
@@ -97,7 +97,7 @@ The machine was busy, so its times are rough. With `drip` it had 20 / 117, and 1
 
 ## Next
 
-1. Run the lies on 600 sites, in turn with calm.
+1. Hostile followers and lying upstreams together [still miss twice calm](quicker-followers.md#liars-on-600-sites) on 600 sites.
 2. A cellular follower waits 600 ms for each liar that it meets, and so misses twice calm when all liars drip or creep. A third voter would make two in a row rare.
 3. A lying upstream with a lying gateway can stay a round behind unnoticed. A ballot that a quorum names would be tighter evidence than the round before.
 4. Followers that each keep just within a regular's polls at a dozen voters can still fill the hubs. No lie does that yet. A regular that pads its views can also use a far follower's four trips.
