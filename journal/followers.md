@@ -130,3 +130,8 @@ Seeds 1472 and 200093 pass now, but only since other changes gave them another c
 
 A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
 A follower behind NAT is offered in vain once by each feeder.
+
+## Showing how followers are fed
+
+An operator asks one voter, and a voter knows only the followers that it feeds itself. So each follower puts its upstream and its lag in the pings that it already sends to its two voters, and those pass that on in their answers to a survey.
+Asking each follower was not tried: one behind NAT cannot be dialled, and it would take 479 connections. The lag is the lesser of the two voters' leads, so one liar cannot make a follower seem late. The row takes the middle of the voters' reports, for the same reason.

@@ -103,7 +103,7 @@ We blamed the two further rounds of a first write. The main cause was [a misname
 
 ## Seeds
 
-The simulator still begins at version 8 by default, and nine scripted traces and two tests of guests fail if it begins at 9. These sweeps are from seed 200000, with `--wire-version 9` for all but the last two.
+The simulator still begins at version 8 by default, and [19 of its tests](#the-scripted-tests-under-version-9) fail if it begins at 9. These sweeps are from seed 200000, with `--wire-version 9` for all but the last two.
 
 | Kind | Seeds | Failed |
 |---|---|---|
@@ -114,3 +114,18 @@ The simulator still begins at version 8 by default, and nine scripted traces and
 | `--guests` | 600 | 200141 is late, at 7.3 s. Not traced |
 | `--followers` | 400 | 200093 is late, at 6.1 s. Not traced |
 | `--changes --switches` | 600 | In 200083, 200279, 200280 and 200575, a node said that another process had written its slot |
+
+## The scripted tests under version 9
+
+New fleets run version 9, so the simulator's scripts should too. At eef1c366 we changed the default in `Setup::new` and in `measure`, and ran all but the seeds and the models. Of 579 tests, 19 failed, and none by a wrong answer.
+The default was left at 8, since the rounds and the slow voters were being changed at the time.
+
+| Tests | What happens under version 9 | How we know |
+|---|---|---|
+| `stand_ins::a_certificate_that_is_shown…`, `cells::a_voter_that_is_behind…`, `rations::a_certificate_that_is_not_kept…`, `cuts::no_cut_for_slow_voters…`, `starts::a_member_that_alone_knows…`, `stragglers::a_relay_that_waits…`, `a_light_site_that_signs_ahead…` | The script does not reach its case. Most take a first update for one round, or the grid for the roster's order | Read |
+| `light_copies::a_light_site_is_shown…` | It tests a rule of version 8 | Read |
+| `a_lone_update_takes_four…`, `no_wave_waits…`, `a_load_that_begins_at_once…`, `members_on_thin_links…` (3.35 s, against 3) | They time first updates, which need a take | Read |
+| `polls_leave_slow_processors…` (5.1 to 5.7 s, against 5), `known_issue_very_far_links…` (17 late seeds, against 12), `one_liar_leaves_220_seals…` (6.3 s, against 5) | **Real delays.** We suspect the take's two further rounds | Not traced |
+| `polls::a_calm_fleet_asks_one_hub…` | Some of 471 polls went to a fifth hub, among four blocks | Counted |
+| `values::a_third_of_the_relays_forging…` | Six members asked for four batches' lists, 22 times in all | Counted |
+| `slow_members_are_named…` | Nobody named the voter with 150 ms of lag. It seems to leave the rounds, so that the census does not list it | The census's counts |
