@@ -29,6 +29,8 @@ struct Poll {
     unsent: BTreeMap<(u16, NodeId), Vec<Tags>>,
     /// What hubs say that the voters have stated.
     claimed: BTreeMap<LastVote, Members>,
+    /// Some reports have been sent on.
+    has_answered: bool,
     /// The follower has had all that it needs, unless a hub has lied.
     is_served: bool,
 }
@@ -59,6 +61,7 @@ impl Poll {
         let is_confirmed =
             self.claimed.iter().any(|(it, by)| it.view.is_some() && by.len() >= quorum);
         self.is_served = !self.singly && (is_confirmed || up_to(Some(height)) >= quorum);
+        self.has_answered = true;
         Some(std::mem::take(&mut self.unsent).into_values().flatten().collect())
     }
 }
@@ -106,6 +109,9 @@ impl Gateway {
     ) -> Result<Option<GatewayOutput>, ()> {
         let (wakes, whom) = match message {
             Up::Poll { nonce, effort, singly } => {
+                if self.roster().voters().contains(guest) {
+                    client.forget_if_answered(nonce);
+                }
                 let (thorough, guest) = (singly || effort > 0, Some(guest));
                 let request = Request { nonce, singly, thorough, idle: false, guest };
                 let poll = GuestPoll { request, effort, is_urgent: true };
@@ -182,6 +188,11 @@ impl Gateway {
 }
 
 impl Client {
+    /// A voter's answers can travel as datagrams. If it asks again, they may be lost, and must not count as had.
+    fn forget_if_answered(&mut self, nonce: Nonce) {
+        self.polls.retain(|it| it.nonce != nonce || !it.has_answered);
+    }
+
     /// Says whether it is within the budget. A poll that is made again keeps what the hubs have said.
     fn begin_poll(&mut self, now: Time, Request { nonce, singly, .. }: Request) -> bool {
         if !self.poll_budget.try_spend(now, POLL_COSTS, POLL_COSTS * POLLS_MAX as u32 * 2) {
@@ -191,7 +202,14 @@ impl Client {
         let old = at.and_then(|at| self.polls.remove(at));
         let (unsent, claimed) = old.map(|it| (it.unsent, it.claimed)).unwrap_or_default();
         self.polls.truncate(POLLS_MAX - 1);
-        self.polls.push_front(Poll { nonce, singly, unsent, claimed, is_served: false });
+        self.polls.push_front(Poll {
+            nonce,
+            singly,
+            unsent,
+            claimed,
+            has_answered: false,
+            is_served: false,
+        });
         true
     }
 }

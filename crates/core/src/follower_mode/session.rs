@@ -195,6 +195,8 @@ impl Session {
             it.least_trip = now - it.dialled.0;
             waiting.into_iter().for_each(|message| it.send(base, id, message));
             self.dialler.note_answered(link);
+            // The stream's handshake begins only now, and must have its time.
+            self.dialler.note_heard(now, link);
         }
         if let Frame::Down(number, Down::Tags { .. }) = frame {
             it.streams_polls = number.is_some();
