@@ -50,6 +50,20 @@ Those are about 4 s to leave, 4 for a handshake, and two views at a third of the
 **Opening every tunnel in the stream** passed `slow-link` too, in 6 runs of 6. But on a link with one queue the acceptance then waits behind values: the longest call across a change of the roster went from 15 s to 24.
 Its code was not kept. It differs only in `Frame::lane`, and in asking one voter a second.
 
+### On a quiet machine it failed again
+
+Rounds are quicker there, so more datagrams are stuck. Both seeds failed in CI. Each row is a batch of four to eight runs at a time, with a log of every frame.
+
+| Build | Runs that failed | What the logs showed |
+|---|---|---|
+| As above | 1 of 16 | A tunnel that a datagram had accepted was closed 8 s after its dial, before its stream was up. The next came 10 s later |
+| An acceptance counts as a sign of life | 6 of 18 | The scan's poll was asked again for good. The gateway counted tags as delivered that had left as datagrams, so it took one further voter's tag for enough. Under load, the next scan's poll hides this |
+| And it forgets a voter's answered poll that is asked again | 1 of 8 | A tunnel lost its first messages, most likely to the slow handshake, and the next went to a voter that needed another handshake |
+| And a tunnel that loses a message is opened once more to the same voter, in the stream | 0 of 8 | First scans took 17 to 26 s |
+
+Our first guess for the second row was R17, since a view took over 5 s. That was wrong: an undated poll ends, and a new one begins. The second row's runs had that useless change too.
+**Only `slow-link` tests these three, and eight runs do not show that it never fails.** Its margin is a few seconds, where the lifeline had ten.
+
 ## The first calls of a load
 
 Each row adds one change to the last. These are the 30 thin voters of the 600 [below](#in-the-simulator), with `--warm-up 0s --span 2s`, one run each. A call times out at 4,750.

@@ -74,6 +74,8 @@ pub(super) struct Session {
     linked_at: Time,
     /// When it last asked for one in the stream, and how often it has.
     streamed: (Time, u32),
+    /// The voters whose tunnels have lost a message, and that have had their second try.
+    redialled: Members,
     sponsored: Sponsored,
     /// When values, or a quorum's answers, last came.
     pub progress_at: Option<Time>,
@@ -114,6 +116,7 @@ impl Session {
             roll_call: RollCall::new(board),
             linked_at: cx.now,
             streamed: Default::default(),
+            redialled: Members::default(),
             progress_at: None,
         }
     }
@@ -274,10 +277,16 @@ impl Session {
         let open = self.ping(base);
         self.host.link_delay = self.link_delay.at(base.cx.now, open);
         for (link, it) in &self.links {
-            it.receiver
-                .lost_at()
-                .is_some_and(|at| base.cx.is_due(at))
-                .then(|| self.dialler.close(*link));
+            if !it.receiver.lost_at().is_some_and(|at| base.cx.is_due(at)) {
+                continue;
+            }
+            // A slow handshake outlasts the first messages. That connection is up by now, and another would take as long.
+            if self.redialled.contains(it.voter) {
+                self.dialler.close(*link);
+            } else {
+                self.redialled.insert(it.voter);
+                self.dialler.redial(base.cx.now, *link);
+            }
         }
         // The follower's own polls find out which gateway is to blame.
         let wants_poll = self.call_roll(base) && self.roll_call.is_late();
@@ -396,7 +405,9 @@ impl Session {
             let turns = tries + OPEN_TRIES * u32::from(away.contains(it.voter));
             if base.cx.is_due(paid_at.max(at + OPEN_AGAIN_AFTER * turns)) {
                 self.openings.spend(base.cx.now, OPEN_COSTS);
-                it.ask(base, self.first_id.wrapping_add(*link), Way::Datagram);
+                let is_connected = tries == 0 && self.redialled.contains(it.voter);
+                let way = if is_connected { Way::Stream } else { Way::Datagram };
+                it.ask(base, self.first_id.wrapping_add(*link), way);
             }
         }
     }

@@ -329,6 +329,13 @@ impl Links {
         self.outputs.extend(closed.map(|link| GuestOutput::Close(link.id)));
     }
 
+    /// Replaces the link by a new one to the same voter.
+    pub fn redial(&mut self, now: Time, id: LinkId) {
+        let Some(voter) = self.voter(id) else { return };
+        self.close(id);
+        self.open_link(now, voter);
+    }
+
     pub fn close_spares(&mut self, is_used: impl Fn(LinkId) -> bool) {
         let unused = Vec::from_iter(self.ids().skip(1).filter(|id| !is_used(*id)));
         unused.into_iter().for_each(|id| self.close(id));
