@@ -52,7 +52,7 @@ ssh -fN -L 7400:127.0.0.1:7400 site-41.example.net
 all_run ./next
 (cd fleet && stillframe roster version 9)
 release=$(/usr/bin/stillframe --version | awk '{ print $2; exit }')
-for site in $(<sites); do text_of docs/upgrades.md 'upgrade stage 0.4.0' | sed "s/0\.4\.0/$release/" | ssh "$site" bash -eux; done
+for site in $(<sites); do text_of docs/upgrades.md 'upgrade stage 0.4.1' | sed "s/0\.4\.1/$release/" | ssh "$site" bash -eux; done
 all_run /usr/bin/stillframe
 
 (cd && install_at site-44.example.net)
