@@ -34,7 +34,7 @@ If the further message is lost, or the node that takes the change runs 0.4.1, a 
 
 ## A guest that can save no mark
 
-Such a guest first asked a quorum for their proofs at each start, and gave up once it had tried every voter ([the bug](bugs/guest-takes-mark-back.md)). Next it served only once a quorum had answered, and showed an unsaved mark only if a quorum held it.
+Such a guest first asked a quorum for their proofs at each start, and gave up once it had tried every voter ([the bug](bugs/guest-takes-mark-back.md)). Next it served only once a quorum had answered, and showed an unsaved mark only if a quorum held it. Two quorums share a correct voter, so no mark goes from held to lacked.
 A model tester broke that by making the folder writable again. The guest then asked nobody, and a lying gateway withheld the mark. A run that saves nothing leaves no trace, so no rule for the next start can single it out.
 
 | Option | Outcome |
@@ -42,8 +42,10 @@ A model tester broke that by making the folder writable again. The guest then as
 | Every guest asks a quorum at its first start | 81 handshakes for each of 100,000 homes among 121 voters, and none serves where most voters are behind NAT |
 | Certify marks in the view, or have each answer to a poll name them | Either would also cover a lost folder. Not built: light sites' proofs would have to reach every voter, within a budget, for a mark on which no value or grant rests |
 | Refuse scans of a slot whose proof cannot be saved | Any hostile home could stop every such guest's scans |
-| **Show only a mark that is saved, as a voter does, and warn of the rest** | **Chosen** (G8) |
+| Show only a mark that is saved, as a voter does, and warn of the rest | Built in 64be23ce, with 300 lines fewer, and taken out again |
+| **Ask a quorum at each start with no disk, and keep trying to save what it holds** | **Chosen** (G8) |
 
-That deleted the asking of a quorum, with 300 lines and its two pauses. Such a guest now serves behind NAT too, and shows the mark within a second of its folder's mending.
+Showing only saved marks looked stricter, since no mark was ever taken back. But it kept that promise by never making it: with every gateway correct, such a guest showed a known liar's slot unmarked, and added it into totals.
+Asking a quorum shows every mark that the other rule shows, and more. What is left is a disk that is mended while the guest is off, together with a lying gateway. That guest then knows what a new one knows.
 
-**Cost.** A guest with no disk shows no marks, so its programs must read its status to learn of a liar. One that loses its disk still starts with no marks, like a new one.
+**Cost.** Such a guest makes a connection to each of a quorum at every start, and never serves where the public sites are no quorum.

@@ -40,8 +40,9 @@ A run that can write nothing leaves no trace, so this start looks like any other
 | A guest that can save no proof shows no mark | It never warns of a liar, even when all its gateways are correct |
 | Marks are certified in the view | A new cell and a budget against floods of proofs |
 
-The second [was built after all](../failing-closed.md#a-guest-that-can-save-no-mark), with a warning in the status, and the asking of a quorum went.
+The second [was built, and lost](../failing-closed.md#a-guest-that-can-save-no-mark). A guest now saves the proof within a second if its disk is mended while it runs.
 
 ## A folder that is lost
 
-A guest that has lost its folder, or has an old copy, cannot be told from a new one. Only the first or the third cure would help it, so this is [an assumption](../../docs/assumptions.md#disks-and-clocks-are-honest): `guest_loses_a_mark_with_its_folder`.
+A guest that has lost its folder, or has an old copy, cannot be told from a new one: `guest_loses_a_mark_with_its_folder`. Only the first or the third cure would help it.
+So both cases are [an assumption](../../docs/assumptions.md#disks-and-clocks-are-honest).

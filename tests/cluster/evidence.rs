@@ -249,8 +249,17 @@ fn with_an_observer() -> (Cluster, [PathBuf; 4]) {
     (cluster, files)
 }
 
+const NO_WRITABLE_DISK: &str =
+    "mount -t tmpfs -o ro none /var/tmp && mount -o bind,ro node-4 node-4";
+
 #[tokio::test]
-async fn a_guest_with_no_disk_warns_of_a_liar_and_shows_the_mark_once_it_has_saved_that() {
+async fn a_guest_keeps_a_mark_until_the_next_boot_although_it_can_write_to_no_disk() {
+    let memory = "mkdir -p shm && mount --bind shm /dev/shm";
+    guest_keeps_a_mark(&format!("{memory} && {NO_WRITABLE_DISK}"), "true").await;
+}
+
+#[tokio::test]
+async fn a_guest_saves_a_mark_that_it_shows_once_its_disk_is_mended() {
     let (mut cluster, _) = with_an_observer();
     // No file can be put in the place of a folder.
     cluster.shell("mkdir -p node-4/evidence node-4/data/evidence");
@@ -258,16 +267,10 @@ async fn a_guest_with_no_disk_warns_of_a_liar_and_shows_the_mark_once_it_has_sav
     cluster.nodes[OBSERVER] = Some(cluster.spawn_after(no_refuge, "node --dir node-4"));
     cluster.start_all().await;
     let client = cluster.client(OBSERVER);
-    let warns = async || client.status().await.unwrap().warnings.concat().contains("cannot save");
-    until("it warns", async || {
-        assert!(marked(&client.scan().await.unwrap()).is_empty(), "it could take that mark back");
-        warns().await
-    })
-    .await;
-    assert!(marked(&client.scan().await.unwrap()).is_empty(), "it could take that mark back");
-    cluster.shell("rmdir node-4/evidence");
     until("it shows the mark", async || marked(&client.scan().await.unwrap()) == [LIAR]).await;
-    assert!(cluster.folder(OBSERVER).join("evidence").is_file() && !warns().await);
+    cluster.shell("rmdir node-4/evidence");
+    let file = cluster.folder(OBSERVER).join("evidence");
+    until("it has saved the proof", async || file.is_file()).await;
 }
 
 /// The guest runs after `mounts`, and the shell runs `meddling` between its two starts.

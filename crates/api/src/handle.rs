@@ -104,7 +104,7 @@ pub(crate) struct Condition {
 
 #[derive(Clone, Default)]
 pub(crate) struct Findings {
-    /// A warning that the node cannot store what must outlast a blackout.
+    /// A warning that the node's storage would not outlast a blackout.
     pub volatile: Option<String>,
     /// What keeps the node from serving, if the core cannot know that.
     pub hindrance: Option<String>,
@@ -292,7 +292,7 @@ impl Inbox {
         }
     }
 
-    /// Adds a warning to every status, that the node cannot store what must outlast a blackout.
+    /// Adds a warning to every status, that the node's storage would not outlast a blackout.
     pub fn set_volatile(&mut self, warning: Option<String>) {
         self.findings.volatile = warning;
     }

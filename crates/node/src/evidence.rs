@@ -57,6 +57,26 @@ pub fn add_lastingly(folder: &Folder, keys: &SecretKeys, proofs: &[Equivocation]
     })
 }
 
+/// Leaves them in whichever refuges take them, for as long as those last.
+pub fn add_for_now(keys: &SecretKeys, proofs: &[Equivocation]) {
+    let Refuges { lasting, in_memory } = Refuges::of(keys);
+    for refuge in [lasting, in_memory].iter().filter(|_| !proofs.is_empty()) {
+        refuge.make().map(|it| add(it, proofs));
+    }
+}
+
+/// Whether [`add_lastingly`] would work now.
+pub fn can_save(folder: &Folder, keys: &SecretKeys) -> bool {
+    let takes_bytes = |place: &Path| {
+        let probe = place.join(".probe");
+        let is_written = std::fs::write(&probe, "\n").is_ok();
+        std::fs::remove_file(probe).is_ok() && is_written
+    };
+    takes_bytes(&folder.0)
+        || takes_bytes(&folder.data())
+        || Refuges::of(keys).lasting.make_lasting().is_some_and(takes_bytes)
+}
+
 /// One proof for each slot whose present key has signed two values for one seq.
 pub struct Evidence {
     proofs: BTreeMap<NodeId, Equivocation>,

@@ -32,15 +32,6 @@ def shows_mark(site: Site) -> bool:
     return bool(site.view()["slots"][LIGHT].get("equivocated"))
 
 
-def mark_once_it_knows(site: Site) -> bool:
-    """Whether the guest shows the mark, once it does so or warns that it cannot save the proof."""
-    reach(
-        lambda: shows_mark(site) or "cannot save" in str(site.status()["warnings"]),
-        "the guest has the proof",
-    )
-    return shows_mark(site)
-
-
 def convict(light: Site, voters: list[Site]) -> None:
     """Has the light site equivocate until every voter has the proof, and stops it."""
     liar = LIAR, "--dir", light.dir, "--guest-lie=equivocate"

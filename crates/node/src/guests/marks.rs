@@ -1,10 +1,12 @@
 //! The proofs of equivocation that a guest shows its clients (G8).
 //!
 //! No certificate covers marks, so the gateway of the next start could withhold one. A guest therefore shows a
-//! mark only once it has saved the proof.
+//! mark only if it is sure to have it again: it has saved the proof, or a [canvass](super::canvass) has found
+//! that a quorum holds it.
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use stillframe_config::{Folder, GuestConfig};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::Equivocation;
@@ -13,16 +15,12 @@ use stillframe_core::{NodeId, Roster};
 
 use crate::evidence;
 
-/// A warning names no more slots than this.
-const NAMED_MAX: usize = 20;
-
 pub(super) struct Marks {
     folder: Folder,
     keys: SecretKeys,
     shown: BTreeMap<NodeId, Equivocation>,
-    /// The core's proofs that no disk has taken, and why.
+    /// The core's proofs, until a disk has taken them all.
     unsaved: Vec<Equivocation>,
-    failure: Option<anyhow::Error>,
 }
 
 fn slot_of(proof: &Equivocation) -> NodeId {
@@ -31,12 +29,21 @@ fn slot_of(proof: &Equivocation) -> NodeId {
 
 impl Marks {
     pub fn new(GuestConfig { folder, keys, .. }: &GuestConfig) -> Self {
-        let (shown, unsaved, failure) = Default::default();
-        Self { folder: folder.clone(), keys: keys.clone(), shown, unsaved, failure }
+        let (shown, unsaved) = Default::default();
+        Self { folder: folder.clone(), keys: keys.clone(), shown, unsaved }
     }
 
     pub fn shown(&self) -> Vec<Equivocation> {
         self.shown.values().copied().collect()
+    }
+
+    pub fn shown_slots(&self) -> Members {
+        self.shown.keys().copied().collect()
+    }
+
+    /// Whether there is a proof that only a canvass can let it show.
+    pub fn needs_canvass(&self) -> bool {
+        self.unsaved.iter().any(|it| !self.shown.contains_key(&slot_of(it)))
     }
 
     /// Keeps what holds under `roster`, of the proofs that are shown or saved.
@@ -47,38 +54,33 @@ impl Marks {
         self.unsaved.retain(|it| it.is_valid(roster));
     }
 
-    /// Takes all of the core's proofs.
-    pub fn learn(&mut self, mut proofs: Vec<Equivocation>) {
+    /// Takes all of the core's proofs. A failure is no reason to stop, or any liar could stop every guest
+    /// whose folder is read-only.
+    pub fn learn(&mut self, proofs: Vec<Equivocation>) {
         let slots = Members::from_iter(proofs.iter().map(slot_of));
         self.shown.retain(|slot, _| slots.contains(*slot));
-        proofs.retain(|it| !self.shown.contains_key(&slot_of(it)));
         self.unsaved = proofs;
-        self.save();
-        self.warning().inspect(|it| tracing::warn!("{it}"));
+        if let Err(error) = self.save() {
+            tracing::warn!(
+                "cannot save the proof that a member lied, so a quorum must confirm it: {error:#}"
+            );
+        }
     }
 
-    /// Tries to save the rest, and says whether more are shown. A failure is no reason to stop, or any
-    /// liar could stop every guest whose folder is read-only.
-    pub fn save(&mut self) -> bool {
+    /// Saves and shows the rest, and says whether there were any. That includes those that a quorum has
+    /// confirmed, since a start with a mended disk asks no quorum.
+    pub fn save(&mut self) -> Result<bool> {
         if self.unsaved.is_empty() {
-            return false;
+            return Ok(false);
         }
-        self.failure = evidence::add_lastingly(&self.folder, &self.keys, &self.unsaved).err();
-        if self.failure.is_some() {
-            return false;
-        }
+        evidence::add_lastingly(&self.folder, &self.keys, &self.unsaved)?;
         self.shown.extend(self.unsaved.drain(..).map(|it| (slot_of(&it), it)));
-        true
+        Ok(true)
     }
 
-    pub fn warning(&self) -> Option<String> {
-        let failure = self.failure.as_ref().filter(|_| !self.unsaved.is_empty())?;
-        let slots = self.unsaved.iter().take(NAMED_MAX).map(|it| slot_of(it).to_string());
-        Some(format!(
-            "Scans here do not mark {} slot(s) whose keys have lied, such as {}, because this node \
-             cannot save the proof. Let it write to its folder: {failure:#}",
-            self.unsaved.len(),
-            Vec::from_iter(slots).join(", ")
-        ))
+    /// Takes the proofs that a quorum holds.
+    pub fn confirm(&mut self, proofs: &[Equivocation]) {
+        evidence::add_for_now(&self.keys, proofs);
+        self.shown.extend(proofs.iter().map(|it| (slot_of(it), *it)));
     }
 }

@@ -5,6 +5,7 @@
 //! A follower has another knock, which leads to the `feeder` thread.
 
 mod admission;
+mod canvass;
 mod crowd;
 mod dial_pace;
 mod doors;
