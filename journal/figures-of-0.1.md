@@ -7,23 +7,23 @@ Each site sends 20 updates of 2,048 random bytes and 5 scans a second, with defa
 
 ## Targets
 
-[The fleet](#the-fleet) has the figures for T1 to T11.
+[The fleet](#the-fleet) has the figures for all but the last two.
 
-| # | Target | Verdict | Note |
-|---|---|---|---|
-| T1 | Fleet: scan p99 ≤ 100 | **Missed** | Earlier builds were on the line on other machines, and met it on the fastest |
-| T2 | Fleet: acknowledgment p99 ≤ 300, update-then-scan ≤ 350, oldest slot ≤ 500 | **Missed**, all three | An update can wait for two waves. The fastest machines met all three, once |
-| T3 | Fleet: longest wait ≤ 500 when a machine dies or hangs | Scans **met**, and within 250 in three cases of four. Updates **missed** | The longest update misses it with no fault too |
-| T4 | Fleet: within 2x of T1 and T2 with 199 dead or lying | **Met** for the dead, **missed** for liars | Among liars, updates passed their deadline in one run of three |
-| T5 | Fleet: serving within 5 s of a quorum | **Met** in four cases of five | **Missed** by up to 0.7 s, at the last sites after a one-way cut |
-| T6 | Busiest link ≤ 75 Mbit/s, or 10 with telemetry | Random: **met**. Telemetry: **missed** | The median node is within both |
-| T7 | CPU ≤ 0.1 core, busiest 0.25; memory ≤ 128 MiB, flat for an hour | Median CPU **missed** by a fifth. The busiest and memory **met** | [The hour](#an-hour-at-600-nodes) ran on one machine, at lower rates |
-| T8 | Disk writes ≤ 300 KB/s; use ≤ 100 MB, flat for an hour | **Met** | Fleets of 16 and 50 write more than this |
-| T9 | ≤ 20 messages an operation at 600, within 2x from 100 to 2,000 | **Met** | Measured at 600 and 1,000, and simulated from 100 to 2,000, at the full rates |
-| T10 | Cellular links: scan p99 ≤ 400, acknowledgment ≤ 750. A quarter on them slow the rest by at most 25% | Scans and the quarter **met**. Acknowledgments **missed** | At 600 nodes, with packets that are larger than a real link's |
-| T11 | 1,000 and 2,000 nodes: scan p99 ≤ 150 and 250 | **Met** at 1,000, **missed** at 2,000 | Run with 1.4 and 2.9 nodes a core. At 2,000 some operations passed their deadline |
-| T12 | One machine, 100 nodes: scan p99 ≤ 25, acknowledgment ≤ 100 | Scans **met**. Acknowledgments **missed** | Both hold at 50 nodes |
-| T13 | One machine, 600 nodes: all finish, scan p99 ≤ 250, acknowledgment ≤ 1,000 | **Missed**, all three | All three hold at 300 nodes |
+| Target | Verdict | Note |
+|---|---|---|
+| Fleet: scan p99 ≤ 100 | **Missed** | Earlier builds were on the line on other machines, and met it on the fastest |
+| Fleet: acknowledgment p99 ≤ 300, update-then-scan ≤ 350, oldest slot ≤ 500 | **Missed**, all three | An update can wait for two waves. The fastest machines met all three, once |
+| Fleet: longest wait ≤ 500 when a machine dies or hangs | Scans **met**, and within 250 in three cases of four. Updates **missed** | The longest update misses it with no fault too |
+| Fleet: within 2x of the first two targets with 199 dead or lying | **Met** for the dead, **missed** for liars | Among liars, updates passed their deadline in one run of three |
+| Fleet: serving within 5 s of a quorum | **Met** in four cases of five | **Missed** by up to 0.7 s, at the last sites after a one-way cut |
+| Busiest link ≤ 75 Mbit/s, or 10 with telemetry | Random: **met**. Telemetry: **missed** | The median node is within both |
+| CPU ≤ 0.1 core, busiest 0.25; memory ≤ 128 MiB, flat for an hour | Median CPU **missed** by a fifth. The busiest and memory **met** | [The hour](#an-hour-at-600-nodes) ran on one machine, at lower rates |
+| Disk writes ≤ 300 KB/s; use ≤ 100 MB, flat for an hour | **Met** | Fleets of 16 and 50 write more than this |
+| ≤ 20 messages an operation at 600, within 2x from 100 to 2,000 | **Met** | Measured at 600 and 1,000, and simulated from 100 to 2,000, at the full rates |
+| Cellular links: scan p99 ≤ 400, acknowledgment ≤ 750. A quarter on them slow the rest by at most 25% | Scans and the quarter **met**. Acknowledgments **missed** | At 600 nodes, with packets that are larger than a real link's |
+| 1,000 and 2,000 nodes: scan p99 ≤ 150 and 250 | **Met** at 1,000, **missed** at 2,000 | Run with 1.4 and 2.9 nodes a core. At 2,000 some operations passed their deadline |
+| One machine, 100 nodes: scan p99 ≤ 25, acknowledgment ≤ 100 | Scans **met**. Acknowledgments **missed** | Both hold at 50 nodes |
+| One machine, 600 nodes: all finish, scan p99 ≤ 250, acknowledgment ≤ 1,000 | **Missed**, all three | All three hold at 300 nodes |
 
 ## The fleet
 
@@ -221,8 +221,8 @@ scripts/bench/regions target/release 100 some-cellular
 | A quarter: the other sites | 33 / 66 | 253 / 341 | 2.0 / 5.9 |
 | The same: the cellular sites | 112 / 188 | 427 / 651 | |
 
-With every site on such a link, scans are within T10 and acknowledgments miss it. A slow quarter adds 26% to the others' scan p99 and 24% to
-their acknowledgments', against T10's 25%. A second run of each, badly starved, gave scan / acknowledgment p99s of 72 / 382, 344 / 1,761,
+With every site on such a link, scans are within their target and acknowledgments miss it. A slow quarter adds 26% to the others' scan p99 and 24% to
+their acknowledgments', against a target of 25%. A second run of each, badly starved, gave scan / acknowledgment p99s of 72 / 382, 344 / 1,761,
 150 / 716 and 241 / 1,004, in the table's order.
 
 ### When the lead fails

@@ -1,6 +1,6 @@
 # The documents contradicted each other in 24 places
 
-A model tester listed every promise in the documents, and found 24 pairs that disagree and 27 limits that narrow the brief.
+A model tester listed every promise in the documents, and found 24 pairs that disagree and 27 limits that narrow the first promises.
 
 **Cause.** Most pairs had a promise in one place and the caveat that excused a bug in another.
 
