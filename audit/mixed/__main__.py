@@ -14,17 +14,23 @@ from dataclasses import replace
 from pathlib import Path
 
 from ..scenario import lies_told
-from . import bids, cases, guards, hour, planted, record, rules
+from . import bids, cases, guards, hour, planted, record, rules, terms
 from .changes import Changes
 from .manual import Manual
 from .plans import HOUR, PLANS, Plan
 from .roles import Roles
 from .rolling import Rolling
 from .sites import Fleet
-from .wide import Wide
+from .wide import Admission, Wide
 
-CASES = cases.CASES | guards.GUARDS
-OPERATORS: dict[str, type[Changes]] = {"manual": Manual, "rolling": Rolling, "roles": Roles, "wide": Wide}
+CASES = cases.CASES | guards.GUARDS | terms.TERMS
+OPERATORS: dict[str, type[Changes]] = {
+    "manual": Manual,
+    "rolling": Rolling,
+    "roles": Roles,
+    "wide": Wide,
+    "admission": Admission,
+}
 # No process or mount of a run outlives it.
 APART = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
@@ -52,7 +58,7 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
 
 
 def run(name: str, options: argparse.Namespace) -> int:
-    scripted = Plan("", voters=4, followers=int(name == "watches"), light=1, needs="expected")
+    scripted = Plan("", voters=4, followers=int(name in ("watches", "budgets")), light=1, needs="expected")
     plan = replace(HOUR if name == "hour" else PLANS.get(name, scripted), **ast.literal_eval(options.set))
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{name}-"))
     fleet = Fleet(plan, options.seed, options.program, options.next, folder)

@@ -68,16 +68,23 @@ class Archivist:
             self.load.verify(view)
 
 
-def read_ledgers(site: Site) -> None:
+def read_ledgers(site: Site) -> bool:
+    """Records each pool's ledger, and says whether the archive was up to date for all."""
+    is_current = True
     for pool in ["line", *BID_POOLS * bool(site.fleet.plan.bidders)]:
         start, path = now(), f"/v1/pools/{pool}/ledger?from=0&count={period() + OPEN_PERIODS}"
         with site.host.entered():
             answers = [get(path), get(f"{path}&format=jsonl")]
-        assert all(it[0] == 200 for it in answers), f"{site.name}: {answers}"
-        whole, rows = json.loads(answers[0][2]), [json.loads(it) for it in answers[1][2].splitlines()]
+        assert all(it[0] in (200, 504) for it in answers), f"{site.name}: {answers}"
+        if any(it[0] == 504 for it in answers):
+            return False
+        whole, lines = json.loads(answers[0][2]), map(json.loads, answers[1][2].splitlines())
+        rows = [it for it in lines if "gap" not in it]
         gaps = [(moment(it["from"]), moment(it["until"]) if it["until"] else now()) for it in whole["gaps"]]
         gaps.append((0, moment(whole["kept_from"])))
         sums = {key: whole[key] for key in ("claimed", "given_back", "kept", "undecided")}
-        site.fleet.record.add(
-            "ledger", site=site.name, start=start, pool=pool, rows=rows, gaps=gaps, sums=sums
-        )
+        open_gaps = [moment(it["from"]) for it in whole["gaps"] if not it["until"]]
+        spans = {"start": start, "gaps": gaps, "open_gaps": open_gaps}
+        site.fleet.record.add("ledger", site=site.name, pool=pool, rows=rows, sums=sums, **spans)
+        is_current &= not open_gaps
+    return is_current

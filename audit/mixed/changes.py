@@ -13,6 +13,7 @@ from .record import OPEN_PERIODS, now, period
 from .sites import Done, Mood, Site, must
 
 QUICK_FAULTS = {"kill", "restart", "pause", "cut", "wipe", "blackout", "power", "image", "rebind"}
+OVERTIME_SECONDS, CATCH_UP_SECONDS = 120, 30
 
 
 class Changes(Faults):
@@ -21,10 +22,14 @@ class Changes(Faults):
     def storms(self) -> None:
         faults = [*self.plan.faults.split(), "mend", "heal", "heal"]
         deck: list[str] = []
+        drawn = 0
         for left in reversed(range(self.plan.storms)):
             end = now() + self.plan.storm_seconds
-            while now() < end:
-                deck = deck or self.rng.sample(faults, len(faults))
+            # A slow machine draws fewer faults in that time, so the last storm goes on until it has had all.
+            while now() < end or (
+                not left and now() < end + OVERTIME_SECONDS and (drawn < len(faults) or self.has_cases_left())
+            ):
+                deck, drawn = deck or self.rng.sample(faults, len(faults)), drawn + 1
                 getattr(self, deck.pop())()
                 self.wait(self.rng.choice([0.02, 0.1, 0.3, 0.6, 1.2, 2]))
             self.calm(has_victims=left > 0)
@@ -35,7 +40,15 @@ class Changes(Faults):
             self.fleet.mood.value = Mood.AT_REST
             self.wait(SETTLE_SECONDS)
             for site in self.archives():
-                read_ledgers(site)
+                end = now() + CATCH_UP_SECONDS
+                while not (is_current := read_ledgers(site)) and now() < end:
+                    self.wait(SETTLE_SECONDS)
+                if not is_current:
+                    self.record.complain("stall", f"{site.name}'s archive stays behind")
+
+    def has_cases_left(self) -> bool:
+        """Whether a fault that the run needs has found no site to strike so far."""
+        return False
 
     def roster(self, *words: object, but: Sequence[Site] = ()) -> Done:
         site = self.rng.choice([site for site in self.correct("voter") if site not in but])

@@ -20,6 +20,7 @@ class Faults:
         self.loads: list[BaseProcess] = []
         self.thinned: list[Site] = []
         self.shelved: Site | None = None
+        self.noted: set[str] = set()
 
     def load(self, site: Site) -> None:
         self.loads.append(multiprocessing.get_context("fork").Process(target=serve, args=(self.fleet, site)))
@@ -36,6 +37,7 @@ class Faults:
             site.kill_archive()
 
     def note(self, what: str, *sites: Site) -> None:
+        self.noted.add(what)
         self.record.add("fault", what=what, sites=[site.name for site in sites])
 
     def f(self) -> int:

@@ -85,7 +85,8 @@ def one_row(row: Event, books: list[Calls], ledger: Event, faults: list[float]) 
     times = [call[end] for calls in books for call in calls for end in ("start", "end")]
     start, end = min(times, default=0), max(times, default=0) + OLDEST_SECONDS
     is_in_gap = any(first < end and start < last for first, last in ledger["gaps"])
-    if is_in_gap and row["partial"]:
+    # What an open gap has spoilt is not known yet. The ledger is then read again, until that gap has ended.
+    if (is_in_gap and row["partial"]) or any(first < end for first in ledger["open_gaps"]):
         return
     if row["kept"] > sum(most(calls, ledger) for calls in books) or row["claimed"] > sum(map(asked, books)):
         yield "ledger-excess"

@@ -174,6 +174,18 @@ PLANS = {
         gap=0.4,
         needs="kept, total, bid granted, verified, all slots",
     ),
+    "admission": Plan(
+        "admit_crowd admit_crowd budget budget power power restart pause cut wipe wipe_guest old_guest",
+        followers=1,
+        light=3,
+        liars=1,
+        lie="gateway",
+        own_disks=True,
+        bidders=1,
+        wide=True,
+        gap=0.3,
+        needs="crowd, roster limit, bid granted, all slots",
+    ),
     "host-lists": Plan("apply apply operator restart cut power", own_disks=True, needs="roster apply"),
     "followers": Plan(
         "kill restart pause cut wipe blackout copy wipe_guest wipe_guest old_guest move rebind",

@@ -162,6 +162,12 @@ def set_rows(events: Events, **amounts: int) -> None:
         ledger["rows"] = [row | amounts for row in ledger["rows"]]
 
 
+def spoil_rows_before_an_open_gap(events: Events) -> None:
+    set_rows(events, claimed=0, given_back=0, kept=0)
+    for ledger in events["ledger"]:
+        ledger["open_gaps"] = [ledger["start"] - 1]
+
+
 def totals(events: Events) -> list[Event]:
     """Those of slots 0 and 1 whose values some view has shown."""
     shown = {value for view in views(events) for _, value in view["slots"].values()}
@@ -197,6 +203,7 @@ HISTORY_PLANTS: Plants = {
     "stale": lambda it: kept(it)[-1].update(seen_at=0),
     "ledger-sum ledger-excess": lambda it: set_rows(it, kept=RATING),
     "ledger-short": lambda it: set_rows(it, claimed=0, given_back=0, kept=0),
+    "ledger-short ledger-sum": spoil_rows_before_an_open_gap,
     "ledger-undecided": lambda it: set_rows(it, undecided=1),
     "total-sum": lambda it: totals(it)[-1].update(counted=0),
     "total-stale total-mixed": add_an_old_value,

@@ -7,6 +7,9 @@ from .sites import Site, must
 
 
 class Roles(Changes):
+    def has_cases_left(self) -> bool:
+        return not self.noted.issuperset(self.plan.needs.split(", "))
+
     def change_role(self, site: Site, role: str, *words: object) -> None:
         self.back_up(site)
         self.sign(*words)

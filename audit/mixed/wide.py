@@ -1,4 +1,4 @@
-"""A fleet that grows under load, by keys that never run, until slots need over 14 and 16 bits."""
+"""Fleets that grow under load, by keys that never run."""
 
 import os
 
@@ -10,21 +10,21 @@ from .sites import BID_POOLS, Site, must
 JOINING = {16_383: "light", 16_384: "light", 16_385: "follower"}
 JOINING |= {65_535: "light", 65_536: "follower", 65_537: "light", 65_538: "voter"}
 HOUR_MS = 3_600_000
+# So many keys make a large change.
+CROWD, ADMITTED_MAX = 4000, 16_384
 
 
-class Wide(Changes):
-    def storms(self) -> None:
-        self.slots = super().next_slot()
+class Growing(Changes):
+    def make_keys(self, count: int) -> None:
+        self.slots = self.next_slot()
         self.rate(*range(self.slots))
-        must(self.fleet.program, "bench", "keys", max(JOINING), "--dir", self.fleet.folder / "homes")
-        for slot, role in JOINING.items():
-            self.fill_up_to(slot)
-            flags = ["--follower"] * (role == "follower") + ["--region=r0", "--key"]
-            self.bring(role, slot, *(["admit", "--light"] if role == "light" else ["add", *flags]))
-            self.rate(slot)
-            self.slots += 1
-        self.bring("observer", max(JOINING) + 1, "admit", "--observer")
-        super().storms()
+        must(self.fleet.program, "bench", "keys", count, "--dir", self.fleet.folder / "homes")
+
+    def join(self, role: str) -> None:
+        flags = ["--follower"] * (role == "follower") + ["--region=r0", "--key"]
+        self.bring(role, self.slots, *(["admit", "--light"] if role == "light" else ["add", *flags]))
+        self.rate(self.slots)
+        self.slots += 1
 
     def rate(self, *slots: int) -> None:
         """Only sites that run are in the pools, as the manual advises for homes."""
@@ -32,16 +32,48 @@ class Wide(Changes):
             self.sign("pool", pool, *(f"--site={slot}={RATING}" for slot in slots))
         self.insist("submit")
 
-    def fill_up_to(self, slot: int) -> None:
-        if slot > self.slots:
-            (keys := self.fleet.folder / f"homes/below-{slot}").mkdir()
-            for number in range(self.slots, slot):
-                os.link(self.fleet.folder / f"homes/public/home-{number}.key", keys / f"{number}.key")
-            self.sign("admit", "--light", keys, f"--gap-ms={HOUR_MS}")
-            self.insist("submit", "--timeout-ms=30000")
-            self.slots = slot
+    def sign_keys_up_to(self, slot: int) -> None:
+        (keys := self.fleet.folder / f"homes/below-{slot}").mkdir()
+        for number in range(self.slots, slot):
+            os.link(self.fleet.folder / f"homes/public/home-{number}.key", keys / f"{number}.key")
+        self.sign("admit", "--light", keys, f"--gap-ms={HOUR_MS}")
+        self.slots = slot
 
     def load(self, site: Site) -> None:
         if site.role != "observer" and site.slot not in (owners := self.fleet.owners)[:]:
             owners[owners[:].index(-1)] = site.slot
         super().load(site)
+
+
+class Wide(Growing):
+    """Slots come to need over 14 and 16 bits."""
+
+    def storms(self) -> None:
+        self.make_keys(max(JOINING))
+        for slot, role in JOINING.items():
+            if slot > self.slots:
+                self.sign_keys_up_to(slot)
+                self.insist("submit", "--timeout-ms=30000")
+            self.join(role)
+        self.bring("observer", max(JOINING) + 1, "admit", "--observer")
+        super().storms()
+
+
+class Admission(Growing):
+    """Faults strike while large changes go in, and while the light sites' total changes."""
+
+    def storms(self) -> None:
+        self.make_keys(ADMITTED_MAX)
+        super().storms()
+
+    def admit_crowd(self) -> None:
+        if self.slots + CROWD < ADMITTED_MAX:
+            self.note("crowd")
+            self.sign_keys_up_to(self.slots + CROWD)
+            self.submit()
+            self.join(self.rng.choice(["light", "follower"]))
+
+    def budget(self) -> None:
+        """The lower total stretches the running sites' gaps to about half a second."""
+        self.sign("limit", f"--total-bytes-per-second={self.rng.choice([25_000, 1_000_000])}")
+        self.submit()
