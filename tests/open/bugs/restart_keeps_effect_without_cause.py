@@ -21,10 +21,15 @@ from harness.steps import (
 
 def case() -> Verdict:
     survivor, *lost = sites = start(on_loopback(4))
+    cause = os.urandom(10 if CONTROL else 10_000)
+    # Once views have mostly large values, the next is coded however slow the disks are.
+    for site in sites:
+        site.save(os.urandom(len(cause)))
+    # A start ends with a checkpoint, which has those whole.
+    survivor.kill()
+    start([survivor])
     # The survivor is then in every quorum, so it holds a shard of a long value, and no more.
     sites[3].kill()
-    cause = os.urandom(10 if CONTROL else 10_000)
-    sites[1].save(b"replaced")
     sites[1].save(cause)
     sites[2].save(b"effect")
     survivor.view()
@@ -43,7 +48,10 @@ def case() -> Verdict:
         site.give_roster()
         sign("begin", "--dir", site.dir, "salvage.json")
     view = start(sites)[0].view()
-    if value(view, 1) == cause or value(view, 2) != b"effect":
-        return False, "the later update was not kept without the earlier"
+    kept = value(view, 1) == cause, value(view, 2) == b"effect"
+    if CONTROL:
+        return kept != (True, True), f"both updates were kept: {kept}"
+    assert kept == (False, True), f"the earlier and the later update were kept: {kept}"
+    assert view["slots"][1]["seq"], "the replaced value was not kept"
     shown = view["slots"][1]["value"], view.get("lost")
-    return shown != (None, [1]), f"the slot's value and the list of lost slots: {shown}"
+    return shown != (None, [1]), f"the lost slots and the value: {shown[::-1]}"[:100]
