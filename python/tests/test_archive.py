@@ -1,7 +1,9 @@
 """The clients of an archive, against a real one."""
 
 import json
+import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 
@@ -63,6 +65,25 @@ def test_it_reads_views_series_and_the_ledger(
             archive.ledger("a/b c%", 0)
         # A series may be left unread.
         next(archive.values(0))
+
+
+def test_an_export_that_is_aborted_cannot_pass_for_a_whole_one() -> None:
+    row = b'{"seen_at":"2027-01-08T14:03:07Z","round":1,"slot":0,"seq":0,"value":null}\n'
+
+    def answer() -> None:
+        with listener.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
+            connection.sendall(b"%x\r\n%b\r\n" % (len(row) * 3, row * 3))
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        ThreadPoolExecutor() as server,
+        stillframe.Archive(f"http://127.0.0.1:{listener.getsockname()[1]}") as archive,
+    ):
+        server.submit(answer)
+        with pytest.raises(stillframe.Unavailable):
+            list(archive.values(0))
 
 
 def is_recording(archive: stillframe.Archive) -> bool:

@@ -1,10 +1,11 @@
 """The clients of an archive."""
 
 import math
+import time
 import weakref
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import suppress
 from datetime import datetime
+from functools import partial
 from typing import Self, TypeVar
 from urllib.parse import quote
 
@@ -27,6 +28,7 @@ Time = datetime | str
 """With its zone. Text is as in RFC 3339."""
 
 _GAP_ROW = b'{"gap":'
+_BATCH_SECONDS = 0.01
 
 
 class AsyncArchive:
@@ -215,9 +217,25 @@ class Archive:
 
     def _each(self, rows: AsyncGenerator[T, None]) -> Iterator[T]:
         # The event loop closes the connection once `rows` is dropped.
-        with suppress(StopAsyncIteration):
-            while True:
-                yield self._worker.run(rows.__anext__)
+        goes_on = True
+        while goes_on:
+            batch: list[T] = []
+            try:
+                goes_on = self._worker.run(partial(_read_batch, rows, batch))
+            except Exception:
+                yield from batch
+                raise
+            yield from batch
+
+
+async def _read_batch(rows: AsyncGenerator[T, None], batch: list[T]) -> bool:
+    """Says whether more may follow. Handing each row to another thread costs 20 times the row."""
+    end = time.monotonic() + _BATCH_SECONDS
+    async for row in rows:
+        batch.append(row)
+        if time.monotonic() >= end:
+            return True
+    return False
 
 
 async def _read_past(response: aiohttp.ClientResponse) -> PastView:
