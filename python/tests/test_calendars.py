@@ -63,6 +63,20 @@ def test_the_commands_take_and_show_times(market: Cluster) -> None:
     assert [at(HOUR + 6), "200", "600", "0", "0", "exact"] in rows
 
 
+def test_slips_that_look_like_what_was_meant_are_refused_or_pointed_out(market: Cluster) -> None:
+    def said(*words: str) -> str:
+        return run(market, *words)[1]
+
+    assert "years away" in said("roster", "pool", "line", "--open-until=20270124")
+    assert "`min` or `months`" in said("roster", "pool", "new", "--limit=1", "--calendar=15M")
+    node = f"--node={market.urls[0]}", "--timeout-ms=120000"
+    assert "2 amount(s)" in said("bid", f"line@{HOUR + 5}=1,200", "--id=day", *node)
+    assert "Check the id" in said("give-back", "--id=dya", *node)
+    assert "Check the id" not in said("give-back", "--id=day", *node)
+    (market.folder / "cut").write_text(said("bid", f"line@{HOUR + 5}=1", "--json", *node)[:200])
+    assert "EOF" in said("verify", "cut", "--roster=roster.toml")
+
+
 def test_a_doubt_ends_with_the_horizon_and_takes_no_word(market: Cluster, sites: Sites) -> None:
     assert "takes no --free-from" in run(market, "roster", "retire", "3", "--free-from=line=0")[1]
     market.kill(3)

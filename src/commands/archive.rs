@@ -59,13 +59,7 @@ pub struct Args {
 }
 
 fn duration(text: &str) -> Result<Duration> {
-    // A slip between the two would delete months of history.
-    let units = text.split(|it: char| !it.is_alphabetic());
-    anyhow::ensure!(
-        units.into_iter().all(|unit| !unit.eq_ignore_ascii_case("m")),
-        "write `min` or `months`, since `m` could be either"
-    );
-    let duration = humantime::parse_duration(text.trim())?;
+    let duration = stillframe_cli::duration(text)?;
     anyhow::ensure!(duration >= Duration::from_millis(1), "it must be at least 1ms");
     Ok(duration)
 }

@@ -86,8 +86,10 @@ impl Bid {
         };
         let printed = match (connection.json, answer.granted) {
             (true, _) => print_json(&answer),
+            // The count shows that `1,200` is two amounts.
             (false, true) => print(format!(
-                "Granted, with the id {:?}: {}\n",
+                "Granted {} amount(s), with the id {:?}: {}\n",
+                answer.legs.iter().map(|leg| leg.amounts.len()).sum::<usize>(),
                 answer.id,
                 legs_text(&answer.legs, &calendars)
             )),

@@ -110,7 +110,7 @@ struct SpanArgs {
     #[arg(long, value_name = "TIME")]
     until: Option<Time>,
     /// The least time between two rows, such as 15min
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::duration)]
     step: Option<Duration>,
 }
 

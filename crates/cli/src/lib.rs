@@ -28,7 +28,7 @@ use anyhow::Result;
 pub use crate::connection::{Connection, connect};
 pub use crate::saved::Saved;
 pub use crate::verify::certificate_of;
-pub use crate::when::{When, start_of};
+pub use crate::when::{When, duration, start_of};
 
 /// `println!` for a command that tells what it does. If no one listens it carries on, so that its
 /// exit status still says whether it had its effect.

@@ -1,11 +1,22 @@
-//! Periods on the command line, which in a pool with a calendar can be given and shown as times.
+//! Durations and periods on the command line. In a pool with a calendar, periods can be given and shown as times.
 
 use std::str::FromStr;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use stillframe_client::Client;
 use stillframe_client::history::Time;
 use stillframe_client::pools::PoolTerms;
+
+/// Reads such as `15min`. A slip between minutes and months would delete history, or give a pool the wrong periods for good.
+pub fn duration(text: &str) -> Result<Duration> {
+    let mut units = text.split(|it: char| !it.is_alphabetic());
+    ensure!(
+        units.all(|unit| !unit.eq_ignore_ascii_case("m")),
+        "write `min` or `months`, since `m` could be either"
+    );
+    Ok(humantime::parse_duration(text.trim())?)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum When {

@@ -3,20 +3,23 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use stillframe_cli::{When, start_of};
+use stillframe_cli::{When, duration, start_of};
+use stillframe_client::history::Time;
 use stillframe_core::roster::pools::{Calendar, Pool, PoolEdit};
 
 /// Today and tomorrow, also when the clocks go back.
 const AHEAD_DEFAULT: Duration = Duration::from_secs(50 * 3600);
+/// A horizon can never be lowered, and one this far off is a slip, such as a date written as a number.
+const HORIZON_YEARS_MAX: u64 = 5;
 
 #[derive(clap::Args)]
 pub struct Times {
     /// How long a period lasts, such as 15min. Periods then count from 1970, and commands take times
-    #[arg(long, value_name = "DURATION")]
-    calendar: Option<humantime::Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    calendar: Option<Duration>,
     /// How far ahead a pool with a calendar sells [default: 50h]
-    #[arg(long, value_name = "DURATION")]
-    ahead: Option<humantime::Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    ahead: Option<Duration>,
     /// Grant nothing later than this. A pool that has it needs no --free-from, and it can only be raised
     #[arg(long, value_name = "PERIOD")]
     open_until: Option<When>,
@@ -36,6 +39,15 @@ impl Times {
         let calendar = self.calendar(old)?;
         let until =
             self.open_until.map(|it| it.last(pool, calendar.map(|it| it.seconds))).transpose()?;
+        if let Some((until, Calendar { seconds, .. })) = until.zip(calendar) {
+            let latest = Time(Time::now().0 + HORIZON_YEARS_MAX * 366 * 86_400_000);
+            ensure!(
+                until <= When::Time(latest).period(pool, Some(seconds))?,
+                "--open-until names {}, which is over {HORIZON_YEARS_MAX} years away, and it could never be \
+                 lowered: give a time with its zone, such as 2027-01-24T00:00Z",
+                start_of(until, Some(seconds))
+            );
+        }
         let calendar = calendar.filter(|it| Some(*it) != old);
         let calendar = calendar.map(|calendar| PoolEdit::Calendar { pool: pool.into(), calendar });
         Ok(calendar
@@ -46,7 +58,7 @@ impl Times {
 
     fn calendar(&self, old: Option<Calendar>) -> Result<Option<Calendar>> {
         let old_length = old.map(|it| Duration::from_secs(it.seconds.into()));
-        let Some(length) = self.calendar.map(Duration::from).or(old_length) else {
+        let Some(length) = self.calendar.or(old_length) else {
             ensure!(self.ahead.is_none(), "--ahead is for a pool with a --calendar");
             return Ok(None);
         };
@@ -54,7 +66,7 @@ impl Times {
             u32::try_from(length.as_secs()).ok().filter(|it| *it > 0 && length.subsec_nanos() == 0);
         let seconds = seconds.context("a period lasts a whole number of seconds, such as 15min")?;
         let old_ahead = old_length.zip(old).map(|(length, it)| length * it.ahead);
-        let ahead = self.ahead.map(Duration::from).or(old_ahead).unwrap_or(AHEAD_DEFAULT);
+        let ahead = self.ahead.or(old_ahead).unwrap_or(AHEAD_DEFAULT);
         let ahead =
             ahead.as_secs().div_ceil(seconds.into()).try_into().context("--ahead is too long")?;
         Ok(Some(Calendar { seconds, ahead }))
