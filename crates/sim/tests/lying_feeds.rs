@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use stillframe_core::members::Members;
-use stillframe_core::{NodeId, Time};
+use stillframe_core::{NodeId, Time, VALUE_BYTES_MAX};
 use stillframe_liars::guests::{FeedCast, FeedChoice, FeedLie, GatewayLie};
-use stillframe_sim::chaos::Plan;
-use stillframe_sim::guests::{Crowd, Guests, Visitor, Wish};
+use stillframe_sim::chaos::{Plan, TIMEOUT};
+use stillframe_sim::guests::{Crowd, Guests, Line, Visitor, Wish};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, World, ms};
@@ -30,6 +30,10 @@ fn the_seeds_pass_with_lying_feeds() {
 
 /// Voters and followers under load in two regions 20 ms apart, three seconds after their start.
 fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
+    started(unstarted(voters, crowd, feed_bytes_per_second))
+}
+
+fn unstarted(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
     let geography = Geography { regions: 2, round_trip_near: ms(1), round_trip_far: ms(20) };
     let mut setup = Setup { geography, ..Setup::new(voters) };
     setup.tuning.feed_bytes_per_second = feed_bytes_per_second;
@@ -37,6 +41,10 @@ fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
     world.admit_guests(Crowd { followers_load: LOAD, per_second: 5.0, adjacent: Some(1), ..crowd });
     world.guests.iter_mut().flat_map(|it| &mut it.visitors).for_each(|it| it.one_way = ms(1));
     world.clients.loads.fill(LOAD);
+    world
+}
+
+fn started(mut world: World) -> World {
     world.start_all();
     world.run_for(ms(3000)).unwrap();
     world
@@ -180,5 +188,45 @@ fn hostile_followers_cost_a_voter_a_bounded_share_and_correct_ones_no_call() {
         let bytes = sent(&world) - began;
         let is_bounded = !["gorge", "squat"].contains(&lie) || bytes < calm_bytes * 10;
         assert!(is_bounded, "{lie} drew {bytes} bytes, for {calm_bytes}");
+    });
+}
+
+/// 32 followers that write 16 KiB in every round would put 520 KB into each view, which takes the thin link 1.5 s.
+#[test]
+fn followers_that_bloat_cost_a_thin_link_no_call_and_keep_no_large_value_out() {
+    let mut world = unstarted(10, crowd(40), u64::MAX);
+    let cast = cast(&world, "bloat", &[], 32);
+    let visitors = world.guests.iter_mut().flat_map(|it| &mut it.visitors);
+    let mut correct = visitors.filter(|it| !cast.hostile.contains_key(&it.id));
+    let (thin, large) = correct.next().zip(correct.next()).unwrap();
+    (thin.one_way, thin.downlink) = (ms(75), Line::new(3.0, 0.0));
+    let values = ValueKind::Random(VALUE_BYTES_MAX - 8);
+    large.load = Some(Load { updates_per_second: 0.5, values, ..LOAD });
+    let [thin, large] = [thin.id, large.id].map(|id| id as usize - 10).map(|at| at..at + 1);
+    let mut world = started(world);
+    world.turn_feed_liars(&cast);
+    let since = world.now();
+    run(&mut world, ms(12_000));
+    let [thin, large] =
+        [thin, large].map(|at| waits(&guests(&world).visitors[at], Wish::Update, since));
+    assert!(thin.last() < Some(&TIMEOUT) && thin[thin.len() / 2] < ms(2000), "{thin:?}");
+    assert!(large.len() > 2 && large.last() < Some(&ms(3500)), "{large:?}");
+}
+
+#[test]
+fn however_many_followers_bloat_they_get_a_bounded_part_of_the_waves() {
+    [30, 120].into_par_iter().for_each(|hostile| {
+        let mut world = fleet(4, crowd(hostile + 4), 0);
+        world.turn_feed_liars(&cast(&world, "bloat", &[], hostile as usize));
+        world.run_for(ms(1000)).unwrap();
+        let fed = |world: &World| {
+            let correct = guests(world).visitors.iter().filter(|it| !it.is_hostile());
+            correct.map(|it| it.downlink.carried.1).max().unwrap()
+        };
+        let (began, before) = (world.now(), fed(&world));
+        let waits = run(&mut world, ms(5000)).map(|it| it[it.len() * 9 / 10]);
+        let rate = (fed(&world) - before) as f64 / (world.now() - began).as_secs_f64();
+        assert!(rate < world.setup.tuning.wave_bytes_per_second as f64 / 4.0, "{hostile}: {rate}");
+        assert!(waits[1] < ms(300), "{hostile}: {waits:?}");
     });
 }

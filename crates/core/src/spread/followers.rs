@@ -11,6 +11,7 @@ use stillframe_kernel::Held;
 use super::{Packer, Pool, Relay, Wave, may_spread};
 use crate::base::Base;
 use crate::lattice::{Entry, Round, may_cut, round_of};
+use crate::members::Members;
 use crate::read::Board;
 use crate::{NodeId, Time};
 
@@ -18,6 +19,9 @@ use crate::{NodeId, Time};
 const SENDS_PER_ROUND_MAX: u32 = 3;
 /// The cutter waits about this many lingers for a late voter, so a follower may be as late for nothing.
 const LATE_LINGERS: u32 = 2;
+/// Followers can save their rests up for one wave. So all gateways together put into a wave only the excess of this
+/// part of a second, or else one entry each.
+const BURST_INVERSE: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Followers {
@@ -25,6 +29,8 @@ pub(crate) struct Followers {
     ready: Option<(Round, Time)>,
     /// How many times it has sent in which round.
     sends: (Round, u32),
+    /// How much [excess](super::quota) it has sent in which round.
+    excess: (Round, usize),
     /// Each follower's, and the last seq that went with it.
     packers: BTreeMap<NodeId, (Packer, u64)>,
 }
@@ -36,7 +42,7 @@ impl Followers {
         base: &mut Base,
         board: &Board,
         pool: &mut Pool,
-        wave: &Wave,
+        wave: &mut Wave,
         relay: &mut Relay,
     ) {
         let (round, mut tray) = (base.round(), board.tray.lock());
@@ -46,7 +52,9 @@ impl Followers {
             seq > base.kernel.snapshot().view.seq(*slot)
                 && (!is_current(held) || may_cut(seq, round))
         });
-        if !tray.entries.values().any(is_current) {
+        let current = tray.entries.values().filter(|it| is_current(it));
+        let allowed = self.within_quota(base, wave, current);
+        if allowed.is_empty() {
             return self.ready = None;
         }
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
@@ -59,18 +67,51 @@ impl Followers {
         }
         let has_turn = |held: &Arc<Held>| {
             let Entry { slot, seq, .. } = *held.entry();
-            is_current(held) && may_spread(base, wave, slot, seq, held.value().len())
+            allowed.contains(slot) && may_spread(base, wave, slot, seq, held.value().len())
         };
         let due = Vec::from_iter(tray.entries.extract_if(.., |_, held| has_turn(held)));
-        // Large values may be left to wait for their turn.
-        tray.entries.values().any(is_current).then(|| base.cx.go_on_soon());
+        // A voter's large value may be left to wait for its turn.
+        (due.len() < allowed.len()).then(|| base.cx.go_on_soon());
         drop(tray);
         (self.ready, self.sends) = (None, (round, sent + 1));
         for (slot, held) in due {
             let (packer, last_seq) = self.packers.entry(slot).or_default();
             let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
             let pushed = packer.pack(base, &held, is_again);
+            self.excess.1 += wave.quota.excess(base, slot, held.value().len());
+            wave.quota.charge(base, slot, held.value().len());
             relay.add(base, pool, held, pushed);
         }
+    }
+
+    /// The slots of those `entries` that may leave in this round. Of large ones, the longest rested come first.
+    fn within_quota<'a>(
+        &mut self,
+        base: &mut Base,
+        wave: &Wave,
+        entries: impl Iterator<Item = &'a Arc<Held>>,
+    ) -> Members {
+        let (mut allowed, mut rested) = (Members::default(), Vec::new());
+        for held in entries {
+            let slot = held.entry().slot;
+            let excess = wave.quota.excess(base, slot, held.value().len());
+            let (at, rest) = wave.quota.rest(base, slot);
+            if excess == 0 {
+                allowed.insert(slot);
+            } else if base.cx.is_due(at + rest) {
+                rested.push((at, slot, excess));
+            }
+        }
+        rested.sort_unstable();
+        if self.excess.0 != base.round() {
+            self.excess = (base.round(), 0);
+        }
+        let burst = base.cx.tuning.wave_bytes_per_second as usize / BURST_INVERSE;
+        let (room, mut sent) = (burst / base.cx.roster.voters().len(), self.excess.1);
+        for (_, slot, excess) in rested {
+            allowed.extend((sent == 0 || sent + excess <= room).then_some(slot));
+            sent += excess;
+        }
+        allowed
     }
 }

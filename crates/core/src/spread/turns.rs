@@ -1,4 +1,4 @@
-//! Owners of unusually large values take turns, so that they slow each other and not the rest.
+//! Voters with unusually large values take turns, so that they slow each other and not the rest. Followers have a `quota`.
 //!
 //! Turns follow from the certified view and the pace of the rounds, so relays can hold a lying owner to them.
 
@@ -15,7 +15,7 @@ use crate::lattice::{Round, Seq, round_of};
 pub(crate) const LARGE_BYTES_MIN: usize = 16 << 10;
 /// Large values get about one part in this many of each wave.
 const LARGE_SHARE_INVERSE: usize = 8;
-const BUSY_WITHIN_ROUNDS: Round = 64;
+pub(super) const BUSY_WITHIN_ROUNDS: Round = 64;
 
 /// Whether this node may sign a value of this size now.
 pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
@@ -27,6 +27,9 @@ pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
 /// It errs on the owner's side: an entry that only some relays pass on is one that the rest must fetch.
 /// An owner that is refused in error pleads.
 pub(crate) fn may_spread(base: &Base, wave: &Wave, slot: NodeId, seq: Seq, bytes: usize) -> bool {
+    if base.cx.roster.is_follower(slot) {
+        return wave.quota.may_relay(base, slot, bytes);
+    }
     is_turn(base, slot, (round_of(seq), wave.round_time() * 3 / 2), bytes)
         || base.cx.now > wave.starts_at + base.pace.patience()
 }
@@ -45,7 +48,8 @@ fn is_turn(
         .slots()
         .filter(|(_, seq, _)| round_of(*seq) + BUSY_WITHIN_ROUNDS > snapshot.round());
     let sizes = busy.flat_map(|(id, _, value)| Some((id, value.map(Bytes::len)?)));
-    let (large, small): (Vec<_>, Vec<_>) = sizes.partition(|(_, size)| *size > LARGE_BYTES_MIN);
+    let (mut large, small): (Vec<_>, Vec<_>) = sizes.partition(|(_, size)| *size > LARGE_BYTES_MIN);
+    large.retain(|(id, _)| !cx.roster.is_follower(*id));
     if large.len() > small.len() || small.is_empty() {
         return true;
     }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::quota::Quota;
 use crate::base::{Base, ENTRY_OVERHEAD_BYTES};
 use crate::context::Context;
 use crate::lattice::{Round, Seq, round_of, seq_of};
@@ -59,6 +60,8 @@ pub(crate) struct Wave {
     window: Duration,
     /// How many more waves of one entry it takes until the fleet is quiet.
     quiet_in: u8,
+    /// Which followers must sit waves out.
+    pub(super) quota: Quota,
 }
 
 /// The least time from a wave to the next. Waves run back to back would hardly speed updates up, and
@@ -219,6 +222,7 @@ impl Wave {
         let (new, now) = (base.kernel.snapshot(), base.cx.now);
         let mut risen = new.slots_changed_from(&old.view);
         risen.retain(|(slot, seq, _)| *seq > old.view.seq(*slot));
+        self.quota.note_snapshot(base, &risen);
         let changed = || risen.iter().copied();
         let is_in_time = |seq: Seq| round_of(seq) >= new.round();
         // If most were late, it was the cut that was. Light sites keep no beat, so they say nothing of that.

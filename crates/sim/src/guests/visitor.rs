@@ -16,6 +16,7 @@ use stillframe_liars::guests::{GatewayLie, GuestLie};
 
 use super::hostile::Hostile;
 use super::{Guests, Line, Port, TICK, length_of};
+use crate::load::Load;
 use crate::{World, any_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +45,8 @@ pub struct Visitor {
     /// The time that a message takes to or from any voter.
     pub one_way: Duration,
     pub uplink: Line,
+    /// In place of the load that the other followers have.
+    pub load: Option<Load>,
     pub downlink: Line,
     /// What its clients ask at its next turn.
     pub wishes: Vec<Wish>,
@@ -81,6 +84,7 @@ impl Visitor {
             id,
             one_way: any_ms(rng, 0.5, 150.0),
             uplink: Line::default(),
+            load: None,
             downlink: Line::default(),
             wishes: Vec::new(),
             waits: Vec::new(),
@@ -223,7 +227,8 @@ impl Guests {
         let (rate, is_wild) = (self.crowd.per_second, self.crowd.adjacent.is_none());
         let mut wishes = std::mem::take(&mut self.visitors[at].wishes);
         let kinds = Wish::ALL.into_iter().filter(|wish| is_wild || *wish != Wish::Watch);
-        let (id, load) = (self.visitors[at].id, self.crowd.followers_load);
+        let (id, load) =
+            (self.visitors[at].id, self.visitors[at].load.unwrap_or(self.crowd.followers_load));
         let is_follower = world.roster.has_followed(id);
         let rate_of = |wish: Wish| match wish {
             Wish::Scan if is_follower && rate > 0.0 => load.scans_per_second,

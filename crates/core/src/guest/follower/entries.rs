@@ -17,7 +17,7 @@ use crate::guest::pace::WAIT_MAX;
 use crate::lattice::{Round, Seq, has_seq, may_cut};
 use crate::message::feed::Up;
 use crate::samples::Samples;
-use crate::spread::LARGE_BYTES_MIN;
+use crate::spread::FREE_BYTES_MIN;
 
 /// For the work at both ends. To miss a wave costs a whole period, so this part of one is added for jitter.
 const MARGIN: Duration = Duration::from_millis(3);
@@ -166,12 +166,12 @@ impl Entries {
         let is_lost = !cx.links.is_open(wait.link);
         let is_passed_over = wait.views >= PASSED_OVER_AFTER + 2 * u32::from(gateways.is_far());
         // Only a large value may have to wait for its turn. For others, no gateway can teach a longer wait.
-        let is_small =
-            self.uncovered.as_ref().is_some_and(|it| it.value().len() <= LARGE_BYTES_MIN);
+        let is_small = self.uncovered.as_ref().is_some_and(|it| it.value().len() <= FREE_BYTES_MIN);
         if !(is_lost || is_passed_over && is_small || cx.is_due(late_at(wait))) {
             return false;
         }
-        is_passed_over.then(|| gateways.note_entry(wait.link, false));
+        let may_rest = self.uncovered.is_some() && !is_small;
+        (is_passed_over && !may_rest).then(|| gateways.note_entry(wait.link, false));
         if wait.repeats >= STRIKES_MAX {
             gateways.strike(wait.link, STRIKES_MAX);
         }
