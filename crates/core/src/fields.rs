@@ -3,6 +3,7 @@
 //! A **field** is a run of letters, digits and the signs of numbers. An edit skips to the first byte that differs,
 //! and replaces the rest of that field. A number of unchanged shape takes only the bits of its digits. For telemetry
 //! that is half of what zstd needs once most fields have changed, and several times as quick both ways.
+//! A skip is counted in **markers**, such as JSON's colons, and then in the bytes after the last of those.
 //! Bytes that are in no field, such as a binary header's, are overwritten in place.
 
 use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
@@ -30,11 +31,73 @@ const OVERWRITE: u32 = 4;
 type Writer = BitWriter<Vec<u8>, LittleEndian>;
 type Reader<'a> = BitReader<&'a [u8], LittleEndian>;
 
+fn is_in_field(byte: &&u8) -> bool {
+    matches!(byte, b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'.' | b'-' | b'+')
+}
+
 /// The rest of the field with which `text` begins.
 fn field(text: &[u8]) -> &[u8] {
-    let is_in =
-        |byte: &&u8| matches!(byte, b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'.' | b'-' | b'+');
-    &text[..text.iter().take_while(is_in).count()]
+    &text[..text.iter().take_while(is_in_field).count()]
+}
+
+/// The length of `text` up to and including so many markers. `None` if it has fewer.
+fn through_markers(text: &[u8], marker: u8, mut count: usize) -> Option<usize> {
+    let mut at = 0;
+    for chunk in text.as_chunks::<8>().0 {
+        const LOW: u64 = u64::MAX / 0xff * 0x7f;
+        let others = u64::from_le_bytes(*chunk) ^ u64::from_le_bytes([marker; 8]);
+        let mut marks = !(((others & LOW) + LOW) | others | LOW);
+        while marks != 0 && count > 1 {
+            (marks, count) = (marks & (marks - 1), count - 1);
+        }
+        if marks != 0 {
+            return Some(at + marks.trailing_zeros() as usize / 8 + 1);
+        }
+        at += chunk.len();
+    }
+    (at..text.len()).filter(|at| text[*at] == marker).nth(count - 1).map(|at| at + 1)
+}
+
+/// A Rice code, for numbers from `least` on. Its low part is as wide as their mean.
+#[derive(Clone, Copy)]
+struct Rice {
+    least: u32,
+    width: u32,
+}
+
+impl Rice {
+    fn fitting(numbers: impl ExactSizeIterator<Item = u32> + Clone) -> Self {
+        let (least, count) = (numbers.clone().min().unwrap_or(0).min(1), numbers.len() as u32);
+        Self {
+            least,
+            width: (numbers.map(|it| it - least).sum::<u32>() / count.max(1)).max(1).ilog2(),
+        }
+    }
+
+    fn write_terms(self, bits: &mut Writer) -> std::io::Result<()> {
+        bits.write::<1, _>(self.least).and(bits.write::<5, _>(self.width))
+    }
+
+    fn read_terms(bits: &mut Reader) -> Option<Self> {
+        Some(Self { least: bits.read::<1, _>().ok()?, width: bits.read::<5, _>().ok()? })
+    }
+
+    fn write(self, bits: &mut Writer, number: u32) -> std::io::Result<()> {
+        let number = number - self.least;
+        bits.write_unary::<0>(number >> self.width)?;
+        if self.width == 0 {
+            Ok(())
+        } else {
+            bits.write_var(self.width, number & ((1 << self.width) - 1))
+        }
+    }
+
+    fn read(self, bits: &mut Reader) -> Option<usize> {
+        let high = u64::from(bits.read_unary::<0>().ok()?) << self.width;
+        let number =
+            high | if self.width == 0 { 0 } else { bits.read_var::<u64>(self.width).ok()? };
+        (number + u64::from(self.least)).try_into().ok()
+    }
 }
 
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
@@ -54,9 +117,9 @@ fn digit_bits(field: &[u8]) -> Option<u32> {
     (1..=DIGITS_MAX).contains(&digits).then(|| digits as u32 * 3322 / 1000 + 1)
 }
 
-/// After `skip` bytes that are the same, `new` replaces `old`.
+/// After the bytes that are the `same`, `new` replaces `old`.
 struct Edit<'a> {
-    skip: u32,
+    same: &'a [u8],
     new: &'a [u8],
     old: &'a [u8],
     is_field: bool,
@@ -65,19 +128,19 @@ struct Edit<'a> {
 /// The first edit that `new` and `old` need, which must differ. `None` if they do not fall in step again.
 fn next_edit<'a>(new: &'a [u8], old: &'a [u8]) -> Option<Edit<'a>> {
     let skip = common_prefix(new, old);
-    let (new, old, skip) = (&new[skip..], &old[skip..], skip as u32);
+    let (same, new, old) = (&old[..skip], &new[skip..], &old[skip..]);
     let (new_field, old_field) = (field(new), field(old));
     let (new_end, old_end) = (new.get(new_field.len()), old.get(old_field.len()));
     // Binary bytes can look like letters, but hardly ever end like a field.
     let is_text = |it: &u8| it.is_ascii_punctuation() || it.is_ascii_whitespace();
     if new_end == old_end && new_end.is_none_or(is_text) {
-        return Some(Edit { skip, new: new_field, old: old_field, is_field: true });
+        return Some(Edit { same, new: new_field, old: old_field, is_field: true });
     }
     let is_in_step = |at: &usize| {
         new[*at..].iter().take(UNCHANGED_MIN).eq(old[*at..].iter().take(UNCHANGED_MIN))
     };
     let length = (1..=new.len().min(old.len()).min(u8::MAX.into())).find(is_in_step)?;
-    Some(Edit { skip, new: &new[..length], old: &old[..length], is_field: false })
+    Some(Edit { same, new: &new[..length], old: &old[..length], is_field: false })
 }
 
 /// `None` unless the two have the same shape, and this saves half of `new`.
@@ -85,18 +148,24 @@ pub(super) fn pack(new: &[u8], old: &[u8]) -> Option<Vec<u8>> {
     let (mut edits, mut new_rest, mut old_rest) = (Vec::with_capacity(128), new, old);
     while new_rest != old_rest {
         let edit = next_edit(new_rest, old_rest)?;
-        new_rest = &new_rest[edit.skip as usize + edit.new.len()..];
-        old_rest = &old_rest[edit.skip as usize + edit.old.len()..];
+        new_rest = &new_rest[edit.same.len() + edit.new.len()..];
+        old_rest = &old_rest[edit.same.len() + edit.old.len()..];
         edits.push(edit);
     }
-    // Skips are in a Rice code, whose low part is as wide as their mean.
-    let skipped: u32 = edits.iter().map(|it| it.skip).sum();
-    let width = (skipped / (edits.len() as u32).max(1)).max(1).ilog2();
+    // What stands before one field that changes mostly stands before all. A header or a trailer may be the exception.
+    let before =
+        edits.get(edits.len() / 2).and_then(|it| it.same.iter().rfind(|it| !is_in_field(it)));
+    let marker = before.copied().unwrap_or_default();
+    let skips = Vec::from_iter(edits.iter().map(|Edit { same, .. }| {
+        let rest = same.iter().rev().take_while(|it| **it != marker).count();
+        [same.iter().filter(|it| **it == marker).count(), rest].map(|it| it as u32)
+    }));
+    let codes = [0, 1].map(|at| Rice::fitting(skips.iter().map(|it| it[at])));
     let mut bits = Writer::new(Vec::with_capacity(edits.len() * 4 + 16));
-    bits.write::<5, _>(width).and(bits.write::<16, _>(edits.len() as u32)).ok()?;
-    for edit in edits {
-        bits.write_unary::<0>(edit.skip >> width).ok()?;
-        bits.write_var(width, edit.skip & ((1 << width) - 1)).ok()?;
+    bits.write::<8, _>(marker).and(bits.write::<16, _>(edits.len() as u32)).ok()?;
+    codes.iter().try_for_each(|it| it.write_terms(&mut bits)).ok()?;
+    for (edit, skip) in edits.into_iter().zip(skips) {
+        codes.iter().zip(skip).try_for_each(|(code, it)| code.write(&mut bits, it)).ok()?;
         write_edit(&mut bits, &edit).ok()?;
     }
     bits.byte_align().ok()?;
@@ -134,11 +203,14 @@ fn write_edit(bits: &mut Writer, &Edit { new, old, is_field, .. }: &Edit) -> std
 /// `None` if `packed` does not fit `old`, or makes a longer body than any slot can have.
 pub(super) fn unpack(packed: &[u8], mut old: &[u8]) -> Option<Vec<u8>> {
     let (mut bits, mut new) = (Reader::new(packed), Vec::with_capacity(old.len() + old.len() / 32));
-    let (width, edits) = (bits.read::<5, u32>().ok()?, bits.read::<16, u32>().ok()?);
+    let (marker, edits) = (bits.read::<8, u8>().ok()?, bits.read::<16, u32>().ok()?);
+    let [markers, bytes] = [Rice::read_terms(&mut bits)?, Rice::read_terms(&mut bits)?];
     for _ in 0..edits {
-        let skip =
-            u64::from(bits.read_unary::<0>().ok()?) << width | bits.read_var::<u64>(width).ok()?;
-        let (same, rest) = old.split_at_checked(skip.try_into().ok()?)?;
+        let passed = match markers.read(&mut bits)? {
+            0 => 0,
+            count => through_markers(old, marker, count)?,
+        };
+        let (same, rest) = old.split_at_checked(passed.checked_add(bytes.read(&mut bits)?)?)?;
         new.extend_from_slice(same);
         old = rest.get(read_edit(&mut bits, &mut new, field(rest))?..)?;
     }
