@@ -48,6 +48,10 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts.update(f"bid {it.get('reason', 'granted')}" for it in events["bid"] if it["status"] == 200)
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
     counts["all slots"] = sum("slots" in it and it.get("asks_all", 0) for it in events["scan"])
+    with_no_disk = {site.name for site in fleet.sites if site.has_no_disk}
+    counts["marks with no disk"] = sum(
+        "convicted" in it for it in events["scan"] if it["site"] in with_no_disk
+    )
     counts["in a gap"] = sum(it["is_in_gap"] for it in events["kept"])
     counts["partial rows"] = sum(row["partial"] for it in events["ledger"] for row in it["rows"])
     counts["ledger rows"] = sum(len(it["rows"]) for it in events["ledger"])

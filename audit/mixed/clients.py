@@ -48,6 +48,8 @@ def fields_of(view: Any, call: Event) -> Event:
     values = [None if row["value"] is None else base64.b64decode(row["value"]) for row in rows]
     slots = [(row["slot"], row["seq"], name_of(value)) for row, value in zip(rows, values, strict=True)]
     marked = [row["slot"] for row in rows if row.get("void") or row.get("equivocated")]
+    if convicted := [row["slot"] for row in rows if row.get("equivocated")]:
+        more["convicted"] = convicted
     return {"round": view["round"], "id": view["id"][:16], "slots": slots, "marked": marked, **more}
 
 

@@ -101,6 +101,12 @@ class Faults:
     def restart(self) -> None:
         self.mend(self.kill())
 
+    def restart_guests(self) -> None:
+        self.note("restart_guests", *(sites := self.correct("follower", "light", "observer")))
+        for site in sites:
+            site.kill()
+        self.mend(sites)
+
     def refile(self) -> None:
         """Sites restart with the operator's file, which may be ahead of their disks."""
         for site in self.kill():

@@ -21,6 +21,7 @@ class Plan:
     round_trip_ms: int = 0
     repeated: float = 0  # With a round trip, the share of packets that come again seconds later.
     own_disks: bool = False  # Each site has a file system whose power can be cut.
+    no_disks: bool = False  # A guest of each kind can write nowhere.
     large: bool = False  # Views are so large that both libraries take values ahead.
     equal: bool = False  # Most values are one of two.
     ranked: bool = False  # Updates have stamps or fences, and come from rival programs.
@@ -88,6 +89,18 @@ PLANS = {
         lie="gateway",
         hostile="equivocate usurp hurry bloat",
         gap=0.15,
+    ),
+    "marks": Plan(
+        "restart restart restart_guests restart_guests blackout cut pause move",
+        followers=2,
+        light=4,
+        observers=2,
+        liars=2,
+        lie="forget",
+        hostile="equivocate equivocate",
+        no_disks=True,
+        gap=0.2,
+        needs="marks with no disk",
     ),
     "thin": Plan(
         "thin thin thin thin restart move image cut blackout",

@@ -218,6 +218,11 @@ FOLLOWER_PLANTS: Plants = {
     "slander": lambda it: at_followers(views(it))[-1].update(marked=[0]),
     "stall": stall_a_follower,
 }
+MARK_PLANTS: Plants = {
+    "mark-lost": lambda it: [view for view in at_followers(views(it)) if "convicted" in view][-1].pop(
+        "convicted"
+    )
+}
 PLANTS: Plants = {
     "shape": lambda it: views(it)[-1]["slots"].pop(0),
     "slander": lambda it: views(it)[-1].update(marked=[0]),
@@ -258,6 +263,7 @@ PLANTS: Plants = {
 
 
 BY_RUN = {"crashes": PLANTS, "followers": FOLLOWER_PLANTS, "bids": BID_PLANTS, "history": HISTORY_PLANTS}
+BY_RUN["marks"] = MARK_PLANTS
 
 
 def missed(run: str, events: Events) -> list[str]:

@@ -67,6 +67,7 @@ class Rules:
     def violations(self) -> Violations:
         for rule in self.answers, self.real_time, self.one_chain, self.values, self.market, self.progress:
             yield from rule()
+        yield from self.marks()
         yield from self.ages()
         yield from self.ranks()
         yield from Claims(self.events).violations()
@@ -233,6 +234,18 @@ class Rules:
                     yield "too-old", (slot, update, page)
                 if first and most_ms is not None and first["end"] < page["start"] - (most_ms + 1) / 1000:
                     yield "too-young", (slot, first, page)
+
+    def marks(self) -> Violations:
+        """A guest takes no mark back. A voter may, if it loses its disk."""
+        views = [it for it in self.views if it["role"] in ("follower", "light", "observer")]
+        first: dict[tuple[str, int], Event] = {}
+        for view in sorted(views, key=END):
+            for slot in view.get("convicted", []):
+                first.setdefault((view["site"], slot), view)
+        for view in views:
+            for slot in self.liars.intersection(view["slots"]).difference(view.get("convicted", [])):
+                if (shown := first.get((view["site"], slot))) and shown["end"] < view["start"]:
+                    yield "mark-lost", (slot, shown, view)
 
     def market(self) -> Violations:
         """A grant counts from its answer until its give-back is sent."""

@@ -34,6 +34,10 @@ FIREWALL = """table ip firewall {
     chain inward { type filter hook prerouting priority -450; iifname "eth0" %s drop; }
 }
 """
+# Each start is like a boot of a machine that can write to no disk.
+WITH_NO_DISK = """mount -t tmpfs none /dev/shm && mount -t tmpfs -o ro none /var/tmp &&
+    mount -o bind,ro "$0" "$0" && exec "$@"
+"""
 
 
 class Mood(enum.IntEnum):
@@ -67,7 +71,7 @@ class Site:
         self.archive: subprocess.Popen[bytes] | None = None
         self.lie: list[str] = []  # The liar's arguments.
         self.started_at = 0.0
-        self.is_hidden = self.is_paused = self.is_starved = False
+        self.is_hidden = self.is_paused = self.is_starved = self.has_no_disk = False
         self.is_faulty = False  # It counts among the f until it is ready.
         self.is_gone, self.is_demoted = (multiprocessing.RawValue(ctypes.c_bool) for _ in range(2))
         self.is_upgraded = multiprocessing.RawValue(ctypes.c_bool)
@@ -93,6 +97,8 @@ class Site:
         self.mute_until.value = now() + self.fleet.rng.uniform(-4, 4)
         liar = self.program.with_name("stillframe-liar")
         command = [str(liar), *self.lie] if self.lie else [str(self.program), "node"]
+        if self.has_no_disk:
+            command = ["unshare", "--mount", "sh", "-c", WITH_NO_DISK, str(self.folder), *command]
         self.process, self.started_at = self.spawn([*command, f"--dir={self.folder}"]), now()
 
     def spawn(self, command: list[str]) -> subprocess.Popen[bytes]:
@@ -219,6 +225,9 @@ class Fleet:
             self.rng.choice(self.correct(role)).has_archive = True
         for site in self.rng.sample(self.live("voter"), plan.hidden) + self.live("follower")[2::3]:
             site.hide()
+        for role in ["follower", "light", "observer"] * plan.no_disks:
+            for site in self.correct(role)[:1]:
+                site.has_no_disk = True
         for site in self.sites * bool(plan.tcp_only):
             site.drop("ip length > 1280")
         for site in self.rng.sample(self.live("voter"), plan.tcp_only):
