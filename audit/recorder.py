@@ -60,6 +60,7 @@ class Client:
         self.stock = Stock()
         # For each of the node's processes, its first ticket and when that had come.
         self.runs: dict[str, tuple[str, int]] = {}
+        self.stamps_sent = self.stamps_ended = 0
         self.accused: set[tuple[int, str]] = set()
         # Messages by kind: since the process started, and between the last two readings.
         self.sent: Counter[str] = Counter()
@@ -278,8 +279,14 @@ class Client:
         start, number = now(), self.out.update(self.slot, self.key, value)
         if kind == "ticketed" and (issued := await self.ticket(connection)):
             path += f"&ticket={issued[1]}"
-        status, body = await connection.request(method, path, value, origin, host)
-        end = now()
+        has_stamp, ended = "&stamp=" in query, self.stamps_ended
+        self.stamps_sent += has_stamp
+        try:
+            status, body = await connection.request(method, path, value, origin, host)
+        finally:
+            self.stamps_ended += has_stamp
+        # Only another stamped update that was under way meanwhile can have passed an opening.
+        end, may_be_passed = now(), kind.startswith("opening") and self.stamps_sent - ended > 1
         if 400 <= status < 500:  # The node may not have read the body.
             connection.writer.close()
             connection.reader.feed_eof()
@@ -291,7 +298,7 @@ class Client:
             code = json.loads(body)["error"] if status == 409 else None
             if code == "writer_forgotten" and not await self.may_be_forgotten(kind, scanned_in):
                 raise ValueError("a writer is forgotten, though the node has not restarted")
-            if code and (code == "stale_ticket") != (kind == "of-another-run"):
+            if code and (code == "stale_ticket") != (kind == "of-another-run") and not may_be_passed:
                 raise ValueError(f"{code} for a {kind} update")
             if kind == "overtaken" and status == 200:
                 if not json.loads(body)["superseded"]:
