@@ -1,5 +1,8 @@
 //! What each site counts for in one period of one pool.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use stillframe_kernel::NodeId;
 use stillframe_kernel::roster::pools::{Cause, Pool};
 
@@ -34,6 +37,7 @@ impl Basis {
 }
 
 /// What an undecided bid asks of one period.
+#[derive(Clone)]
 pub(crate) struct Share {
     pub tag: Tag,
     pub stage: Stage,
@@ -46,6 +50,7 @@ impl Share {
     }
 }
 
+#[derive(Clone)]
 pub struct Count {
     pub slot: NodeId,
     pub basis: Basis,
@@ -73,6 +78,11 @@ impl Count {
         sum(self.undecided.iter().filter(|it| counts(it)).map(|it| it.amount).chain([self.decided]))
     }
 
+    /// Whether the site counts for nothing, on its own word.
+    fn is_blank(&self) -> bool {
+        self.basis == Basis::Listed && self.decided == 0 && self.undecided.is_empty()
+    }
+
     fn add(&mut self, name: &Name, bid: &Bid, amount: Amount) {
         match bid.stage.since() {
             Some(_) if amount == 0 => {}
@@ -90,8 +100,10 @@ pub struct Tally {
     pub is_lost: bool,
     /// It is within the pool's horizon (C5).
     pub is_open: bool,
-    /// Each site that is in the pool or may have been, in order.
+    /// The sites whose counts are not blank, in order. Most of a large pool's are, in most periods.
     pub counts: Vec<Count>,
+    /// A blank count for each site that is in the pool or may have been, in order.
+    blanks: Arc<[Count]>,
 }
 
 impl Tally {
@@ -112,22 +124,32 @@ impl Tally {
         periods: &[Period],
     ) -> Vec<Self> {
         let doubts = Vec::from_iter(periods.iter().map(|it| Vec::from_iter(pool.doubts_on(*it))));
-        let sites = Vec::from_iter(pool.sites(seen.roster.slots()));
+        let blank = |slot| {
+            let (rating, basis) = (pool.terms.rating_of(slot), Basis::Listed);
+            let ceiling = pool.highest_rating(slot);
+            Count { slot, basis, rating, ceiling, decided: 0, undecided: Vec::new() }
+        };
+        let blanks = Arc::from_iter(pool.sites(seen.roster.slots()).map(blank));
+        let doubted = BTreeSet::from_iter(pool.doubts.iter().filter_map(|it| match it.cause {
+            Cause::Key(slot) => Some(slot),
+            _ => None,
+        }));
         let mut tallies =
             Vec::from_iter(periods.iter().zip(&doubts).map(|(period, doubts)| Self {
                 place: (pool.number, *period),
                 limit: pool.limit_in(*period),
                 is_lost: doubts.contains(&&Cause::Disaster),
                 is_open: pool.open_until.is_none_or(|until| *period <= until),
-                counts: Vec::with_capacity(sites.len()),
+                counts: Vec::new(),
+                blanks: blanks.clone(),
             }));
-        for slot in sites {
-            let (rating, claims) = (pool.terms.rating_of(slot), claims_of(slot));
-            let ceiling = pool.highest_rating(slot);
-            let basis = Basis::Listed;
-            let none =
-                |_| Count { slot, basis, rating, ceiling, decided: 0, undecided: Vec::new() };
-            let mut counts = Vec::from_iter(periods.iter().map(none));
+        let no_claims = Claims::default();
+        for blank in blanks.iter() {
+            let (slot, rating, claims) = (blank.slot, blank.rating, claims_of(blank.slot));
+            if claims == Some(&no_claims) && !doubted.contains(&slot) {
+                continue;
+            }
+            let mut counts = vec![blank.clone(); periods.len()];
             // Listed claims count even if the operator has said that there are none.
             if let Some(listed) = claims.or(seen.listed(slot)) {
                 add_up(listed, pool.number, periods, &mut counts);
@@ -148,14 +170,18 @@ impl Tally {
                     let listed = if seen.takes_operators_word { 0 } else { count.amount() };
                     (count.decided, count.undecided) = (full.max(listed), Vec::new());
                 }
-                tally.counts.push(count);
+                if !count.is_blank() {
+                    tally.counts.push(count);
+                }
             }
         }
         tallies
     }
 
     pub fn count(&self, slot: NodeId) -> Option<&Count> {
-        self.counts.binary_search_by_key(&slot, |it| it.slot).ok().map(|at| &self.counts[at])
+        [&self.counts[..], &self.blanks].into_iter().find_map(|counts| {
+            counts.binary_search_by_key(&slot, |it| it.slot).ok().map(|at| &counts[at])
+        })
     }
 
     /// What all sites count for together. While rivals ask, it can be over the limit.

@@ -8,7 +8,7 @@ use crate::legs::sum;
 use crate::room::is_near;
 use crate::{Amount, Basis, Period, Seen, Tally};
 
-/// A tally has a row for each site, so a long range is added up in parts.
+/// A tally can have a row for each site, so a long range is added up in parts.
 pub const PERIODS_AT_ONCE: usize = 64;
 
 /// Of a calendar that sells further ahead, only so many periods are looked at.

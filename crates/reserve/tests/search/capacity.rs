@@ -255,3 +255,14 @@ fn a_new_key_has_its_room_whatever_bids_a_thief_left() {
         );
     }
 }
+
+/// Otherwise a bid of 4,096 periods among 60,000 sites would take 13 GB.
+#[test]
+fn a_tally_has_a_row_only_for_a_site_that_counts_for_something() {
+    let mut market = Market::new();
+    assert_eq!(market.bid(VOTER, 1, NOW..NOW + 1).1, Granted);
+    let seen = market.fleet.world.view.seen();
+    let tallies = Tally::over(&seen, &seen.roster.pools().all()[0], &[NOW, NOW + 1]);
+    assert_eq!(Vec::from_iter(tallies.iter().map(|it| it.counts.len())), [1, 0]);
+    assert_eq!([VOTER, HOME].map(|site| tallies[1].available(site)), [LIMIT / 2; 2]);
+}
