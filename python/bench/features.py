@@ -1,9 +1,10 @@
 """Times each feature through each interface, at real nodes. scripts/bench/features runs this.
 
-Four sites vote, and the rest follow. Every site first writes a value a second, and bids for
-`--periods` in each of `--pools`, while an archive records. The calls then go to one voter or to the
-archive, one at a time, and the interfaces take turns. The table has median milliseconds, which for
-curl and the commands include the start of a process. A watch is timed until its first view.
+Four sites vote, and the rest follow. `--homes` are further slots, in every pool, that never run.
+Every site first writes a value a second, and bids for `--periods` in each of `--pools`, while an
+archive records. The calls then go to one voter or to the archive, one at a time, and the interfaces
+take turns. The table has median milliseconds, which for curl and the commands include the start of
+a process. A watch is timed until its first view.
 """
 
 import argparse
@@ -195,6 +196,16 @@ def fleet(flags: argparse.Namespace, folder: Path) -> Iterator[None]:
             up.terminate()
 
 
+def admit_homes(flags: argparse.Namespace, folder: Path) -> None:
+    roster = f"--roster={folder}/fleet/roster.toml"
+    for words in (
+        ["bench", "keys", str(flags.homes), f"--dir={folder}/homes"],
+        ["roster", "admit", roster, "--light", f"{folder}/homes/public"],
+        ["roster", "submit", roster, "--timeout-ms=120000"],
+    ):
+        run([flags.program, *words], b"")
+
+
 def fill(flags: argparse.Namespace, site: int) -> None:
     with stillframe.Client(f"http://127.0.0.1:{flags.api_port + site}", timeout=60) as node:
         bid_in = random.randrange(flags.seconds)
@@ -228,7 +239,7 @@ def main() -> None:
     parser.add_argument("program", help="the stillframe program")
     parser.add_argument("rust", help="the program of crates/client/examples/timed-calls.rs")
     numbers = {"sites": 4, "bytes": 100, "pools": 1, "periods": 4, "seconds": 5, "count": 9}
-    for name, default in {**numbers, "api-port": 7400, "peer-port": 11400}.items():
+    for name, default in {**numbers, "homes": 0, "api-port": 7400, "peer-port": 11400}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     flags = parser.parse_args()
     urls = [f"http://127.0.0.1:{port}" for port in (flags.api_port, flags.api_port - 1)]
@@ -237,9 +248,12 @@ def main() -> None:
         os.environ.update(STILLFRAME_NODE=urls[0], STILLFRAME_ARCHIVE=urls[1])
         os.environ["XDG_STATE_HOME"] = str(folder)
         stack.enter_context(fleet(flags, folder / "fleet"))
+        node = stack.enter_context(stillframe.Client(urls[0], timeout=60))
+        if flags.homes:
+            admit_homes(flags, folder)
+        began = node.update_then_scan("", slots=[0])[1].round
         with ThreadPoolExecutor(flags.sites) as pool:
             list(pool.map(lambda site: fill(flags, site), range(flags.sites)))
-        node = stack.enter_context(stillframe.Client(urls[0]))
         archive = stack.enter_context(stillframe.Archive(urls[1]))
         interfaces: dict[str, Interface] = {
             "curl": lambda order: curl(urls[0], urls[1], order),
@@ -252,7 +266,7 @@ def main() -> None:
         for calls in TURNS:
             waits = defaultdict(list)
             for name in list(interfaces) * flags.count:
-                order = replace(draw(flags), round=random.randrange(filled // 2, filled))
+                order = replace(draw(flags), round=random.randrange(began, filled))
                 for call in calls:
                     waits[call, name].append(interfaces[name](replace(order, call=call)))
             for call in calls:
