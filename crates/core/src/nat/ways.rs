@@ -446,6 +446,12 @@ impl Ways {
         }
     }
 
+    /// Whether any way has a relay or is about to try one. To rank them is most of a review's work.
+    fn needs_relays(&self, now: Time) -> bool {
+        let seeks = |way: &Way| way.is_lost() && way.is_in_use(now) && way.step_at <= now;
+        !self.far.is_empty() || self.ways.values().any(|way| way.relay.is_some() || seeks(way))
+    }
+
     /// Those that may be able to relay, the likeliest and then the nearest first.
     fn relays(&self, cx: &Context) -> Vec<NodeId> {
         let is_out = |way: &Way| way.relay.is_some() || (way.is_lost() && way.is_in_use(cx.now));
@@ -503,7 +509,7 @@ impl Ways {
         let is_relay = |id: &NodeId| !self.hidden.is_empty() && !self.hidden.contains(*id);
         self.lost_relays.extend(cut_off.iter().filter(is_relay));
         self.fan.serving = self.serving(now);
-        let relays = self.relays(cx);
+        let relays = if self.needs_relays(now) { self.relays(cx) } else { Vec::new() };
         self.fan.likely = self.likely(now, &relays);
         self.look_ahead(now, &relays);
         self.leave(now, &cut_off, &relays);
