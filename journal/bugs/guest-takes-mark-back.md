@@ -42,6 +42,11 @@ A run that can write nothing leaves no trace, so this start looks like any other
 
 The second [was built, and lost](../failing-closed.md#a-guest-that-can-save-no-mark). A guest now saves the proof within a second if its disk is mended while it runs.
 
+## A disk that syncs nothing
+
+A model tester gave a guest a disk that takes writes and fails every sync. The guest had probed it with a plain write, took it for a good one, and asked no quorum. So each boot began with the slot unmarked, with no lying gateway.
+The probe now saves as a proof is saved: `dying_disk_loses_a_mark`.
+
 ## A folder that is lost
 
 A guest that has lost its folder, or has an old copy, cannot be told from a new one: `guest_loses_a_mark_with_its_folder`. Only the first or the third cure would help it.

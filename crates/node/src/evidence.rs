@@ -65,11 +65,11 @@ pub fn add_for_now(keys: &SecretKeys, proofs: &[Equivocation]) {
     }
 }
 
-/// Whether [`add_lastingly`] would work now.
+/// Whether [`add_lastingly`] would work now. The probe is synced, since a dying disk may still take writes.
 pub fn can_save(folder: &Folder, keys: &SecretKeys) -> bool {
     let takes_bytes = |place: &Path| {
         let probe = place.join(".probe");
-        let is_written = std::fs::write(&probe, "\n").is_ok();
+        let is_written = replace_text(&probe, "\n").is_ok();
         std::fs::remove_file(probe).is_ok() && is_written
     };
     takes_bytes(&folder.0)
