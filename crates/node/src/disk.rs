@@ -137,7 +137,6 @@ fn commit_all(
         let start = *mailbox.busy_since.insert(Instant::now());
         let is_restarted = std::mem::take(&mut mailbox.is_restarted);
         drop(mailbox);
-        stillframe_core::trace::disk(true);
 
         // Release 0.4.1 would take records that it cannot read for an empty disk, and write over them.
         log.set_version(if first.wire_version > FIRST_WIRE_VERSION {
@@ -159,7 +158,6 @@ fn commit_all(
                 metrics.sync_seconds.observe(first_took.max(log.receipt_took).as_secs_f64());
                 Ok(last.number)
             });
-        stillframe_core::trace::disk(false);
         let has_failed = outcome.is_err();
 
         let mut mailbox = shared.mailbox.lock();

@@ -148,10 +148,7 @@ impl Entries {
     }
 
     fn sign(&mut self, cx: &mut Context) -> bool {
-        let signed = cx.kernel.sign_update(cx.now).inspect(|it| {
-            crate::trace::event(crate::trace::Work::Round, "entry", &[it.entry().seq])
-        });
-        signed.map(|held| self.uncovered = Some(held)).is_some()
+        cx.kernel.sign_update(cx.now).map(|held| self.uncovered = Some(held)).is_some()
     }
 
     /// With no entry to send, it needs a later round in which to sign one.
