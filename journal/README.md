@@ -130,6 +130,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [counting-durations](counting-durations.md) | How the durations in the core and the node are counted, and which were merged or deleted |
 | [mixed-seeds](mixed-seeds.md) | Seeds that see a voter stay out |
 | [fixes-after-0.4](fixes-after-0.4.md) | What the fixes after 0.4.0 cost, and what has yet to be checked |
+| [figures-of-0.4](figures-of-0.4.md) | The figures of 0.4.0 |
 | [figures-before-0.4](figures-before-0.4.md) | The figures of 0.2.0, 0.3.0 and a draft of 0.4.0 |
 | [figures-of-early-0.2](figures-of-early-0.2.md) | What lies and an upgrade cost in the first builds with no lead |
 | [figures-of-0.1](figures-of-0.1.md) | Every figure of release 0.1.0 and its forerunners |

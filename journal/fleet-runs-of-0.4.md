@@ -346,7 +346,7 @@ With late entries taken at once, acknowledgment p99 was 734 and 821, in turn wit
 
 **Question.** What are the figures of 0.4.0, now that it treats starved voters, blackouts, forging relays and thin voters differently? The fleet, with and without light sites, the mixed fleet and 2,000 voters each need machines or packets of their own.
 
-[docs/performance.md](../docs/performance.md#figures) has the figures, of the code of 1af5f43. By the medians, scan p99 is 0.81 of that of 0.3.0, acknowledgment p99 0.77, and processor time 0.97. The oldest slot is no younger.
+[figures-of-0.4](figures-of-0.4.md) has the figures, of the code of 1af5f43. By the medians, scan p99 is 0.81 of that of 0.3.0, acknowledgment p99 0.77, and processor time 0.97. The oldest slot is no younger.
 Each run's p99 follows what other tenants took of the machines: 0.039, 0.065 and 0.035 for 0.4.0, and 0.070, 0.053 and 0.054 for 0.3.0. Waves came more often on these machines than before, so disk writes passed the aim of 300 KB/s.
 
 **0.3.0 was quicker than 0.4.0 with a bare quorum and six part-time voters,** in the one pair of runs, and neither failed a call. So the fleet shows that the stall is gone on these machines, but no gain over 0.3.0.
