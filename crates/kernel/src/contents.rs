@@ -15,16 +15,29 @@ pub struct Contents {
     part: Option<Arc<Part>>,
 }
 
+fn value_of(entry: &Entry, held: Option<Arc<Held>>) -> Option<bytes::Bytes> {
+    Some(held.filter(|it| it.entry().in_cell() == *entry)?.value().clone())
+}
+
 impl Contents {
     /// The entries that `find` has nothing for, if there are any.
     pub fn gather(
         view: View,
         find: impl Fn(&Entry) -> Option<Arc<Held>>,
     ) -> Result<Arc<Self>, Vec<Entry>> {
-        let value = |entry: &Entry| {
-            Some(find(entry).filter(|it| it.entry().in_cell() == *entry)?.value().clone())
-        };
-        Ok(Arc::new(Self { values: view.values(value)?, hash: view.hash(), view, part: None }))
+        let values = view.values(|entry| value_of(entry, find(entry)))?;
+        Ok(Arc::new(Self { values, hash: view.hash(), view, part: None }))
+    }
+
+    /// The same, with the values that `snapshot` has for it. It costs only as much as the two differ.
+    pub fn gather_beyond(
+        snapshot: &Snapshot,
+        view: View,
+        find: impl Fn(&Entry) -> Option<Arc<Held>>,
+    ) -> Result<Arc<Self>, Vec<Entry>> {
+        let known = (&snapshot.view, &snapshot.values);
+        let values = view.values_beyond(Some(known), |entry| value_of(entry, find(entry)))?;
+        Ok(Arc::new(Self { values, hash: view.hash(), view, part: None }))
     }
 
     pub fn of(snapshot: &Snapshot) -> Self {

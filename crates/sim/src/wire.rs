@@ -22,7 +22,10 @@ pub fn kind(message: &Message) -> String {
 pub fn certificate(message: &Message) -> Option<&Certificate> {
     match message.bare() {
         Message::Certificate(certificate)
-        | Message::Supply { goods: Goods::View(certificate, _), .. } => Some(certificate),
+        | Message::Supply {
+            goods: Goods::View(certificate, _) | Goods::Changes(certificate, _),
+            ..
+        } => Some(certificate),
         Message::Handover(note) => match &**note {
             Note::InForce { proof, .. } | Note::Unnamed { proof, .. } => Some(proof),
             _ => None,

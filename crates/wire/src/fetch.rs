@@ -20,6 +20,9 @@ pub enum Want {
     View { above: Height, keep: bool } = 2,
     /// The peer's shard (R15).
     Shard(Coding) = 3,
+    /// [`Want::View`] from wire version 9 on, for a view of many slots. `outline` has the sum of each slot's seqs in
+    /// the sender's own, as planes of bytes, compressed.
+    Changes { above: Height, keep: bool, outline: Bytes } = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +37,8 @@ pub enum Goods {
     Shard(Box<Shard>) = 4,
     /// The encoding of `Entries`' list, compressed.
     Packed(Bytes) = 5,
+    /// A view, as the cells of the slots in which it differs from the outline in [`Want::Changes`].
+    Changes(Box<Certificate>, Vec<Entry>) = 6,
 }
 
 /// An entry to fetch. The digest is absent when only its place in a batch is known.

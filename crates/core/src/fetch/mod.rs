@@ -5,6 +5,7 @@
 
 mod batches;
 mod fetcher;
+mod outline;
 mod packing;
 mod pins;
 mod requests;

@@ -39,16 +39,21 @@ fn bytes_of(snapshot: &Snapshot) -> usize {
     snapshot.values.bytes()
 }
 
-/// How many snapshots of that size may be kept, as pins and as recent ones each.
-fn affordable(snapshot: &Snapshot) -> usize {
-    (BYTES_MAX / bytes_of(snapshot).max(1)).max(1)
+/// How many snapshots may be kept, as pins and as recent ones each, if each takes so many bytes.
+fn affordable(bytes: usize) -> usize {
+    (BYTES_MAX / bytes.max(1)).max(1)
 }
 
 impl Pins {
     pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
         self.recent.push_front(old);
         let most = if base.peers.slow.is_empty() { RECENT_MAX } else { RECENT_FOR_SLOW_MAX };
-        self.recent.truncate(base.cx.cap(most.min(affordable(&self.recent[0])), 0));
+        // Snapshots share the values that have not changed, which among many homes are nearly all.
+        let newer = std::iter::once(base.kernel.snapshot()).chain(&self.recent);
+        let apart =
+            self.recent.iter().zip(newer).map(|(a, b)| a.values.bytes_apart_from(&b.values));
+        let each = apart.max().unwrap_or(0);
+        self.recent.truncate(base.cx.cap(most.min(affordable(each)), 0));
         self.release(base, None);
     }
 
@@ -63,7 +68,7 @@ impl Pins {
     pub fn pin(&mut self, base: &Base, peer: NodeId) -> Arc<Snapshot> {
         self.release(base, Some(peer));
         let (snapshot, now) = (base.kernel.snapshot(), base.cx.now);
-        let most = base.cx.cap(PINS_MAX.min(affordable(snapshot)).max(2), 2);
+        let most = base.cx.cap(PINS_MAX.min(affordable(bytes_of(snapshot))).max(2), 2);
         let is_pinned = self.pins.back().is_some_and(|pin| Arc::ptr_eq(&pin.snapshot, snapshot));
         let is_scarce = self.pins.len() >= most / 2;
         if !is_pinned && (!is_scarce || now >= self.next_at) {

@@ -20,13 +20,14 @@ pub(super) struct Requests {
 }
 
 impl Requests {
-    /// Replaces any request of that peer's for the same job. A peer may have `most` waiting.
+    /// Replaces any request of that peer's for the same job. A peer may have `most` waiting, and one outline among them.
     pub fn push(&mut self, peer: NodeId, job: Digest, mut want: Want, most: usize) {
         let place = self.places.entry(peer).or_default();
         let earlier = place.iter().position(|(earlier, _)| *earlier == job);
         self.entries -=
             earlier.and_then(|at| place.remove(at)).map_or(0, |(_, it)| entries_in(&it));
-        if place.len() >= most {
+        let has_outline = |it: &Want| matches!(it, Want::Changes { .. });
+        if place.len() >= most || has_outline(&want) && place.iter().any(|it| has_outline(&it.1)) {
             return;
         }
         if let Want::Entries { wanted, .. } = &mut want {

@@ -34,6 +34,7 @@ impl Lie for FalseAnswer {
                 Goods::Nothing | Goods::Batch(_) | Goods::Packed(_) => {
                     *goods = Goods::Batch(old.view.entries().collect())
                 }
+                Goods::Changes(_, changes) => _ = changes.pop(),
                 Goods::View(..) => {
                     *goods = Goods::View(Box::new(old.certificate.clone()), old.view.clone().into())
                 }
