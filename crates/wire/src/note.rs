@@ -70,6 +70,9 @@ pub enum Note {
     Closed(Digest, Signature) = 13,
     /// The recipient has said that it holds a bid, and the sender has none (H11).
     WantBid = 14,
+    /// From wire version 9 on, a large change is named by a stub: its number, its signature, no edits, and the most
+    /// faults. This asks for the whole of it, in a [`Note::Changes`].
+    WantChange(Signature) = 15,
 }
 
 impl Note {
@@ -84,6 +87,16 @@ impl Note {
         match self {
             Self::Next(next) | Self::Bid(Bid { next, .. }) | Self::Chosen(next, _) => Some(next),
             _ => None,
+        }
+    }
+
+    /// The changes that one voter shows another in it.
+    pub fn changes_mut(&mut self) -> &mut [SignedChange] {
+        match self {
+            Self::Bid(Bid { next, .. }) | Self::Chosen(next, _) => std::slice::from_mut(next),
+            Self::InForce { changes, .. } | Self::Unnamed { changes, .. } => changes,
+            Self::Changes(changes) => changes,
+            _ => &mut [],
         }
     }
 

@@ -9,6 +9,16 @@ use super::plan::CHANGE_HEAD_BYTES;
 
 /// A large change ends the way back to version 8, which is not worth it to save so few.
 const SMALL_CHANGES_MAX: usize = 4;
+/// Each voter and follower must fetch a change before it can go on. Among more than this, some have thin links, and the
+/// change takes two hops.
+const FEW_SITES: usize = 32;
+/// There, a change takes under a second on a link of 3 Mbit/s.
+const SPREAD_BYTES_MAX: usize = 256 << 10;
+
+/// Whether large changes must be kept short, and far enough apart for sites on thin links to catch up.
+pub fn is_spread_widely(roster: &Roster) -> bool {
+    roster.voters().len() + roster.followers() > FEW_SITES
+}
 
 /// `steps` as they are, unless they are many or one is too long. Then neighbours share a change.
 pub fn merged(roster: &Roster, steps: Vec<Vec<Edit>>, remarks: &mut String) -> Vec<Vec<Edit>> {
@@ -20,6 +30,7 @@ pub fn merged(roster: &Roster, steps: Vec<Vec<Edit>>, remarks: &mut String) -> V
     }
     *remarks +=
         "Once a change of this size is in force, the fleet cannot go back to wire version 8.\n";
+    let most = if is_spread_widely(roster) { SPREAD_BYTES_MAX } else { CHANGE_BYTES_MAX };
     let (mut changes, mut room) = (Vec::<Vec<Edit>>::new(), 0);
     for edits in steps.into_iter().map(|edits| roster.condensed(edits)) {
         let bytes = encode(&edits).len();
@@ -27,7 +38,7 @@ pub fn merged(roster: &Roster, steps: Vec<Vec<Edit>>, remarks: &mut String) -> V
             Some(last) if bytes <= room => last.extend(edits),
             _ => {
                 changes.push(edits);
-                room = CHANGE_BYTES_MAX - CHANGE_HEAD_BYTES;
+                room = most - CHANGE_HEAD_BYTES;
             }
         }
         room = room.saturating_sub(bytes);

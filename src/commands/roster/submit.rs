@@ -1,5 +1,7 @@
 //! Hands a node the changes that its cluster lacks, one at a time.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use stillframe_cli::{Connection, note, say};
 use stillframe_client::{Client, Error, Status};
@@ -7,10 +9,11 @@ use stillframe_config::{note_refused, note_submitted, parse_certificate, read_ro
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::ids::NARROW_SLOTS;
-use stillframe_core::roster::{Edit, SMALL_CHANGE_BYTES_MAX, number_at};
+use stillframe_core::roster::{Edit, SMALL_CHANGE_BYTES_MAX, SignedChange, number_at};
+use stillframe_core::timing::ANSWER_WAIT_MAX;
 
 use super::signed::Signed;
-use super::{File, Operator, idle_guests, names, sales, version};
+use super::{File, Operator, bulk, idle_guests, names, sales, version};
 
 #[derive(clap::Args)]
 #[group(id = "submit")]
@@ -66,12 +69,20 @@ pub async fn all(operator: &Operator, connection: &Connection, waived: Waived) -
         let next = roster.earlier(number).expect("it leads to the file's last");
         // The change before may have replaced the operator's key.
         let client = operator.client(connection, &roster).await?;
+        // The voters first wait for each other to have it.
+        let spreading = ANSWER_WAIT_MAX * u32::from(is_large(signed));
+        let (client, began) =
+            (client.with_timeout(connection.timeout() + spreading), Instant::now());
         let status = one(operator, &next, &client, waived).await?;
         if connection.json {
             say!("{}", serde_json::to_string(&status)?);
         } else {
             // Not the summary: for a second, the node has heard too few members under the new roster.
             say!("Roster {number} is in force.");
+        }
+        // Followers fetch a change only now, and on thinner links than the voters did.
+        if is_large(signed) && bulk::is_spread_widely(&next) && number < roster.number() {
+            tokio::time::sleep(began.elapsed().min(ANSWER_WAIT_MAX)).await;
         }
     }
     if let Some(before) = roster.earlier(first as u32).filter(|_| !connection.json) {
@@ -154,10 +165,13 @@ async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
     })
 }
 
+fn is_large(change: &SignedChange) -> bool {
+    encode(change).len() > SMALL_CHANGE_BYTES_MAX
+}
+
 /// H16: a guest of release 0.4.1 cannot follow a wide slot, nor some large changes. It may have been left behind at the
 /// switch to version 9, or have been off then. Once stranded it keeps no connection, so ask before the first change.
 async fn check_growth(last: &Roster, client: &Client) -> Result<()> {
-    let is_large = |change| encode(change).len() > SMALL_CHANGE_BYTES_MAX;
     if last.slots() <= NARROW_SLOTS && !last.changes().iter().any(is_large) {
         return Ok(());
     }

@@ -91,7 +91,7 @@ impl Site {
         match self.node.base.kernel.close_on_decision(next.clone(), decision.clone()) {
             Ok(()) => {
                 let to = self.audience(from);
-                self.news.gossip_at = self.node.base.cx.now + self.gossip_gap(&next);
+                self.news.gossip_at = self.node.base.cx.now + self.node.base.pace.step();
                 self.send(to, Note::Chosen(next, decision));
             }
             Err(NotTaken::Invalid) => self.node.base.ban(from),

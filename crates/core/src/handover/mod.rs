@@ -14,6 +14,7 @@ mod fetch;
 mod news;
 mod node;
 mod site;
+mod stubs;
 mod tidings;
 mod turns;
 

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use super::node::Whole;
 use super::site::Ground;
+use super::stubs::{Stubs, abridged};
 use super::{Bid, Note, Site};
 use crate::crypto::{Digest, Signature};
 use crate::fetch::CHUNK_BYTES;
 use crate::lattice::Certificate;
-use crate::roster::{SMALL_CHANGE_BYTES_MAX, SignedChange, number_at};
+use crate::roster::{SignedChange, number_at};
 use crate::{Message, NodeId, Time};
 
 /// A peer is sent, and has checked, at most one note of a kind in this time.
@@ -27,6 +28,7 @@ pub(super) enum Favour {
     Ask,
     CheckProof,
     CheckChanges,
+    SendChange,
     Supply,
 }
 
@@ -35,7 +37,8 @@ pub(super) struct News {
     /// Messages of the next roster, from peers that reached it a moment sooner.
     early: VecDeque<(NodeId, Message)>,
     /// Checked changes of later rosters, by digest. Only the operator can add to them.
-    later: BTreeMap<Digest, SignedChange>,
+    pub later: BTreeMap<Digest, SignedChange>,
+    pub stubs: Stubs,
     /// How far each peer has been sent a history that takes several notes.
     told_up_to: BTreeMap<NodeId, u32>,
     told: BTreeMap<NodeId, Told>,
@@ -60,7 +63,7 @@ impl News {
     }
 }
 
-fn bytes_of(change: &SignedChange) -> usize {
+pub(super) fn bytes_of(change: &SignedChange) -> usize {
     borsh::object_length(change).expect("a change can be encoded")
 }
 
@@ -77,7 +80,7 @@ impl Site {
     }
 
     /// Puts the next such favour off for as long as `changes` take.
-    fn charge(&mut self, peer: NodeId, favour: Favour, changes: &[SignedChange]) {
+    pub(super) fn charge(&mut self, peer: NodeId, favour: Favour, changes: &[SignedChange]) {
         let bytes: usize = changes.iter().map(bytes_of).sum();
         let cost = Duration::from_secs(bytes as u64) / HISTORY_BYTES_PER_SECOND;
         self.news.allowed_at.insert((peer, favour), self.node.base.cx.now + cost.max(NOTE_GAP));
@@ -96,6 +99,9 @@ impl Site {
             _ => {}
         }
         let is_own = from == self.node.base.cx.me;
+        let Some(note) = (if is_own { Some(note) } else { self.fill_stubs(from, note) }) else {
+            return;
+        };
         match note {
             Note::InForce { changes, proof } if is_own => self.on_proof(None, &changes, proof),
             Note::Shown(key, changes, proof) if is_own => self.on_proof(Some(key), &changes, proof),
@@ -108,6 +114,7 @@ impl Site {
             Note::WantValues { view, seqs, first, bytes } => {
                 self.on_want_values(from, view, &seqs, first, bytes)
             }
+            Note::WantChange(signature) => self.on_want_change(from, signature),
             _ if is_retired => {}
             Note::Next(next) if is_own => self.on_submitted(next),
             Note::Next(next) => self.on_bid(from, Bid::first(next)),
@@ -151,7 +158,8 @@ impl Site {
         }
     }
 
-    pub(super) fn send(&mut self, mut to: Vec<NodeId>, note: Note) {
+    pub(super) fn send(&mut self, mut to: Vec<NodeId>, mut note: Note) {
+        note.changes_mut().iter_mut().for_each(|it| *it = abridged(self.roster(), it));
         to.retain(|peer| *peer != self.node.base.cx.me);
         self.node.base.cx.send_all(to, note);
     }
@@ -193,11 +201,12 @@ impl Site {
             // After the last note it begins again, so one that is lost comes round.
             let first = self.news.told_up_to.remove(&peer).unwrap_or(0).max(theirs);
             let (rest, mut bytes) = (&roster.changes()[first as usize..], 0);
-            let fitting = rest.iter().take_while(|change| {
+            let abridged = |it| abridged(self.roster(), it);
+            let fitting = rest.iter().map(abridged).enumerate().take_while(|(at, change)| {
                 bytes += bytes_of(change);
-                bytes <= CHUNK_BYTES
+                bytes <= CHUNK_BYTES || *at == 0
             });
-            let changes = rest[..fitting.count().max(1)].to_vec();
+            let changes = Vec::from_iter(fitting.map(|(_, change)| change));
             self.charge(peer, Favour::Tell, &changes);
             let is_unnamed = proof.ballot.successor.is_none() && !proof.ballot.names(&roster);
             let leads_there = |it: &&Certificate| it.ballot.successor == Some(roster.digest());
@@ -233,9 +242,10 @@ impl Site {
         all
     }
 
-    fn on_changes(&mut self, from: NodeId, changes: &[SignedChange]) {
+    pub(super) fn on_changes(&mut self, from: NodeId, changes: &[SignedChange]) {
         let is_new = |it: &SignedChange| !self.news.later.contains_key(&it.change.digest());
-        if !changes.last().is_some_and(is_new) || !self.allows(from, Favour::CheckChanges) {
+        let Some(last) = changes.last().filter(|it| is_new(it)) else { return };
+        if !self.news.stubs.take_answer(from, last) && !self.allows(from, Favour::CheckChanges) {
             return;
         }
         let changes = self.lead_up_to(changes);
@@ -292,13 +302,6 @@ impl Site {
         }
     }
 
-    /// The time between two reminders that `next` has been chosen. Each carries the whole change.
-    pub(super) fn gossip_gap(&self, next: &SignedChange) -> Duration {
-        let beyond_small = bytes_of(next).saturating_sub(SMALL_CHANGE_BYTES_MAX);
-        self.node.base.pace.step()
-            + self.node.base.cx.time_for(beyond_small * self.roster().voters().len())
-    }
-
     pub(super) fn advance_news(&mut self) {
         let Some(next) = self.kernel().closing_change().cloned() else {
             return self.node.hand_over = None;
@@ -315,7 +318,7 @@ impl Site {
             && let Some(chosen) = self.chosen()
         {
             // A roster that only some have closed has no quorum of either kind.
-            self.news.gossip_at = self.node.base.cx.after(self.gossip_gap(&next));
+            self.news.gossip_at = self.node.base.cx.after(self.node.base.pace.step());
             let others = Vec::from_iter(self.node.base.cx.others());
             let peers = [(); 2].map(|()| self.node.base.cx.pick(&others));
             self.send(peers.into_iter().flatten().collect(), chosen);

@@ -333,6 +333,7 @@ impl Machine for Site {
             self.node.base.cx.now = now;
             self.node.advance();
             self.advance_doubt();
+            self.advance_stubs();
             self.advance_choice();
             self.advance_news();
             self.advance_fetch();
@@ -343,6 +344,7 @@ impl Machine for Site {
         }
         self.node.base.cx.now = now;
         self.advance_retirement();
+        self.supply_changes();
         if let Some(reader) = self.reader.as_mut().filter(|_| self.retirement.is_none()) {
             reader.advance(now);
             self.node.base.cx.is_due(reader.deadline());
