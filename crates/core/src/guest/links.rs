@@ -18,7 +18,7 @@ use crate::roster::SignedChange;
 use crate::{NodeId, Roster, Time};
 
 /// How many voters may have answered a guest's dials.
-const LINKS_MAX: usize = 3;
+pub(super) const LINKS_MAX: usize = 3;
 /// How many voters a guest may be connected to or dialling.
 pub const DIALLED_MAX: usize = 256;
 /// The same once one has answered. Handshakes may then be under way, which could fill a thin link.

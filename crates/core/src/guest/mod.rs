@@ -17,13 +17,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
 use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, Filled, GuestKernel, Held, Nonce, Taken};
 
 use self::coming::Ended;
 pub(crate) use self::coming::{add_shown, can_hold};
 pub(crate) use self::follower::{Context as FollowerContext, Follower, Host};
 use self::job::Job;
+use self::links::LINKS_MAX;
 pub use self::links::{DIAL_EVERY, DIALLED_MAX, LinkId, UNLISTED_PAUSE_MAX};
 pub(crate) use self::links::{Links, distance, order_of};
 pub(crate) use self::pace::poll_gathering;
@@ -105,6 +106,13 @@ pub struct Guest {
     own_poll_at: Option<Time>,
     served_at: Option<Time>,
     wants_poll: bool,
+    /// Until then, it polls only for a call that waits.
+    rests_until: Time,
+    /// When the first poll began that has gone stale since one was served.
+    unserved_since: Option<Time>,
+    /// Whether an update has been acknowledged under this roster. If not, the errand for one that has just been won late.
+    has_saved: bool,
+    late_win: Option<Job>,
     /// The slots of the last view that it gave up, and how many it has given up since those last came.
     given_up: (Chosen, u32),
     singly_until: Time,
@@ -139,6 +147,10 @@ impl Guest {
             own_poll_at: None,
             served_at: None,
             wants_poll: false,
+            rests_until: Time::ZERO,
+            unserved_since: None,
+            has_saved: false,
+            late_win: None,
             given_up: Default::default(),
             singly_until: Time::ZERO,
             hard_until: Time::ZERO,
@@ -340,15 +352,20 @@ impl Guest {
             if !(job.errand.is_met_by(&snapshot) || lane == UPDATES && self.is_convicted()) {
                 return job.is_crossed_in(&snapshot).then_some(());
             }
+            let is_late = job.is_late_at(now, link);
             let job = self.finish(now, lane, Some(link))?;
             self.errands_met += u64::from(lane == UPDATES);
-            (lane == WATCHES).then(|| self.watched = Some((job.chosen, snapshot.height())));
+            match lane {
+                WATCHES => self.watched = Some((job.chosen, snapshot.height())),
+                _ => self.late_win = (is_late && !self.has_saved).then_some(job),
+            }
         }
         if self.kernel.poll().is_none() {
             let poll = self.finish(now, SCANS, (lane == SCANS).then_some(link));
             if poll.as_ref().is_some_and(|job| job.chosen == self.given_up.0) {
                 self.given_up.1 = 0;
             }
+            self.unserved_since.take_if(|_| poll.is_some());
             self.served_at = self.served_at.max(poll.map(|job| job.began_at));
         } else if let Some(job) = self.jobs[SCANS].as_mut().filter(|_| lane == SCANS) {
             job.ask_singly(&mut self.links);
@@ -378,13 +395,14 @@ impl Guest {
             self.kernel.is_in_force(&later, certificate).then(|| self.is_retired = true)?;
         }
         (self.jobs, self.watched, self.entries) = Default::default();
+        (self.has_saved, self.late_win) = (false, None);
         self.wants_poll |= self.is_fed() || self.kernel.has_watches();
         self.follower.iter_mut().for_each(|it| it.move_to(later.clone(), &mut self.links));
         let follower = Follower::of_guest(&later, self.me);
         // A link is for the feed or for asks, from its first bytes on.
         let keeps_link = !self.is_retired && follower.is_some() == self.is_fed();
         if !keeps_link && !self.is_retired {
-            self.follower = follower;
+            (self.follower, self.unserved_since) = (follower, None);
         }
         self.links.move_to(&later, self.me, keeps_link.then_some(link));
         self.give_marks();
@@ -396,6 +414,7 @@ impl Guest {
         while let Some(effect) = self.kernel.poll_effect() {
             self.outputs.push_back(match effect {
                 Effect::Updated { request, seq, superseded, snapshot } => {
+                    self.has_saved = true;
                     GuestOutput::Updated { request, seq, superseded, snapshot }
                 }
                 Effect::Advanced { snapshot, .. } => GuestOutput::Advanced(snapshot),
@@ -421,8 +440,19 @@ impl Guest {
             return self.advance_fed(now);
         }
         self.give_up_poll(now);
+        let stale = self.take_stale_poll(now);
         self.plan_poll(now);
+        match (stale, &mut self.jobs[SCANS]) {
+            (Some(stale), Some(job)) => job.take_over(now, stale, &mut self.links),
+            (Some(stale), None) => stale.end(now, None, &mut self.links, &mut self.paces[SCANS]),
+            (None, _) => {}
+        }
         self.plan_update(now);
+        // A first update takes four errands. A liar that dawdles would win each, if each raced it anew with silent ones.
+        if let Some((last, job)) = self.late_win.take().zip(self.jobs[UPDATES].as_mut()) {
+            job.take_over(now, last, &mut self.links);
+            job.hedge_at_once();
+        }
         self.plan_watch(now);
         self.links.keep(now, Job::leader(self.jobs.iter().flatten()));
         for lane in 0..Errand::LANES {
@@ -474,14 +504,33 @@ impl Guest {
         }
     }
 
+    /// R17: a poll that has waited so long dates no view. Left in a crowd's lines, such polls would take every turn, and the
+    /// lines would never shorten. So a fresh one takes its place if a call waits, and otherwise the guest comes back later.
+    /// With no crowd, the wait is its own link's fault, and a late answer is the only kind that it can get.
+    fn take_stale_poll(&mut self, now: Time) -> Option<Job> {
+        let job = self.jobs[SCANS].as_ref().filter(|job| Job::leader([*job]).is_none())?;
+        let is_crowded = self.links.crowd * LINKS_MAX as u32 > DATE_HOLDS_FOR;
+        (is_crowded && self.is_due(now, job.began_at + DATE_HOLDS_FOR)).then_some(())?;
+        let share = f64::from(self.rng.next_u32()) / f64::from(u32::MAX);
+        (self.rests_until, self.wants_poll) = (now + self.spread().mul_f64(share), true);
+        self.jobs[SCANS].take().inspect(|job| _ = self.unserved_since.get_or_insert(job.began_at))
+    }
+
+    /// The time over which the idle guests of a crowd spread their polls.
+    fn spread(&self) -> Duration {
+        IDLE_POLL_EVERY.min(self.links.crowd * 4)
+    }
+
     /// One poll is out at a time. Scans that begin meanwhile share the next.
     fn plan_poll(&mut self, now: Time) {
-        if self.jobs[SCANS].is_some() {
+        let kernel = &self.kernel;
+        let is_awaited = kernel.has_scans() || kernel.has_updates() || kernel.has_watches();
+        if self.jobs[SCANS].is_some() || !is_awaited && !self.is_due(now, self.rests_until) {
             return;
         }
         // R17: watches get only what a recent poll dates, so no gateway can freeze one unnoticed.
         // In a large crowd an idle guest keeps to its rhythm, so that those with calls are served first.
-        let spread = IDLE_POLL_EVERY.min(self.links.crowd * 4);
+        let spread = self.spread();
         let own_at = match self.kernel.has_watches() {
             true => self.own_poll_at.map(|at| at + DATE_HOLDS_FOR / 2),
             false if self.kernel.floor().is_none() => self.served_at.map(|at| at + spread),

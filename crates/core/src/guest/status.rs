@@ -22,6 +22,7 @@ impl Guest {
             return now;
         }
         self.wants_poll |= open_since.is_none();
+        self.rests_until = now;
         open_since.unwrap_or(now) + RECENT
     }
 
@@ -43,7 +44,8 @@ impl Guest {
 
     /// Between an idle guest's polls, the last one stands.
     fn has_quorum(&self, now: Time) -> bool {
-        let is_late = self.polling_since().is_some_and(|at| now >= at + RECENT);
+        let since = self.unserved_since.or(self.polling_since());
+        let is_late = since.is_some_and(|at| now >= at + RECENT);
         self.served_at.is_some_and(|at| now < at + DATE_HOLDS_FOR || !is_late)
     }
 

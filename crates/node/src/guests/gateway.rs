@@ -25,7 +25,7 @@ use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
-use self::budgets::{processor_time, shares_for};
+use self::budgets::{EFFORT_SHARES, processor_time, shares_for};
 pub(super) use self::hall::SILENCE_MAX;
 use self::hall::{Event, Hall, Payer, Seat};
 pub(super) use self::porch::Porch;
@@ -213,7 +213,7 @@ impl GatewayThread {
             }
             hall.metrics.guests.set(gateway.seats() as i64);
             hall.porch.set_shares(shares_for(gateway.guests_expected()));
-            hall.effort.set_shares(shares_for(gateway.seats()));
+            hall.effort.set_shares(shares_for(gateway.seats() * EFFORT_SHARES));
             hall.effort.pay_for_turn(before, rest);
         }
     }

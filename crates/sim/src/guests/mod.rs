@@ -68,7 +68,8 @@ impl Guests {
     pub(crate) fn open_gateway(&mut self, pid: Pid, site: &Site, lies: bool) {
         let lie = self.rng.choice(&self.crowd.gateway_lies).filter(|_| lies).copied();
         let liar = || lie.map(|lie| LyingGateway::new(lie, site.roster().clone()));
-        let gateway = Server::Gateway(site.gateway(Waker::noop().clone()).into());
+        let gateway = site.gateway(Waker::noop().clone()).with_poll_gap(self.crowd.poll_gap);
+        let gateway = Server::Gateway(gateway.into());
         self.servers.insert(Port::Gateway(pid), (gateway, liar()));
         if self.crowd.followers + self.crowd.observers > 0 {
             let feeder = site.feeder(Waker::noop().clone(), from_fn(|_| self.rng.u8(..)));

@@ -1,5 +1,7 @@
 //! What a seed decides about the guests of a run.
 
+use std::time::Duration;
+
 use fastrand::Rng;
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::ids::NARROW_SLOTS;
@@ -55,6 +57,10 @@ pub struct Crowd {
     pub gateway_lies: Vec<GatewayLie>,
     /// The voters and followers that no guest's dial reaches.
     pub hidden: Members,
+    /// The least time between one gateway's polls, if that is longer than usual.
+    pub poll_gap: Duration,
+    /// Clients give a request up after this long.
+    pub timeout: Option<Duration>,
 }
 
 impl Plan {

@@ -52,6 +52,8 @@ pub struct Visitor {
     pub wishes: Vec<Wish>,
     /// Each answered request's kind, start and wait.
     pub waits: Vec<(Wish, Time, Duration)>,
+    /// The kind and start of each that has timed out.
+    pub timeouts: Vec<(Wish, Time)>,
     /// The messages that it has sent and received, and their bytes.
     pub traffic: (usize, usize),
     pub dials: usize,
@@ -88,6 +90,7 @@ impl Visitor {
             downlink: Line::default(),
             wishes: Vec::new(),
             waits: Vec::new(),
+            timeouts: Vec::new(),
             traffic: (0, 0),
             dials: 0,
             paused_until: Time::ZERO,
@@ -253,6 +256,13 @@ impl Guests {
             && let Some((request, _)) = self.visitors[at].open.pop_last()
         {
             self.visitors[at].machine.handle_cancel(request);
+        }
+        let Visitor { open, machine, timeouts, has_news, .. } = &mut self.visitors[at];
+        let Some(timeout) = self.crowd.timeout else { return };
+        for (request, it) in open.extract_if(.., |_, it| it.began_at + timeout <= world.now) {
+            machine.handle_cancel(request);
+            timeouts.push((it.wish, it.began_at));
+            *has_news = true;
         }
     }
 

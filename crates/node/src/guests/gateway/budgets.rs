@@ -21,7 +21,10 @@ const CORE_DIVIDED_BY: u32 = 20;
 const EFFORT_SAVED: Duration = Duration::from_secs(2);
 pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
 
-/// A gateway has its budgets for processor time and handshakes once for each 1,024 guests, up to half a core.
+/// 1,024 homes take about one share of processor time while all is well. They need more just when answers are late.
+pub const EFFORT_SHARES: usize = 4;
+
+/// A gateway has its budget for handshakes once for each 1,024 guests. Processor time grows faster, up to half a core.
 pub fn shares_for(guests: usize) -> u32 {
     guests.div_ceil(1024).clamp(1, CORE_DIVIDED_BY as usize / 2) as u32
 }
