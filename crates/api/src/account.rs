@@ -1,7 +1,7 @@
 //! One connection's entry in the [ledger](crate::ledger), and the charges that it runs up.
 
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -10,6 +10,8 @@ use futures_util::FutureExt;
 use stillframe_core::Snapshot;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::backlog::{Backlog, Wait};
+use crate::clock::since_boot;
 use crate::guard::Rights;
 use crate::ledger::{Item, Ledger, TENURE_MIN};
 use crate::prepared::Encoded;
@@ -37,11 +39,12 @@ pub fn source_of(address: IpAddr) -> IpAddr {
 pub(crate) struct Accounts {
     connections_max: usize,
     ledger: Mutex<Ledger>,
+    backlog: Backlog,
 }
 
 impl Accounts {
     pub fn new(connections_max: usize) -> Arc<Self> {
-        Arc::new(Self { connections_max, ledger: Mutex::default() })
+        Arc::new(Self { connections_max, ledger: Mutex::default(), backlog: Backlog::default() })
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -63,6 +66,7 @@ impl Accounts {
                     answers,
                     guessers,
                     may_be_mid_request: true.into(),
+                    unread_millis: 0.into(),
                 }));
             }
             tokio::time::sleep(TENURE_MIN / 20).await;
@@ -80,6 +84,8 @@ struct Entry {
     answers: Arc<Semaphore>,
     guessers: Arc<Semaphore>,
     may_be_mid_request: AtomicBool,
+    /// For at least so long, the bytes that were last read had waited for that.
+    unread_millis: AtomicU32,
 }
 
 impl Account {
@@ -148,6 +154,16 @@ impl Account {
 
     pub fn set_mid_request(&self, is_mid_request: bool) {
         self.0.may_be_mid_request.store(is_mid_request, Ordering::Relaxed);
+    }
+
+    pub fn note_read(&self, unread_for: Duration) {
+        self.0.unread_millis.store(unread_for.as_millis() as u32, Ordering::Relaxed);
+    }
+
+    /// How the request that has just been read has waited for that.
+    pub fn note_request(&self) -> Wait {
+        let millis = self.0.unread_millis.load(Ordering::Relaxed);
+        self.0.all.backlog.note(since_boot(), Duration::from_millis(millis.into()))
     }
 
     /// Waits until the connection can take one more view.

@@ -161,6 +161,7 @@ impl Desk {
         let extensions = request.extensions_mut();
         extensions.insert(account.clone());
         extensions.insert(held.clone());
+        extensions.insert(account.note_request());
         let is_probe = request.method().is_safe() && request.uri().path() == "/readyz";
         let router = match refusal {
             Some(refusal) => {

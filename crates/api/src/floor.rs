@@ -15,6 +15,7 @@ use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ArrayBuilder, HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
 
 use crate::app::App;
+use crate::backlog::Wait;
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Stopped;
@@ -61,8 +62,9 @@ pub(crate) fn describe(api: &mut OpenApi) {
     }
 }
 
-/// The lowest round that a request accepts.
+/// The lowest round that a request accepts, and what it has lost of its time.
 pub(crate) struct Demand {
+    pub wait: Wait,
     floor: Floor,
     /// The round of a fresh view that was too low, while the node has not got further.
     stuck_at: Option<Round>,
@@ -82,14 +84,15 @@ impl FromRequestParts<Arc<App>> for Demand {
             return Err(Failure::bad_request(format!("a request has at most {FLOORS_MAX} floors")));
         }
         let floor = Floor { cluster: app.cluster, round: Floor::round_in(&floors, app.cluster) };
-        Ok(Self { floor, stuck_at: None })
+        Ok(Self { wait: parts.extensions.remove().unwrap_or_default(), floor, stuck_at: None })
     }
 }
 
 impl Demand {
     /// For a scan that no client has a floor for.
     pub fn none(app: &App) -> Self {
-        Self { floor: Floor { cluster: app.cluster, round: 0 }, stuck_at: None }
+        let floor = Floor { cluster: app.cluster, round: 0 };
+        Self { wait: Wait::default(), floor, stuck_at: None }
     }
 
     pub fn round(&self) -> Round {

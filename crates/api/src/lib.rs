@@ -6,6 +6,7 @@
 mod account;
 mod ahead;
 mod app;
+mod backlog;
 mod body;
 pub mod cells;
 mod chosen;

@@ -21,6 +21,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::ahead::{self, Wish};
 use crate::app::App;
+use crate::backlog::Call;
 use crate::body::unbuffered;
 use crate::chosen::{self, Chosen};
 use crate::diagnoses::late;
@@ -163,7 +164,8 @@ pub(crate) async fn update(
 ) -> Result<(Naming, Json<Ack>), Failure> {
     let UpdateQuery { timeout_ms, ticket, fence, stamp, keep } = query;
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
-    let (ack, snapshot) = save(&app, upload, timeout_ms.0, rank, &mut demand).await?;
+    let limit = demand.wait.time_left(Call::Write, timeout_ms.0)?;
+    let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;
     Ok((demand.naming(snapshot.round()), Json(ack)))
 }
 
@@ -193,11 +195,11 @@ pub(crate) async fn scan(
     by_pass: Option<axum::Extension<crate::pass::ByPass>>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let proof = query.proof;
+    let (proof, limit) = (query.proof, demand.wait.time_left(Call::Read, query.timeout_ms.0)?);
     let (chosen, limit) = match by_pass {
         // The operator's commands need only the certificate.
-        Some(_) => (chosen::none(), query.timeout_ms.0),
-        None => chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?,
+        Some(_) => (chosen::none(), limit),
+        None => chosen::read(&app.handle, query.slots.as_deref(), limit).await?,
     };
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
@@ -268,8 +270,8 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let (chosen, limit) =
-        chosen::read(&app.handle, query.slots.as_deref(), query.timeout_ms.0).await?;
+    let limit = demand.wait.time_left(Call::Write, query.timeout_ms.0)?;
+    let (chosen, limit) = chosen::read(&app.handle, query.slots.as_deref(), limit).await?;
     let UpdateThenScanQuery {
         timeout_ms,
         ticket,

@@ -56,7 +56,7 @@ pub(crate) async fn reserve(
     demand: Demand,
     upload: Upload,
 ) -> Result<(Naming, Json<Reservation>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.limit());
+    let mut visit = Visit::admit(&app, demand, query.limit())?;
     let Claim { pool, period, amount, id, receipt } = visit.read(upload).await?;
     if amount == 0 {
         return Err(Failure::bad_request("an amount must be above 0"));
@@ -99,7 +99,7 @@ pub(crate) async fn give_back(
     demand: Demand,
     upload: Upload,
 ) -> Result<(Naming, Json<Kept>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.limit());
+    let mut visit = Visit::admit(&app, demand, query.limit())?;
     let GiveBack { pool, period, id, keep } = visit.read(upload).await?;
     let (slot, id) = (app.handle.slot(), check_id(id)?);
     let roster = visit.enter(&[&pool]).await?;

@@ -89,6 +89,9 @@ impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<Result<()>> {
         let socket = self.get_mut();
         let read = Pin::new(&mut socket.stream).poll_read(cx, buffer);
+        if read.is_ready() {
+            socket.account.note_read(Vitals::of(&socket.stream).heard_ago);
+        }
         // A client with Nagle's algorithm on keeps its next bytes until the last are acknowledged, and
         // the kernel would wait 40 ms for an answer to carry that.
         if std::mem::replace(&mut socket.owes_acknowledgment, read.is_ready())

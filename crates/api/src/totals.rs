@@ -28,6 +28,7 @@ use self::question::{Question, TotalQuery};
 use self::upkeep::Upkeep;
 use crate::account::{Account, Charge};
 use crate::app::App;
+use crate::backlog::Call;
 use crate::body::{endless, of_length};
 use crate::chosen;
 use crate::clock::since_boot;
@@ -89,8 +90,9 @@ pub(crate) async fn total(
     if query.interval_ms.is_some() {
         return Err(Failure::bad_request("interval_ms is for /v1/total/watch"));
     }
-    let (round, text) =
-        answer(&app, &query.question()?, query.after, &mut demand, &account).await?;
+    let mut question = query.question()?;
+    question.limit = demand.wait.time_left(Call::Read, question.limit)?;
+    let (round, text) = answer(&app, &question, query.after, &mut demand, &account).await?;
     Ok((demand.naming(round), of_length(JSON, text.len(), slices(text, account))))
 }
 

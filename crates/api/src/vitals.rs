@@ -13,6 +13,8 @@ pub struct Vitals {
     pub least_trip: Duration,
     /// Since data was last both sent and acknowledged.
     pub age: Duration,
+    /// Since data last came.
+    pub heard_ago: Duration,
     /// How often in a row it has waited in vain for an acknowledgment. Each wait follows the round trip.
     pub timeouts: u8,
     /// The kernel's guess at the peer's segment size, from the largest that have arrived.
@@ -39,6 +41,7 @@ impl Vitals {
             age: Duration::from_millis(
                 info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into(),
             ),
+            heard_ago: Duration::from_millis(info.tcpi_last_data_recv.into()),
             timeouts: info.tcpi_retransmits,
             received_segment_bytes: info.tcpi_rcv_mss,
             is_resending: info.tcpi_ca_state >= TCP_CA_RECOVERY,

@@ -39,7 +39,7 @@ pub(crate) async fn bid(
     demand: Demand,
     upload: Upload,
 ) -> Result<(Naming, Json<Decision>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.limit());
+    let mut visit = Visit::admit(&app, demand, query.limit())?;
     let wire::Bid { id, legs: asked, receipt } = visit.read(upload).await?;
     let (slot, id) = (app.handle.slot(), check_id(id.unwrap_or_else(draw_id))?);
     let roster = visit.enter(&pool_names(&asked)).await?;
@@ -94,7 +94,7 @@ pub(crate) async fn give_back_bid(
     demand: Demand,
     upload: Upload,
 ) -> Result<(Naming, Json<Remainder>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.limit());
+    let mut visit = Visit::admit(&app, demand, query.limit())?;
     let wire::Keep { keep, legs } = visit.read(upload).await?;
     let (slot, id) = (app.handle.slot(), check_id(id.map_err(Failure::bad_request)?.0)?);
     let elsewhere = keep.unwrap_or(if legs.is_some() { Amount::MAX } else { 0 });
@@ -155,7 +155,7 @@ pub(crate) async fn bids(
     Params(query): Params<CallQuery>,
     demand: Demand,
 ) -> Result<(Naming, Json<Holdings>), Failure> {
-    let (mut visit, slot) = (Visit::new(&app, demand, query.limit()), app.handle.slot());
+    let (mut visit, slot) = (Visit::admit(&app, demand, query.limit())?, app.handle.slot());
     if slot as usize >= app.handle.roster().slots() {
         app.handle.check_limits(0, query.limit()).await?;
     }

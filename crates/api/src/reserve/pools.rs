@@ -51,7 +51,7 @@ pub(crate) async fn free(
     Params(query): Params<FreeQuery>,
     demand: Demand,
 ) -> Result<(Naming, Json<Room>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.timeout_ms.0);
+    let mut visit = Visit::admit(&app, demand, query.timeout_ms.0)?;
     let seen = visit.scan_pool(&query.pool).await?;
     let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
     let holders = tally.counts.iter().filter(|it| it.amount() > 0);
@@ -110,7 +110,7 @@ pub(crate) async fn pool(
             "`count` must be 1 to {BID_PERIODS_MAX}, and end below period 2^64"
         ))
     })?;
-    let mut visit = Visit::new(&app, demand, timeout_ms.0);
+    let mut visit = Visit::admit(&app, demand, timeout_ms.0)?;
     let seen = visit.scan_pool(&name).await?;
     let pool = pool_in(&seen.roster, &name)?;
     let mut outlook = Outlook { round: seen.round, pool: name, from, ..Outlook::default() };
@@ -161,7 +161,7 @@ pub(crate) async fn pools(
     Params(query): Params<CallQuery>,
     demand: Demand,
 ) -> Result<(Naming, Json<Pools>), Failure> {
-    let mut visit = Visit::new(&app, demand, query.limit());
+    let mut visit = Visit::admit(&app, demand, query.limit())?;
     let (seen, me) = (visit.scan(&chosen::none()).await?.seen, app.handle.slot());
     let (round, list) = (seen.round, move || {
         seen.roster.pools().all().iter().map(|it| terms_of(&seen, it, me)).collect()

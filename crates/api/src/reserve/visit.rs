@@ -20,6 +20,7 @@ use utoipa::IntoParams;
 use super::clerk::{Answer, Clerk, Sight};
 use super::patience;
 use crate::app::App;
+use crate::backlog::Call;
 use crate::chosen::{self, Chosen};
 use crate::diagnoses::late;
 use crate::failure::Failure;
@@ -60,6 +61,12 @@ pub(super) struct Visit<'a> {
 impl<'a> Visit<'a> {
     pub fn new(app: &'a App, demand: Demand, limit: Duration) -> Self {
         Self { app, demand, start: Instant::now(), limit }
+    }
+
+    /// For a client's call. A sale rests on it, so it is shed as late as an update.
+    pub fn admit(app: &'a App, demand: Demand, limit: Duration) -> Result<Self, Failure> {
+        let limit = demand.wait.time_left(Call::Write, limit)?;
+        Ok(Self::new(app, demand, limit))
     }
 
     /// The body as JSON, whatever its content type: `curl -d` names another.

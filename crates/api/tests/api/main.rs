@@ -2,6 +2,7 @@
 
 mod access;
 mod ahead;
+mod backlog;
 mod changes;
 mod chosen;
 mod confirmed;

@@ -1,0 +1,98 @@
+//! Counts the time for which a call lay unread towards its timeout, and sheds calls while the server cannot catch up.
+//!
+//! A node that is short of processor time reads requests seconds after they came. Served in full, they would keep it
+//! that far behind, and all end late. So scans are refused first, and then updates, which cost less. As in CoDel, only a
+//! queue that **stands** counts: the calls that a mere pause leaves behind are all served, if they have time left.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use stillframe_core::Time;
+
+use crate::failure::Failure;
+
+/// A machine that is only busy reads every request sooner.
+const LATE_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Call {
+    Read,
+    Write,
+}
+
+/// When the first and the last late request were read, of those that each came before the one before was read.
+#[derive(Default)]
+pub(crate) struct Backlog(Mutex<(Time, Time)>);
+
+/// How a request has waited to be read. By default, it has not.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wait {
+    unread_for: Duration,
+    /// Whether it came when the server was already working that queue off.
+    is_queue_standing: bool,
+}
+
+impl Backlog {
+    /// Call this for each request.
+    pub fn note(&self, now: Time, unread_for: Duration) -> Wait {
+        if unread_for < LATE_AFTER {
+            return Wait::default();
+        }
+        let (first_at, last_at) = &mut *self.0.lock().expect("nothing panics under this lock");
+        let came_at = now.saturating_sub(unread_for);
+        if came_at > std::mem::replace(last_at, now) {
+            *first_at = now;
+        }
+        Wait { unread_for, is_queue_standing: came_at > *first_at }
+    }
+}
+
+impl Wait {
+    /// What is left of the call's `limit`, unless it is refused.
+    pub fn time_left(self, call: Call, limit: Duration) -> Result<Duration, Failure> {
+        let most = match call {
+            _ if !self.is_queue_standing => limit,
+            Call::Read => limit / 5,
+            Call::Write => limit / 2,
+        };
+        if self.unread_for.is_zero() || self.unread_for < most {
+            return Ok(limit - self.unread_for);
+        }
+        let message = format!(
+            "the node was too busy to read the call for {:?}, and has refused it with no effect: \
+             give it more processor time, or fewer calls",
+            self.unread_for
+        );
+        Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds left to a read and a write, for each request that comes and is read at those times.
+    fn left<const N: usize>(requests: [(u64, u64); N]) -> [[Option<u128>; 2]; N] {
+        let (backlog, ms) = (Backlog::default(), Duration::from_millis);
+        requests.map(|(came_at, read_at)| {
+            let wait = backlog.note(ms(read_at), ms(read_at - came_at));
+            [Call::Read, Call::Write].map(|it| Some(wait.time_left(it, ms(5000)).ok()?.as_millis()))
+        })
+    }
+
+    #[test]
+    fn after_each_pause_every_call_is_served_in_the_time_that_it_has_left() {
+        let pauses = [(1000, 7000), (3000, 7001), (6900, 7002), (7100, 11_100), (8000, 11_101)];
+        let expected = [None, Some(999), Some(5000), Some(1000), Some(1899)];
+        assert_eq!(left(pauses), expected.map(|it| [it; 2]));
+    }
+
+    #[test]
+    fn a_standing_queue_sheds_reads_and_then_writes_until_it_has_drained() {
+        let [_, short, long, longer, drained] =
+            left([(1000, 2000), (1900, 2800), (2700, 4200), (4000, 7000), (7000, 7100)]);
+        assert_eq!([short, long], [[Some(4100); 2], [None, Some(3500)]]);
+        assert_eq!([longer, drained], [[None; 2], [Some(5000); 2]]);
+    }
+}
