@@ -147,7 +147,7 @@ A voter now also stays out while most pieces of its large views come more slowly
 In one further run, whose nodes started late, the thin sites were still catching up when the load began, and failed calls for 8 to 20 s. That was not traced.
 
 By its code, the probe allowed only the round trip from before the voter left, so a link that had become longer should have failed it. It now allows the quickest of the tunnels.
-But `one_whose_link_has_become_longer_and_has_room_votes_again` passes without that change too, so **neither the fault nor the cure has been shown.**
+`one_whose_link_has_become_longer_and_has_room_votes_again` shows that among 31 voters: it returns in 5 s, and without the change not in 40. The test's first form had 10, whose probe has time to spare, and showed nothing.
 
 ## What became worse
 

@@ -246,17 +246,17 @@ fn a_vote_is_sent_although_all_of_its_collectors_have_just_gone_away() {
     assert!(last > first + 8 && (first..last).all(|it| rounds.contains(&it)), "{rounds:?}");
 }
 
-/// As when a fibre fails, and a cellular link takes over.
+/// As when a fibre fails, and a cellular link takes over. In a smaller fleet, a probe has time to spare.
 #[test]
 fn one_whose_link_has_become_longer_and_has_room_votes_again() {
-    let mut world = World::new(Setup::new(10));
+    let mut world = World::new(Setup::new(31));
     world.clients.loads.fill(load(5.0));
     world.start_all();
     world.run_for(ms(5000)).unwrap();
-    world.network.lag[9] = ms(150);
     world.set_link_rate(9, Some(200_000));
     assert!(sends_within(&mut world, 9, |it| matches!(it, Message::Away(true)), ms(20_000)));
     world.run_for(ms(5000)).unwrap();
+    world.network.lag[9] = ms(150);
     world.set_link_rate(9, None);
     assert!(sends_within(&mut world, 9, |it| matches!(it, Message::Away(false)), ms(20_000)));
 }
