@@ -16,10 +16,16 @@ struct Arguments {
 
 /// The median update and the longest, in milliseconds. One that did not finish counts as infinite.
 fn updates(flags: &str) -> [f64; 2] {
+    updates_by_group(flags)[0]
+}
+
+/// The same for each group that the report gives apart, and last for all other members.
+fn updates_by_group(flags: &str) -> Vec<[f64; 2]> {
     let options = Arguments::parse_from(format!("measure {flags}").split_whitespace()).options;
     let report = measure::run(&options, None).unwrap();
-    let row = report.lines().find(|line| line.starts_with(" update")).unwrap();
-    [2, 5].map(|column| row.split_whitespace().nth(column).unwrap().parse().unwrap())
+    let rows = report.lines().filter(|line| line.starts_with(" update"));
+    rows.map(|row| [2, 5].map(|at| row.split_whitespace().nth(at).unwrap().parse().unwrap()))
+        .collect()
 }
 
 /// With `control` after the `flags`, the bug's trigger is gone.
@@ -60,6 +66,36 @@ fn updates_time_out_at_starved_machines() {
     let flags = "-n 40 --nodes-a-machine 4 --work 4 --work-spread 16 --start-speedup 256 \
          --settle 2s --span 3s --drain 8s";
     assert_in_time(flags, "--work-spread 1", 2500.0);
+}
+
+/// The waits are those of the healthy voters.
+#[test]
+#[should_panic(expected = "an update took")]
+fn a_quorum_that_needs_starved_voters_goes_at_their_pace() {
+    let flags = "-n 28 --work 1 --cores 1 --dead 9 --side-by-side --starved 3,10 --starved-by 80 \
+         --start-speedup 16 --settle 2s --warm-up 0s --span 6s --drain 30s";
+    assert_control(flags, "--starved-by 10");
+    let [median, longest] = updates_by_group(flags)[1];
+    assert!(median < 20_000.0, "the known issue has grown to a median of {median} ms");
+    assert!(longest < TIMEOUT_MS, "an update took {longest} ms");
+}
+
+#[test]
+#[should_panic(expected = "an update took")]
+fn the_last_sites_time_out_after_a_blackout_on_slow_processors() {
+    let flags = "-n 40 --work 14 --nodes-a-machine 8 --start-speedup 64 --blackout --updates 1 \
+         --scans 1 --settle 1s --warm-up 5s --span 2s --drain 30s";
+    assert_in_time(flags, "--work 4", 10_000.0);
+}
+
+/// One that signs two values is marked at once, and then costs nothing.
+#[test]
+#[should_panic(expected = "ties cost")]
+fn a_liar_that_ties_its_takes_slows_updates_for_good() {
+    let flags = "-n 40 --link-mbit 1000 --wire-version 9 --liars 1 --settle 2s --span 2s --lie";
+    let [marked, tied] = ["equivocate", "tie"].map(|lie| updates(&format!("{flags} {lie}"))[1]);
+    assert!(tied < marked * 2.0, "the known issue has grown to {tied} ms, against {marked}");
+    assert!(tied < marked * 1.1, "ties cost an update {tied} ms, against {marked}");
 }
 
 /// A view takes 400 KB. The report gives the thin members' waits first.
