@@ -3,14 +3,16 @@
 //! Nothing here knows what a cell means. A reader rebuilds each view, and its certificate says whether
 //! that is right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::Response;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use stillframe_core::crypto::{Digest, Signature, encode};
-use stillframe_core::lattice::{Certificate, Entry, Equivocation, Seq, Version, View, slot_of};
+use stillframe_core::lattice::{
+    Certificate, Entry, Equivocation, Seq, Values, Version, View, slot_of,
+};
 use stillframe_core::roster::{
     Edit, Founding, GuestEdit, Listing, OperatorKey, RosterError, SLOTS_MAX, SignedChange,
 };
@@ -49,38 +51,63 @@ pub fn changes(old: Option<&View>, new: &Snapshot) -> Vec<Cell> {
     new.view.changes_from(old.unwrap_or(&View::empty(0))).map(cell).collect()
 }
 
-/// The written cells of one view, each with its digest once that has been needed.
+/// The written cells of one view.
 #[derive(Default)]
-pub struct Cells(BTreeMap<u32, (Cell, Option<Digest>)>);
+pub struct Cells {
+    cells: BTreeMap<u32, Cell>,
+    /// The last view that was asked for, so that the next costs only the cells that have `changed`.
+    built: Option<(View, Values)>,
+    changed: BTreeSet<u32>,
+}
 
 impl Cells {
     pub fn get(&self, number: u32) -> Option<&Cell> {
-        self.0.get(&number).map(|(cell, _)| cell)
+        self.cells.get(&number)
     }
 
     pub fn set(&mut self, cell: Cell) {
+        if self.built.is_some() {
+            self.changed.insert(cell.number);
+        }
         match cell.seq {
-            0 => self.0.remove(&cell.number),
-            _ => self.0.insert(cell.number, (cell, None)),
+            0 => self.cells.remove(&cell.number),
+            _ => self.cells.insert(cell.number, cell),
         };
     }
 
     /// `None` unless they make up the view that `certificate` names. Its votes are not checked.
     pub fn snapshot(&mut self, certificate: Certificate, slots: u32) -> Option<Snapshot> {
-        self.unchecked(certificate, slots).filter(|it| it.certificate.ballot.is_for(&it.view))
+        let is_named = certificate.ballot.is_for(&self.build(slots)?.0);
+        self.unchecked(certificate, slots).filter(|_| is_named)
     }
 
     /// For a reader that holds only some slots' cells. The others look unwritten.
     pub fn unchecked(&mut self, certificate: Certificate, slots: u32) -> Option<Snapshot> {
-        let mut view = View::empty(usize::try_from(slots).ok().filter(|it| *it <= SLOTS_MAX)?);
-        for (Cell { number, seq, body }, digest) in self.0.values_mut() {
-            let digest =
-                *digest.get_or_insert_with(|| body.as_deref().map_or(Digest::VOID, Digest::of));
-            view.join(&Entry { slot: *number, seq: *seq, digest });
-        }
-        let body = |entry: &Entry| self.get(entry.slot)?.body.clone();
-        let values = view.values(body).ok()?;
+        let (view, values) = self.build(slots)?.clone();
         Some(Snapshot { certificate, view, values, part: None })
+    }
+
+    fn build(&mut self, slots: u32) -> Option<&(View, Values)> {
+        let slots = usize::try_from(slots).ok().filter(|it| *it <= SLOTS_MAX)?;
+        let (mut view, mut values) =
+            self.built.take().filter(|(view, _)| view.slots() == slots).unwrap_or_else(|| {
+                self.changed = self.cells.keys().copied().collect();
+                (View::empty(slots), Values::empty(slots))
+            });
+        for number in std::mem::take(&mut self.changed) {
+            if view.lists(number) {
+                view.set(number, Version::default());
+                values.set(number, None);
+            }
+            let Some(Cell { seq, body, .. }) = self.cells.get(&number) else { continue };
+            let digest = body.as_deref().map_or(Digest::VOID, Digest::of);
+            let entry = Entry { slot: number, seq: *seq, digest };
+            if view.join(&entry) {
+                (view.version(number) == Version { seq: *seq, digest }).then_some(())?;
+                values.set(number, Some(body.clone().unwrap_or_default()));
+            }
+        }
+        Some(self.built.insert((view, values)))
     }
 }
 

@@ -28,11 +28,15 @@ pub struct Key {
     pub slot: NodeId,
 }
 
+fn listers(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<NodeId> {
+    earlier.into_iter().chain([seen]).flat_map(Seen::listers).collect()
+}
+
 /// The accounts for which `seen` shows something else than `earlier`, or anything if there is none.
 /// Those include all that a site lists when its key is caught lying.
 pub fn changed(earlier: Option<&Seen>, seen: &Seen) -> BTreeSet<Key> {
     let mut keys = BTreeSet::new();
-    for slot in 0..seen.roster.slots() as NodeId {
+    for slot in listers(earlier, seen) {
         let (old, Some(new)) = (earlier.and_then(|it| it.listed(slot)), seen.listed(slot)) else {
             continue;
         };
@@ -68,7 +72,7 @@ pub struct Miss {
 /// that. So `after_gap`, all its periods count, if it has changed and may have lacked room.
 pub fn missed(earlier: Option<&Seen>, seen: &Seen, after_gap: bool) -> Vec<Miss> {
     let (mut misses, none) = (Vec::new(), Claims::default());
-    for slot in 0..seen.roster.slots() as NodeId {
+    for slot in listers(earlier, seen) {
         let old = earlier.and_then(|it| it.listed(slot)).unwrap_or(&none);
         let Some(new) = seen.listed(slot).filter(|new| !std::ptr::eq(old, *new)) else { continue };
         let is_unsure = after_gap
@@ -111,9 +115,14 @@ fn only_in<'a>(claims: &'a Claims, other: &'a Claims) -> impl Iterator<Item = Pl
 
 /// Whether any site still lists the period.
 pub fn is_listed(seen: &Seen, pool: u16, period: Period) -> bool {
-    let mut lists = (0..seen.roster.slots() as NodeId).filter_map(|slot| seen.listed(slot));
+    let mut lists = seen.listers().filter_map(|slot| seen.listed(slot));
     let place = (pool, period);
     lists.any(|claims| claims.merged.contains_key(&place) || claims.at(place).next().is_some())
+}
+
+/// Whether the site has dropped the period, so that no later view changes its account.
+pub fn is_closed(seen: &Seen, key: Key) -> bool {
+    seen.listed(key.slot).is_some_and(|it| it.has_dropped((key.pool, key.period)))
 }
 
 /// What a view shows of one bid in one period.

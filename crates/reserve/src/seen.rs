@@ -1,10 +1,11 @@
 //! Every site's claims in one certified view.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use stillframe_kernel::crypto::Digest;
-use stillframe_kernel::lattice::{Body, Round, Seq};
+use stillframe_kernel::lattice::{Body, Round, Seq, View, slot_of};
+use stillframe_kernel::members::Members;
 use stillframe_kernel::roster::number_at;
 use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
@@ -23,11 +24,19 @@ struct Listing {
     claims: Option<Claims>,
 }
 
+static NOTHING: LazyLock<Listing> = LazyLock::new(|| Listing {
+    bytes: Vec::new(),
+    is_of_earlier_key: false,
+    claims: Some(Claims::default()),
+});
+
 #[derive(Clone)]
 pub struct Seen {
     pub roster: Arc<Roster>,
     pub round: Round,
-    /// A slot that is not here was not read.
+    /// The slots that were read: all below this, and those in the set.
+    read: (NodeId, Members),
+    /// Only those that list anything, or are void, since most of a large fleet's never do.
     slots: BTreeMap<NodeId, Arc<Listing>>,
     liars: BTreeSet<NodeId>,
     /// C7: a site that counts at its full rating counts for no more, whatever it lists.
@@ -40,6 +49,7 @@ impl Seen {
         (number_at(round) == roster.number()).then(|| Self {
             roster,
             round,
+            read: Default::default(),
             slots: BTreeMap::new(),
             liars: BTreeSet::new(),
             takes_operators_word: false,
@@ -49,8 +59,13 @@ impl Seen {
     /// `earlier` saves decoding the claims that have not changed.
     pub fn of(roster: Arc<Roster>, snapshot: &Snapshot, earlier: Option<&Self>) -> Option<Self> {
         let mut seen = Self::new(roster, snapshot.round())?;
-        let is_held = |slot| snapshot.part.as_ref().is_none_or(|part| part.slots.contains(slot));
-        for slot in (0..snapshot.view.slots() as NodeId).filter(|slot| is_held(*slot)) {
+        let (count, unwritten) = (snapshot.view.slots() as NodeId, View::empty(0));
+        seen.read = match &snapshot.part {
+            None => (count, Members::default()),
+            Some(part) => (0, part.slots.iter().filter(|slot| *slot < count).collect()),
+        };
+        let written = snapshot.view.changes_from(&unwritten).map(|(cell, _)| slot_of(cell));
+        for slot in BTreeSet::from_iter(written.filter(|slot| seen.has_read(*slot))) {
             let cell = snapshot.claims_cell(slot);
             let body = (!snapshot.is_void(cell)).then(|| Body::of(snapshot.body(cell)));
             seen.read(slot, snapshot.view.version(cell).seq, body, earlier);
@@ -60,6 +75,9 @@ impl Seen {
 
     /// Takes in the entry that has one slot's claims. A void one has no body.
     pub fn read(&mut self, slot: NodeId, seq: Seq, body: Option<Body>, earlier: Option<&Self>) {
+        if !self.has_read(slot) {
+            self.read.1.insert(slot);
+        }
         let is_of_earlier_key = self.roster.pools().is_of_earlier_key(slot, seq)
             || body.is_some_and(|body| body.is_of_earlier_key);
         if body.is_none() && !is_of_earlier_key {
@@ -68,6 +86,10 @@ impl Seen {
             return;
         }
         let bytes = body.unwrap_or_default().claims;
+        if bytes.is_empty() {
+            self.slots.remove(&slot);
+            return;
+        }
         let is_same = |it: &&Arc<Listing>| {
             it.claims.is_some() && it.is_of_earlier_key == is_of_earlier_key && it.bytes == bytes
         };
@@ -80,6 +102,19 @@ impl Seen {
             Arc::new(Listing { bytes: bytes.into(), is_of_earlier_key, claims })
         });
         self.slots.insert(slot, listing);
+    }
+
+    fn has_read(&self, slot: NodeId) -> bool {
+        slot < self.read.0 || self.read.1.contains(slot)
+    }
+
+    fn listing(&self, slot: NodeId) -> Option<&Listing> {
+        self.has_read(slot).then(|| self.slots.get(&slot).map_or(&*NOTHING, |it| it))
+    }
+
+    /// Each slot that lists anything, or is void.
+    pub(crate) fn listers(&self) -> impl Iterator<Item = NodeId> {
+        self.slots.keys().copied()
     }
 
     /// The slot's key has been caught lying, so its site counts for at least its full rating.
@@ -95,13 +130,14 @@ impl Seen {
                     (*slot, listing.claims.as_ref().map(std::ptr::from_ref))
                 }))
             };
-        (self.roster.number(), &self.liars) == (earlier.roster.number(), &earlier.liars)
+        (self.roster.number(), &self.liars, &self.read)
+            == (earlier.roster.number(), &earlier.liars, &earlier.read)
             && traces(self) == traces(earlier)
     }
 
     /// Whether it has read all of the pool's sites. Any other counts at its full rating.
     pub fn covers(&self, pool: &Pool) -> bool {
-        pool.sites(self.roster.slots()).all(|slot| self.slots.contains_key(&slot))
+        pool.sites(self.roster.slots()).all(|slot| self.has_read(slot))
     }
 
     /// Whether the slot has marked that claim as granted.
@@ -147,11 +183,8 @@ impl Seen {
 
     /// Tells one list of the slot from another. `None` if [`Seen::claims`] is.
     pub(crate) fn trace(&self, slot: NodeId) -> Option<Trace> {
-        let listing = self.claims(slot).and(self.slots.get(&slot))?;
-        Some((
-            Digest::plain(&listing.bytes),
-            listing.is_of_earlier_key && !listing.bytes.is_empty(),
-        ))
+        let listing = self.claims(slot).and(self.listing(slot))?;
+        Some((Digest::plain(&listing.bytes), listing.is_of_earlier_key))
     }
 
     /// `None` if they were not read, or cannot be believed.
@@ -159,13 +192,13 @@ impl Seen {
         self.listed(slot).filter(|_| !self.liars.contains(&slot))
     }
 
-    /// Each slot that has [`Seen::claims`], with those.
+    /// Each slot that has any [`Seen::claims`], with those.
     pub(crate) fn believed(&self) -> impl Iterator<Item = (NodeId, &Claims)> {
-        self.slots.keys().filter_map(|slot| Some((*slot, self.claims(*slot)?)))
+        self.listers().filter_map(|slot| Some((slot, self.claims(slot)?)))
     }
 
     /// What the slot shows, even if it is a liar's.
     pub(crate) fn listed(&self, slot: NodeId) -> Option<&Claims> {
-        self.slots.get(&slot)?.claims.as_ref()
+        self.listing(slot)?.claims.as_ref()
     }
 }
