@@ -166,7 +166,8 @@ async fn run(
                 highest = higher(highest, snapshot);
                 writes.pop_front();
             }
-            Ok(()) = newest.changed(), if !replies.is_empty() => {}
+            // C1: a new roster voids a write that is under way, and the desk then needs two more.
+            Ok(()) = newest.changed(), if !replies.is_empty() || !writes.is_empty() => {}
             Ok(()) = updates.changed(), if !answers.is_empty() => {}
         }
         for letter in letters.drain(..) {

@@ -10,6 +10,7 @@ mod fences;
 mod fixture;
 mod floors;
 mod http2;
+mod late_writes;
 mod marks;
 mod operations;
 mod patience;
