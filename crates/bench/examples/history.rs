@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -10,10 +10,10 @@ use futures_util::future::{join, join_all};
 use stillframe_client::{Bid, Client, FloorKeeping, Keep, Leg};
 use tokio::time::{Instant, interval_at, sleep_until};
 
-const READING_EVERY: Duration = Duration::from_millis(50);
-/// A site sends only the last of so many readings, as if the others were superseded. So each slot
-/// changes between two views of an archive, and by as much as under the full load.
-const READINGS_A_WRITE: u32 = 16;
+/// A site takes so many readings a second and writes the last, early in each second of the clock. An archive
+/// keeps each second's last view, so its views differ in every slot by as much as if all were written.
+const READINGS_A_SECOND: usize = 20;
+const SECOND: Duration = Duration::from_secs(1);
 const VALUE_BYTES: usize = 2048;
 const DAY: u64 = 96;
 
@@ -38,9 +38,10 @@ struct Writes {
 }
 
 async fn publish(site: &Client, values: impl Iterator<Item = Vec<u8>>, end: Instant, all: &Writes) {
-    let every = READING_EVERY * READINGS_A_WRITE;
-    let mut turns = interval_at(Instant::now() + every.mul_f64(fastrand::f64()), every);
-    for value in values.step_by(READINGS_A_WRITE as usize) {
+    let past = UNIX_EPOCH.elapsed().unwrap_or_default().subsec_nanos();
+    let second = Instant::now() + SECOND - Duration::from_nanos(past.into());
+    let mut turns = interval_at(second + SECOND.mul_f64(fastrand::f64() / 4.0), SECOND);
+    for value in values.step_by(READINGS_A_SECOND) {
         if turns.tick().await.max(Instant::now()) >= end {
             return;
         }
