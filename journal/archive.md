@@ -74,6 +74,18 @@ It took 2.7 cores, beside other work that kept the load average above 200. All 2
 
 With views a second apart, the benchmark's median answer took 17 to 22 ms among 3,600 views, and 17 to 20 among 7.4 times as many.
 
+## Large rosters
+
+In the audit, an archive of 65,000 slots fell 10 to 14 s behind at changes of the roster. We guessed that it was the roster's history, which the node sends whole and the archive replays and saves.
+A profile put 80% into reading claims, for every view: a tree with a node for each slot, built twice. The changes only added views. Claims are now kept only for slots that list any, which also serves each node's calls on pools.
+
+| 65,005 slots, of which one is written, on a crowded machine | Before | After |
+|---|---|---|
+| Cores, with no change of the roster | 0.41 | 0.07 |
+| The wait for the present view, in nine questions after three changes | 1.0 to 17.3 s, median 11.1 | 0.1 to 1.1 s |
+
+That is one run each, in the development profile. A third of what was left went into hashing each view afresh, so a view is now built from the one before. We did not measure that by itself.
+
 ## The ledger
 
 A give-back overwrites a claim's amount, so what was claimed shows only in an earlier view. If the node skipped all of those, nothing can bring it back, and the row says `partial`. In a model tester's run on a loaded machine, where each give-back followed its grant at once, that hit about a third of the rows of seven claims each. With a pause of up to 150 ms between them, it hit none of 450 rows of one claim.

@@ -15,7 +15,6 @@ Violations = Iterator[tuple[str, object]]
 OLDEST_SECONDS = 5
 # An archive's times are whole milliseconds, and it steps them to keep them apart.
 CLOCK_SECONDS = 0.01
-TIMEOUT_SECONDS = 5
 SEEN_AT = itemgetter("seen_at")
 
 
@@ -36,13 +35,7 @@ def questions(events: Events) -> Violations:
             right = views[: bisect_right(views, call["asked_at"], key=SEEN_AT)][-1:]
         else:
             right = views[bisect_left(views, call["asked_round"], key=itemgetter("round")) :][:1]
-        # One that lags by more than the call's timeout names a gap, and may find views in it afterwards.
-        has_given_up = call.get("is_in_gap") and call["end"] - call["start"] >= TIMEOUT_SECONDS
-        if (
-            call["status"] == 200
-            and not has_given_up
-            and [call["seen_at"]] != [it["seen_at"] for it in right]
-        ):
+        if call["status"] == 200 and [call["seen_at"]] != [it["seen_at"] for it in right]:
             yield "kept-other", (call, right)
         is_denied = call["status"] == 404 and "not_kept" in call["error"]
         if call["status"] == 500 or (is_denied and right and right[0]["end"] < call["start"]):

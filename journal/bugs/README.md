@@ -122,6 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
+| [mark-waits-for-a-steady-roster](mark-waits-for-a-steady-roster.md) | A grant is not marked while the roster keeps changing |
 | [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
@@ -399,8 +400,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hand-over-of-takes-alone](hand-over-of-takes-alone.md) | A change of the roster stalls in a fleet that has takes and no value yet |
 | [offers-fill-a-thin-link](offers-fill-a-thin-link.md) | A voter on a thin link never fetched a hand-over, since its peers kept offering it |
+| [lost-end-passes-for-torn-write](lost-end-passes-for-torn-write.md) | With no index, the archive took the loss of its newest views for a torn write |
 | [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
-| [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive names an open gap, and then finds a view in it |
+| [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive named an open gap, and then found a view in it |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
 | [hidden-voter-misses-moved-sites](hidden-voter-misses-moved-sites.md) | A hidden voter misses the move of all public sites |
 | [hidden-voters-not-called-back](hidden-voters-not-called-back.md) | Hidden voters that were away were not called back |

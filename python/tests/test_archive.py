@@ -59,7 +59,9 @@ def test_it_reads_views_series_and_the_ledger(
         assert after.value == b'{"kw": 4}'
         totals = archive.totals("/kw", start=past.seen_at, by="region")
         assert {it.total for it in totals if not isinstance(it, stillframe.Gap)} == {1.5, 4}
-        [row] = archive.ledger_rows("line", 2**60 - 1, 3)
+        row, *gaps = archive.ledger_rows("line", 2**60 - 1, 3)
+        assert isinstance(row, stillframe.LedgerRow)
+        assert gaps == list(archive.status().gaps)
         assert (row.period, row.slot, row.given_back, row.kept) == (2**60, 1, 150, 250)
         with pytest.raises(stillframe.Refused, match='"a/b c%"'):
             archive.ledger("a/b c%", 0)

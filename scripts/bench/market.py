@@ -17,7 +17,7 @@ import time
 from collections import Counter
 from contextlib import AsyncExitStack, suppress
 
-from stillframe import AsyncArchive, AsyncClient, Leg, StillframeError
+from stillframe import AsyncArchive, AsyncClient, Gap, Leg, StillframeError
 
 VOTERS, SITES, LINES, LIMIT = 7, 100, "ABCD", 26_000
 DAY, STEP, DAYS = 96, 8, 3
@@ -108,6 +108,7 @@ async def check_ledger(
         rows = {
             (it.slot, it.period): it
             async for it in archive.ledger_rows(line, periods.start, len(periods))
+            if not isinstance(it, Gap)
         }
         for (slot, period), row in rows.items():
             own = (

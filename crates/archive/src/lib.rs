@@ -5,7 +5,7 @@
 //! | `follow`, `dater` | Reads views from the node, and gives them their times |
 //! | `recorder` | Chooses which to keep, and notices gaps |
 //! | `writer`, `retention` | Appends them to segments, indexes them, and deletes old segments |
-//! | `segment`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
+//! | `segment`, `shown`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
 //! | `store`, `cursor`, `scrub` | Reads it, and checks it |
 //! | `http` | The routes and the page |
 
@@ -19,6 +19,7 @@ mod recorder;
 mod retention;
 mod scrub;
 mod segment;
+mod shown;
 mod store;
 mod writer;
 

@@ -2,6 +2,7 @@
 //!
 //! It keeps the last view of each interval of the clock, each view with a new roster or new claims, and
 //! the views on both sides of a gap. It believes the node's first roster, and nothing else unchecked.
+//! Once it has said how far a gap reaches, it keeps no view from before then.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -32,23 +33,25 @@ pub struct Recorder {
     /// `newest` is to be kept, unless its interval has a later one.
     is_waiting: bool,
     heard: u64,
-    /// When it last took a silence for a gap.
-    gave_up_at: u64,
+    /// It has given up on the time before this.
+    gap_reaches: u64,
     outage: Option<(Cause, String)>,
 }
 
 impl Recorder {
     pub fn open(store: Arc<Store>, interval: Duration, retention: Retention) -> Result<Self> {
+        let writer = Writer::open(store.clone(), retention)?;
+        let cause = if writer.lost.is_some() { Cause::Damaged } else { Cause::Stopped };
         let recorder = Self {
-            writer: Ok(Writer::open(store.clone(), retention)?),
+            writer: Ok(writer),
             store,
             interval_ms: interval.as_millis().clamp(1, u64::MAX.into()) as u64,
             retention,
             newest: None,
             is_waiting: false,
             heard: 0,
-            gave_up_at: 0,
-            outage: Some((Cause::Stopped, "the node has given no view yet".into())),
+            gap_reaches: 0,
+            outage: Some((cause, "the node has given no view yet".into())),
         };
         recorder.publish();
         Ok(recorder)
@@ -73,7 +76,10 @@ impl Recorder {
         if self.writer.as_ref().is_err_and(|failed| failed.elapsed() >= REST) {
             let opened = Writer::open(self.store.clone(), self.retention);
             self.writer = opened.map_err(|_| Instant::now());
+            self.publish();
         }
+        // The clock may have gone back.
+        self.gap_reaches = self.gap_reaches.min(now);
         let mut events = events.into_iter().peekable();
         if events.peek().is_none() {
             self.attempt(|it| it.pass_time(now));
@@ -109,7 +115,9 @@ impl Recorder {
             return self.lose_node(Cause::Node, format!("{refusal:#}"));
         }
         let (time, height) = (sighting.time, sighting.view.snapshot.height());
-        let Ok(writer) = &self.writer else {
+        // One that has waited through a gap is kept only once a scan has confirmed it.
+        let is_late = self.outage.is_some() && time < self.gap_reaches;
+        let (Ok(writer), false) = (&self.writer, is_late) else {
             self.newest = Some(sighting);
             return Ok(());
         };
@@ -123,7 +131,7 @@ impl Recorder {
     fn handle_unchanged(&mut self, time: u64) -> Result<()> {
         self.pass_time(time)?;
         // A scan that has waited through a gap says nothing of that time, and the gap has been shown.
-        if time < self.gave_up_at {
+        if time < self.gap_reaches {
             return Ok(());
         }
         let (Some(newest), Ok(writer)) = (&mut self.newest, &mut self.writer) else {
@@ -139,11 +147,13 @@ impl Recorder {
 
     fn pass_time(&mut self, now: u64) -> Result<()> {
         if self.outage.is_none() && now > self.heard + SILENCE_MS_MAX {
-            self.gave_up_at = now;
-            return self.interrupt(
-                Cause::Node,
-                "the node has no quorum, or it or the archive is too slow".into(),
-            );
+            self.gap_reaches = now;
+            let why = "the node has no quorum, or it or the archive is too slow";
+            self.interrupt(Cause::Node, why.into())?;
+        }
+        if self.outage.is_some() {
+            // It stays behind the clock, or a view or scan that takes any time could never end the gap.
+            self.gap_reaches = self.gap_reaches.max(now.saturating_sub(SILENCE_MS_MAX));
         }
         let is_over = |it: &Sighting| it.time / self.interval_ms != now / self.interval_ms;
         if self.newest.as_ref().is_some_and(is_over) { self.keep_waiting() } else { Ok(()) }
@@ -221,11 +231,20 @@ impl Recorder {
     }
 
     fn publish(&self) {
-        self.store.progress.send_modify(|progress| {
-            (progress.heard, progress.outage) = (self.heard, self.outage.clone());
-            if let Ok(&Writer { place, known_until, bytes, .. }) = self.writer.as_ref() {
-                let height = place.map(|it| it.height).unwrap_or_default();
-                *progress = Progress { height, known_until, bytes, ..progress.clone() };
+        let outage = self.outage.clone();
+        self.store.progress.send_modify(|progress| match &self.writer {
+            // The next writer may find views that this one could not show, so no gap is sure to begin.
+            Err(_) => progress.outage = outage,
+            Ok(writer) => {
+                *progress = Progress {
+                    height: writer.place.map(|it| it.height).unwrap_or_default(),
+                    known_until: writer.known_until,
+                    heard: self.heard,
+                    gap_reaches: outage.is_some().then_some(self.gap_reaches),
+                    outage,
+                    claims: writer.claims(),
+                    bytes: writer.bytes,
+                }
             }
         });
     }

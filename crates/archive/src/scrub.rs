@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::shown;
 use crate::store::Store;
 
 const BYTES_A_SECOND: f64 = 16e6;
@@ -43,8 +44,8 @@ pub fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
     Ok(())
 }
 
-/// So many `bytes` of the segment are indexed. Any more are a torn write, unless there is a `next`
-/// segment, and they begin with a whole record or hold the view that it follows.
+/// So many `bytes` of the segment are indexed. Any more are a torn write, unless they begin with a whole
+/// record and there is a `next` segment, or they hold a view that it follows or that was shown.
 fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<()> {
     let require = |time| match store.index.read(|index| index.first_in(time..=time)) {
         Ok(None) => Err(io::Error::other(UNINDEXED)),
@@ -62,7 +63,13 @@ fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<
     {
         require(record.head.time)?;
     }
-    match next.and_then(|it| store.segment(it).ok()?.record(0).ok()).map(|it| it.head.previous) {
+    let last = match next {
+        Some(next) => {
+            store.segment(next).and_then(|it| it.record(0)).ok().map(|it| it.head.previous)
+        }
+        None => shown::time_in(&store.dir),
+    };
+    match last {
         Some(last) if last >= name && segment.reaches(bytes + 1) => require(last),
         _ => Ok(()),
     }

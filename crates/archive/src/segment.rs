@@ -93,7 +93,8 @@ fn dictionary(numbers: &[u32], before: &Cells) -> Vec<u8> {
 /// The record for `cells`, which replace those `before`, and how many bytes they have uncompressed.
 pub fn encode_record(head: &Head, cells: &[Cell], before: &Cells) -> (Vec<u8>, usize) {
     let bytes: usize = cells.iter().flat_map(|it| &it.body).map(|it| it.len()).sum();
-    let has_time = bytes as u64 / THOROUGH_BYTES_A_MS <= (head.time - head.previous).min(1000);
+    let has_time =
+        bytes as u64 / THOROUGH_BYTES_A_MS <= head.time.saturating_sub(head.previous).min(1000);
     let level = if has_time { LEVEL_THOROUGH } else { LEVEL_QUICK };
     let mut cells = Vec::from_iter(cells);
     cells.sort_by_key(|cell| page_of(cell.slot()));

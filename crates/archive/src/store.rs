@@ -12,6 +12,7 @@ use stillframe_config::{ROSTER_FILE, create_folder, read_roster, replace_roster,
 use stillframe_core::Roster;
 use stillframe_core::lattice::{Height, Round};
 use stillframe_core::roster::number_at;
+use stillframe_reserve::Seen;
 use tokio::sync::watch;
 
 use crate::index::Index;
@@ -31,22 +32,33 @@ pub struct Progress {
     pub known_until: u64,
     /// When the node last gave a view, or said that there is no newer one.
     pub heard: u64,
-    /// The cause of a gap that has not ended, and the same in words.
+    /// Why it is not recording, and the same in words.
     pub outage: Option<(Cause, String)>,
+    /// Some if a gap surely begins at `known_until`. No view from before this time will end it.
+    pub gap_reaches: Option<u64>,
+    /// The claims in the last view that was kept.
+    pub claims: Option<Arc<Seen>>,
     /// The size of the segments.
     pub bytes: u64,
 }
 
 impl Progress {
-    /// The outage, also if the recorder is too stuck to report it.
-    pub fn trouble(&self) -> Option<(Cause, String)> {
+    /// Why it is not recording, also if the recorder is too stuck to say.
+    pub fn trouble(&self) -> Option<String> {
         let is_stuck = Time::now().0 > self.heard + SILENCE_MS_MAX;
-        let stuck = || (Cause::Node, "no view has been saved or confirmed for seconds".into());
-        self.outage.clone().or(is_stuck.then(stuck))
+        let stuck = || "no view has been saved or confirmed for seconds".into();
+        self.outage.clone().map(|(_, why)| why).or(is_stuck.then(stuck))
     }
 
+    /// No view that is yet to be shown will have this time or an earlier one.
+    pub fn settled_until(&self) -> u64 {
+        self.known_until.max(self.gap_reaches.unwrap_or(0).saturating_sub(1))
+    }
+
+    /// A recorder that only lags has no gap, since it may yet store what it has seen.
     pub fn open_gap(&self) -> Option<Gap> {
-        let (cause, _) = self.trouble().filter(|_| self.known_until > 0)?;
+        let (cause, _) =
+            self.gap_reaches.and(self.outage.as_ref()).filter(|_| self.known_until > 0)?;
         Some(Gap { from: Time(self.known_until), until: None, cause: cause.code().into() })
     }
 }

@@ -16,10 +16,10 @@ use stillframe_reserve::ledger::{changed, missed};
 
 use crate::cursor::{Cursor, Kept};
 use crate::index::{GAPS, HEIGHTS, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
-use crate::ledger;
 use crate::retention::{Retention, delete_expired};
 use crate::segment::{Cause, Head, encode_record};
 use crate::store::Store;
+use crate::{ledger, shown};
 
 /// A key record is due once its followers hold so many times its bytes, or are so many. That bounds
 /// the work for a read.
@@ -35,7 +35,9 @@ pub struct Writer {
     /// That of the last view that was kept.
     pub place: Option<Place>,
     /// That view and its claims, unless they could not be read.
-    last: Option<(Kept, Seen)>,
+    last: Option<(Kept, Arc<Seen>)>,
+    /// The time of a later view, which was shown and is gone.
+    pub lost: Option<u64>,
     open: Option<OpenSegment>,
     pub known_until: u64,
     pub bytes: u64,
@@ -57,9 +59,10 @@ impl Writer {
         delete_expired(&store)?;
         let place = store.index.read(|index| index.last_in(..))?;
         let (last, open, known_until, bytes) = (None, None, 0, 0);
-        let mut writer = Self { store, retention, place, last, open, known_until, bytes };
+        let mut writer =
+            Self { store, retention, place, last, lost: None, open, known_until, bytes };
         if let Some(Ok(kept)) = place.map(|it| Cursor::default().read(&writer.store, it)) {
-            writer.last = Some((kept.clone(), writer.claims_in(&kept)?));
+            writer.last = Some((kept.clone(), writer.claims_in(&kept)?.into()));
         }
         for name in writer.store.segment_files()?.range(place.map_or(0, |it| it.segment)..) {
             writer.catch_up(*name)?;
@@ -68,7 +71,32 @@ impl Writer {
             let sizes = index.segments()?.map(|segment| Ok(segment?.1));
             Ok((index.time(KNOWN_UNTIL)?, sizes.sum::<Result<u64>>()?))
         })?;
+        writer.check_end()?;
         Ok(writer)
+    }
+
+    /// With no note of the last view that was shown, any bytes after the last whole record may be of one.
+    fn check_end(&mut self) -> Result<()> {
+        let (last, name, end) = self.place.map_or((0, 0, 0), |it| (it.time, it.segment, it.end));
+        let newest = self.store.segment_files()?.last().copied();
+        let is_torn = newest.is_some_and(|it| {
+            it > name || self.store.segment(it).is_ok_and(|segment| segment.reaches(end + 1))
+        });
+        let guess = if is_torn { newest.unwrap_or(0).max(last + 1) } else { last };
+        let shown = shown::time_in(&self.store.dir);
+        self.lost = Some(shown.unwrap_or(guess)).filter(|it| *it > last);
+        if self.lost.is_some() {
+            tracing::error!("the newest views are missing or damaged: put a copy in their place");
+        }
+        if shown.is_none() {
+            shown::note(&self.store.dir, guess)?;
+            shown::sync(&self.store.dir)?;
+        }
+        Ok(())
+    }
+
+    pub fn claims(&self) -> Option<Arc<Seen>> {
+        self.last.as_ref().map(|(_, seen)| seen.clone())
     }
 
     /// Indexes the segment's records that are whole and not yet indexed.
@@ -98,7 +126,7 @@ impl Writer {
     }
 
     fn claims_in(&self, Kept { snapshot, evidence }: &Kept) -> Result<Seen> {
-        let earlier = self.last.as_ref().map(|(_, seen)| seen);
+        let earlier = self.last.as_ref().map(|(_, seen)| &**seen);
         let seen = Seen::of(self.store.roster_of(snapshot.round())?, snapshot, earlier);
         let mut seen = seen.expect("the roster is that round's");
         evidence.iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
@@ -135,7 +163,7 @@ impl Writer {
     /// Keeps a view that is at least as high as the last, from the next [`Writer::commit`] on. It ends
     /// a gap if that has a `cause`.
     pub fn append(&mut self, seen_at: u64, view: Kept, cause: Option<Cause>) -> Result<()> {
-        let previous = self.place.map_or(0, |it| it.time);
+        let previous = self.lost.take().unwrap_or(self.place.map_or(0, |it| it.time));
         let time = seen_at.max(self.known_until + 1);
         let cause = self.break_before(&view).or(cause).filter(|_| self.place.is_some());
         if cause == Some(Cause::SetBack) {
@@ -194,7 +222,8 @@ impl Writer {
         let synced = open.file.sync_data().inspect_err(|_| drop(open.file.set_len(open.synced)));
         synced.with_context(|| format!("cannot write {}", path.display()))?;
         open.synced = place.end;
-        self.store.index.commit(staged)
+        self.store.index.commit(staged)?;
+        shown::note(&self.store.dir, place.time)
     }
 
     fn begin_segment(&self, name: u64) -> Result<OpenSegment> {
@@ -217,7 +246,8 @@ impl Writer {
         let Place { time, height, .. } = place;
         let gap = match self.place {
             Some(last) if last.time != head.previous => Some((last.time, Cause::Damaged)),
-            Some(_) => head.gap,
+            // A copy may have brought back views that were missing when the gap was noted.
+            Some(last) => head.gap.map(|(from, cause)| (from.max(last.time), cause)),
             None => None,
         };
         if let Some(gap) = gap {
@@ -232,10 +262,10 @@ impl Writer {
         tables.open_table(TIMES)?.insert(KNOWN_UNTIL, time)?;
 
         let (seen, follows) = (self.claims_in(&view)?, self.break_before(&view).is_none());
-        let earlier = self.last.as_ref().map(|(_, seen)| seen);
+        let earlier = self.last.as_ref().map(|(_, seen)| &**seen);
         ledger::post(tables, &changed(earlier, &seen), &seen, time, follows)?;
         ledger::note(tables, &missed(earlier, &seen, gap.is_some()), time)?;
-        (self.place, self.last) = (Some(place), Some((view, seen)));
+        (self.place, self.last) = (Some(place), Some((view, seen.into())));
         Ok(())
     }
 

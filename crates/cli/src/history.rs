@@ -106,7 +106,7 @@ struct SpanArgs {
     /// Begin with the last view that was kept by then [default: the first]
     #[arg(long, value_name = "TIME")]
     from: Option<Time>,
-    /// [default: now]
+    /// [default: as far as the archive knows]
     #[arg(long, value_name = "TIME")]
     until: Option<Time>,
     /// The least time between two rows, such as 15min
@@ -280,8 +280,9 @@ async fn steady_ledger(archive: &Archive, periods: &Periods) -> Result<(Ledger, 
 async fn save_ledger(client: Client, periods: &Periods, folder: &Path) -> Result<Ledger> {
     let (ledger, text) = steady_ledger(&Archive::new(client.clone()), periods).await?;
     let mut views = BTreeMap::<Time, BTreeSet<NodeId>>::new();
-    for row in serde_json::Deserializer::from_slice(&text).into_iter() {
-        let LedgerRow { site, proofs, .. } = row?;
+    let is_row = |line: &&[u8]| !line.is_empty() && !line.starts_with(br#"{"gap":"#);
+    for row in text.split(|byte| *byte == b'\n').filter(is_row) {
+        let LedgerRow { site, proofs, .. } = serde_json::from_slice(row)?;
         proofs.into_iter().for_each(|time| _ = views.entry(time).or_default().insert(site.slot));
     }
     let bar = &bar(views.len() as u64, "{bar:30} {pos}/{len} proofs  {eta} left");

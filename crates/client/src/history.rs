@@ -117,7 +117,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 pub struct Sale {
-    /// The very view. If that was missed, the next two are given instead, where there are such.
+    /// The very view. If that was missed, the next two are given instead, or `after` alone if it is the first.
     pub view: Option<Entry>,
     pub before: Option<Entry>,
     pub after: Option<Entry>,
@@ -133,7 +133,7 @@ pub struct Amounts {
     pub kept: u64,
     /// Claims that were not marked as granted, though any may have been. They are not in `claimed`.
     pub undecided: u64,
-    /// A site has forgotten a claim or a give-back that no kept view shows, so the amounts may be wrong.
+    /// The amounts may be wrong: a site has forgotten what no kept view shows, or a gap is open.
     pub partial: bool,
     /// A site has listed more than its rating, or its key was caught lying.
     pub doubtful: bool,

@@ -14,7 +14,7 @@ import msgspec
 
 from ._choice import Slots, spell
 from ._client import Worker
-from ._deadline import Deadline
+from ._deadline import Deadline, node_timeout_ms
 from ._history import ArchiveStatus, Gap, Ledger, LedgerRow, PastTotals, PastValue, PastView, Sale
 from ._totals import total_query
 from ._transport import FilePath, Query, Transport, read_as
@@ -80,16 +80,18 @@ class AsyncArchive:
 
     async def ledger(self, pool: str, start: int, count: int = 1) -> Ledger:
         """What each site claimed, gave back and kept, in `count` periods from `start` on."""
-        return await self._get(Ledger, _ledger_path(pool), {"from": start, "count": count})
+        query: Query = {"from": start, "count": count, "timeout_ms": node_timeout_ms(self.timeout)}
+        return await self._get(Ledger, _ledger_path(pool), query)
 
     async def status(self) -> ArchiveStatus:
         return await self._get(ArchiveStatus, "v1/status", {})
 
-    def ledger_rows(self, pool: str, start: int, count: int = 1) -> AsyncGenerator[LedgerRow, None]:
-        """The same as `ledger`, with a row for each site and period."""
+    def ledger_rows(
+        self, pool: str, start: int, count: int = 1
+    ) -> AsyncGenerator[LedgerRow | Gap, None]:
+        """The same as `ledger`, with a row for each site and period, and then each `Gap`."""
         query: Query = {"from": start, "count": count, "format": "jsonl"}
-        rows = self._rows(LedgerRow, _ledger_path(pool), query)
-        return (row async for row in rows if not isinstance(row, Gap))
+        return self._rows(LedgerRow, _ledger_path(pool), query)
 
     def values(
         self, slot: int, *, start: Time | None = None, until: Time | None = None, step: float = 0
@@ -122,6 +124,7 @@ class AsyncArchive:
 
     async def _rows(self, row: type[T], path: str, query: Query) -> AsyncGenerator[T | Gap, None]:
         limits = aiohttp.ClientTimeout(connect=self.timeout, sock_read=self.timeout)
+        query = {**query, "timeout_ms": node_timeout_ms(self.timeout)}
         # Not strict, since a period from 2**53 on is text.
         decoder = msgspec.json.Decoder(row, strict=False)
         with self._transport.own_errors(self.timeout):
@@ -181,7 +184,7 @@ class Archive:
     def status(self) -> ArchiveStatus:
         return self._worker.run(self._archive.status)
 
-    def ledger_rows(self, pool: str, start: int, count: int = 1) -> Iterator[LedgerRow]:
+    def ledger_rows(self, pool: str, start: int, count: int = 1) -> Iterator[LedgerRow | Gap]:
         return self._each(self._archive.ledger_rows(pool, start, count))
 
     def values(

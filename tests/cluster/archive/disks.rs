@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
+use std::time::Duration;
 
-use stillframe_client::history::{Moment, Past};
+use stillframe_client::Archive;
+use stillframe_client::history::{Moment, Past, RowFormat, Span, Time};
 
 use super::{Fleet, OBSERVER, refusal};
 use crate::common::{succeed, until};
@@ -57,6 +59,35 @@ async fn a_full_or_failing_disk_costs_a_gap_and_nothing_that_was_shown() {
         fleet.assert_has(past).await;
     }
     assert_eq!(fleet.archive().status().await.unwrap().damaged, [""; 0]);
+}
+
+#[tokio::test]
+async fn an_archive_that_lags_names_no_gap_and_refuses_what_it_may_yet_learn() {
+    let mut fleet = Fleet::start().await;
+    fleet.record_with(&mut fleet.preloaded("faulty_disk.c")).await;
+    let before = fleet.keep("before").await;
+    fs::write(fleet.path("hang"), "").unwrap();
+    fleet.cluster.update(0, "waits").await;
+    until("its disk hangs", async || fleet.path("hung").exists()).await;
+    let (_, view) = fleet.cluster.client(0).update_then_scan("waits too").await.unwrap();
+    let status = fleet.await_status("it says so", |it| !it.recording).await;
+    assert!(status.gaps.iter().all(|it| it.until.is_some()), "{status:?}");
+
+    let (hasty, now) =
+        (Archive::new(fleet.client().with_timeout(Duration::from_secs(3))), Time::now());
+    let span = Span { until: Some(now), ..Span::default() };
+    let refusals = tokio::join!(
+        async { refusal(hasty.scan(Moment::At(now)).await) },
+        async { refusal(hasty.scan(Moment::At(Time(now.0 + 3_600_000))).await) },
+        async { refusal(hasty.sale(view.round, 1).await) },
+        async { refusal(hasty.ledger("line", 0, 1).await) },
+        async { refusal(hasty.values(0, span, RowFormat::Csv).await.map(drop)) },
+    );
+    assert_eq!(<[_; 5]>::from(refusals), [(); 5].map(|()| (504, "not_yet".into())));
+    fleet.assert_has(&before).await;
+
+    fs::remove_file(fleet.path("hang")).unwrap();
+    assert!(fleet.archive().scan(Moment::At(now)).await.unwrap().seen_at > before.seen_at);
 }
 
 #[tokio::test]

@@ -4,10 +4,10 @@ use std::fs;
 
 use base64_simd::STANDARD as BASE64;
 use serde_json::json;
-use stillframe_client::history::Moment;
+use stillframe_client::history::{Gap, Moment, Status};
 use stillframe_client::{Bid, Claim, Keep, Leg};
 
-use super::Fleet;
+use super::{Fleet, OBSERVER};
 use crate::common::until;
 use crate::rosters::assert_says;
 
@@ -23,6 +23,12 @@ impl Fleet {
         let path = self.path(&format!("grants/{name}.json"));
         fs::write(path, serde_json::to_vec(&answer).unwrap()).unwrap();
         answer.granted
+    }
+
+    /// The export's headings and sites' rows, and its rows for gaps.
+    fn ledger_csv(&self, from: u64, count: u64) -> (Vec<String>, Vec<String>) {
+        let csv = self.history(&format!("ledger --pool=line --from={from} --count={count} --rows"));
+        csv.unwrap().lines().map(String::from).partition(|it| !it.starts_with(','))
     }
 
     /// Waits until the ledger has these totals of what was claimed, given back, kept and undecided.
@@ -55,8 +61,8 @@ async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
     let room = fleet.cluster.client(2).free("line", 10).await.unwrap();
     assert!(room.sites.iter().all(|it| it.basis == "dropped") && room.sites.len() == 2);
 
-    let csv = fleet.history("ledger --pool=line --from=10 --count=2 --rows").unwrap();
-    let rows = Vec::from_iter(csv.lines().map(|row| row.rsplit_once(',').unwrap().0));
+    let (csv, _) = fleet.ledger_csv(10, 2);
+    let rows = Vec::from_iter(csv.iter().map(|row| row.rsplitn(5, ',').last().unwrap()));
     assert_eq!(
         rows,
         [
@@ -69,7 +75,7 @@ async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
     fleet.process = None;
     fs::remove_file(fleet.path("archive/index.redb")).unwrap();
     fleet.record(&[]).await;
-    assert_eq!(fleet.history("ledger --pool=line --from=10 --count=2 --rows").unwrap(), csv);
+    assert_eq!(fleet.ledger_csv(10, 2).0, csv);
     assert_says(fleet.history("ledger --pool=lime --from=10").unwrap_err(), "a pool \"lime\"");
     assert_says(fleet.history("ledger --pool=line --from=1 --count=0").unwrap_err(), "`count`");
 
@@ -89,6 +95,18 @@ async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
     let grant = fs::read_to_string(fleet.path("grants/c.json")).unwrap();
     fs::write(fleet.path("grants/c.json"), grant.replace(":70,", ":700,")).unwrap();
     assert_says(fleet.verify("grants").unwrap_err(), "c.json is NOT verified");
+
+    // In an open gap, a site may have given back any period that it had not dropped.
+    fleet.cluster.kill(OBSERVER);
+    let is_open = |it: &Status| it.gaps.last().is_some_and(|gap| gap.until.is_none());
+    let status = fleet.await_status("it has lost its node", is_open).await;
+    let (rows, gaps) = fleet.ledger_csv(11, 2);
+    let is_partial = |row: &String| row.split(',').nth(7) == Some("true");
+    assert_eq!(Vec::from_iter(rows[1..].iter().map(is_partial)), [false, true, true], "{rows:?}");
+    assert_eq!(gaps.len(), status.gaps.len());
+    let Gap { from, cause, .. } = status.gaps.last().unwrap();
+    assert_eq!(gaps.last(), Some(&format!(",,,,,,,,,,{from},,{cause}")));
+    assert!(fleet.archive().ledger("line", 20, 1).await.unwrap().amounts.partial);
 }
 
 #[tokio::test]
@@ -138,8 +156,7 @@ async fn a_bid_that_was_forgotten_while_the_archive_was_away_makes_its_periods_p
     let ledger = async |from| fleet.archive().ledger("line", from, 1300).await.unwrap().amounts;
     let (seen, missed) = (ledger(0).await, ledger(3000).await);
     assert!(!seen.partial && missed.partial && missed.claimed == 0, "{seen:?} {missed:?}");
-    let csv = fleet.history("ledger --pool=line --from=2999 --count=2 --rows").unwrap();
-    assert_eq!(Vec::from_iter(csv.lines().skip(1)), ["line,3000,0,0,0,0,0,true,false,"]);
+    assert_eq!(fleet.ledger_csv(2999, 2).0[1..], ["line,3000,0,0,0,0,0,true,false,,,,"]);
     fleet.history("ledger --pool=line --from=3000 --count=2 --proofs=day").unwrap();
     fleet.verify("day").unwrap();
 }

@@ -106,7 +106,8 @@ async fn under_faults_every_view_is_in_the_chain_and_the_ledger_is_the_sellers_o
 
     let gaps = fleet.archive().status().await.unwrap().gaps;
     let rows = fleet.rows("ledger --pool=line --from=0 --count=200 --rows");
-    let rows = rows.into_iter().map(|it| serde_json::from_value::<LedgerRow>(it).unwrap());
+    let rows = rows.into_iter().filter(|it| it["gap"].is_null());
+    let rows = rows.map(|it| serde_json::from_value::<LedgerRow>(it).unwrap());
     let mut rows = BTreeMap::from_iter(rows.map(|it| ((it.site.slot, it.period), it.site.amounts)));
     let (mut whole, mut skipped) = (0, 0);
     for (slot, (period, sold)) in

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use stillframe_client::history::{Moment, Time};
+use stillframe_client::history::{Moment, Status, Time};
 use stillframe_client::{Archive, Format, TotalQuery};
 
 use super::{Fleet, OBSERVER, refusal};
@@ -127,15 +127,18 @@ async fn a_paused_node_and_a_fleet_with_no_quorum_leave_gaps_that_series_show() 
     let first = fleet.keep("=1+1").await;
     fleet.cluster.process(OBSERVER).signal(Signal::STOP);
     fleet.cluster.update(0, "missed").await;
-    let status = fleet.await_status("it reports the pause", |it| !it.recording).await;
-    assert_eq!(status.gaps.last().unwrap().until, None);
+    let is_open = |it: &Status| it.gaps.last().is_some_and(|gap| gap.until.is_none());
+    assert!(!fleet.await_status("it reports the pause", is_open).await.recording);
     assert!(!fleet.client().is_ready().await);
     assert!(fleet.rows("values 0").last().unwrap()["gap"]["until"].is_null());
     let paused = Time::now();
+    let meanwhile = fleet.archive().scan(Moment::At(paused)).await.unwrap();
     fleet.cluster.update(0, "a, \"b\"").await;
     fleet.cluster.process(OBSERVER).signal(Signal::CONT);
     fleet.catch_up().await;
-    assert!(fleet.archive().scan(Moment::At(paused)).await.unwrap().gap.is_some());
+    let again = fleet.archive().scan(Moment::At(paused)).await.unwrap();
+    assert_eq!(again.view, meanwhile.view);
+    assert_eq!(again.gap.unwrap().from, meanwhile.gap.unwrap().from);
 
     // Nothing tells the observer of this, and its watch looks quiet.
     [2, 3].into_iter().for_each(|node| fleet.cluster.kill(node));

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use stillframe_client::Totals;
-use stillframe_client::history::{Gap, Time};
+use stillframe_client::history::{Gap, LedgerRow, Time};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 
@@ -48,6 +48,14 @@ pub enum TotalsRow {
         totals: Box<Totals>,
     },
     #[expect(dead_code, reason = "the walk writes it")]
+    Gap(GapRow),
+}
+
+/// One line of a ledger's export.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum LedgerLine {
+    Row(LedgerRow),
     Gap(GapRow),
 }
 

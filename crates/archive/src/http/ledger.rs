@@ -8,21 +8,22 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use stillframe_api::service::{Failure, Params};
-use stillframe_client::history::{Amounts, Ledger, LedgerRow, RowFormat, SiteAmounts, Time};
+use stillframe_api::service::{Failure, Millis, Params};
+use stillframe_client::history::{Amounts, Gap, Ledger, LedgerRow, RowFormat, SiteAmounts, Time};
 use stillframe_client::wire::Problem;
-use stillframe_reserve::ledger::{Account, Balance, Key};
+use stillframe_reserve::ledger::{Account, Balance, Key, is_closed};
 use utoipa::IntoParams;
 
-use super::App;
+use super::description::{GapRow, LedgerLine};
 use super::export::{Rows, export, text_cell};
 use super::monitor::gaps;
+use super::{App, default_timeout};
 use crate::ledger::{accounts, misses};
-use crate::store::Store;
+use crate::store::{Progress, Store};
 
 /// Over a year in periods of five minutes.
 const PERIODS_MAX: u64 = 120_000;
-const HEADINGS: [&str; 10] = [
+const HEADINGS: [&str; 13] = [
     "pool",
     "period",
     "slot",
@@ -33,6 +34,9 @@ const HEADINGS: [&str; 10] = [
     "partial",
     "doubtful",
     "proofs",
+    "gap_from",
+    "gap_until",
+    "gap_cause",
 ];
 
 #[derive(Deserialize, IntoParams)]
@@ -44,8 +48,12 @@ pub struct LedgerQuery {
     from: u64,
     #[param(minimum = 1, maximum = 120_000)]
     count: u64,
-    /// Asks for a row for each site and period, in place of the totals.
+    /// Asks for a row for each site and period, and then one for each gap, in place of the totals.
     format: Option<RowFormat>,
+    /// How long to wait for the claims of the last second to be on disk.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
 }
 
 /// Say what each site claimed, gave back and kept of a pool
@@ -55,15 +63,15 @@ pub struct LedgerQuery {
     params(("pool" = String, Path), LedgerQuery),
     responses(
         (status = 200, description = "The totals, or with `format` one row a line",
-            content((Ledger = "application/json"), (LedgerRow = "application/x-ndjson"), (String = "text/csv"))),
+            content((Ledger = "application/json"), (LedgerLine = "application/x-ndjson"), (String = "text/csv"))),
         (status = "4XX", description = "Refused, or not kept", body = Problem),
-        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+        (status = "5XX", description = "It cannot say yet, its disk or a segment has failed, or it is overloaded", body = Problem),
     )
 )]
 pub async fn ledger(
     State(app): State<App>,
     pool: Result<Path<String>, axum::extract::rejection::PathRejection>,
-    Params(LedgerQuery { from, count, format }): Params<LedgerQuery>,
+    Params(LedgerQuery { from, count, format, timeout_ms }): Params<LedgerQuery>,
 ) -> Result<Response, Failure> {
     let Path(pool) = pool.map_err(Failure::bad_request)?;
     let last =
@@ -73,6 +81,12 @@ pub async fn ledger(
             "`count` must be 1 to {PERIODS_MAX}, and end below period 2^64"
         ))
     })?;
+    // Each view with other claims is kept as it comes, so the ledger is as new as the node's last word.
+    let now = Time::now();
+    if !app.wait_until(timeout_ms, |it| it.heard >= now.0 || it.open_gap().is_some()).await {
+        return Err(app.not_yet("the ledger"));
+    }
+    let progress = app.store.progress.borrow().clone();
     let number = app.store.roster().and_then(|it| Some(it.pools().named(&pool)?.number));
     let number = number.ok_or_else(|| {
         let message = format!("no view that has been kept has a pool {pool:?}");
@@ -80,7 +94,7 @@ pub async fn ledger(
     })?;
     let mut next = Key { pool: number, period: from, slot: 0 };
     let Some(format) = format else {
-        let totals = app.read(move |store| totals(store, pool, next, last)).await?;
+        let totals = app.read(move |store| totals(store, &progress, pool, next, last)).await?;
         return Ok(Json(totals).into_response());
     };
     export(app, format, HEADINGS.into(), move |store, rows| {
@@ -101,13 +115,20 @@ pub async fn ledger(
                         next = key;
                         return Ok(true);
                     } else if key >= next {
-                        add_row(rows, &pool, key, &account, is_missed)?;
+                        let may_be_wrong = is_missed || may_have_changed(&progress, key);
+                        add_row(rows, &pool, key, &account, may_be_wrong)?;
                     }
                 }
             }
+            gaps(index, &progress)?.into_iter().try_for_each(|gap| add_gap(rows, gap))?;
             Ok(false)
         })
     })
+}
+
+/// In a gap that is open, a site may have claimed or given back any period that it had not dropped.
+fn may_have_changed(progress: &Progress, key: Key) -> bool {
+    progress.open_gap().is_some() && !progress.claims.as_ref().is_some_and(|it| is_closed(it, key))
 }
 
 fn amounts(balance: Balance) -> Amounts {
@@ -116,9 +137,15 @@ fn amounts(balance: Balance) -> Amounts {
     Amounts { claimed: balance.claimed(), given_back, kept, undecided, partial, doubtful }
 }
 
-fn totals(store: &Store, pool: String, first: Key, last: u64) -> Result<Ledger> {
+fn totals(
+    store: &Store,
+    progress: &Progress,
+    pool: String,
+    first: Key,
+    last: u64,
+) -> Result<Ledger> {
     let (mut all, mut sites) = (Balance::default(), BTreeMap::<_, Balance>::new());
-    let kept_from = store.index.read(|index| {
+    let (kept_from, gaps) = store.index.read(|index| {
         for row in accounts(index, first, last)? {
             let (key, account) = row?;
             let balance = account.balance();
@@ -128,8 +155,11 @@ fn totals(store: &Store, pool: String, first: Key, last: u64) -> Result<Ledger> 
         for slot in misses(index, first.pool, first.period, last)?.into_keys() {
             (all.is_partial, sites.entry(slot).or_default().is_partial) = (true, true);
         }
-        index.first_in(..)
+        Ok((index.first_in(..)?, gaps(index, progress)?))
     })?;
+    for balance in sites.values_mut().chain([&mut all]) {
+        balance.is_partial |= progress.open_gap().is_some();
+    }
     let site = |(slot, balance)| SiteAmounts { slot, amounts: amounts(balance) };
     Ok(Ledger {
         pool,
@@ -138,7 +168,7 @@ fn totals(store: &Store, pool: String, first: Key, last: u64) -> Result<Ledger> 
         amounts: amounts(all),
         sites: sites.into_iter().map(site).collect(),
         kept_from: Time(kept_from.map_or(0, |it| it.time)),
-        gaps: gaps(store)?,
+        gaps,
     })
 }
 
@@ -147,18 +177,37 @@ fn add_row(
     pool: &str,
     key: Key,
     account: &Account,
-    is_missed: bool,
+    may_be_wrong: bool,
 ) -> Result<()> {
     let (Key { period, slot, .. }, mut amounts) = (key, amounts(account.balance()));
-    amounts.partial |= is_missed;
+    amounts.partial |= may_be_wrong;
     let proofs = Vec::from_iter(account.proofs().into_iter().map(Time));
     if rows.format == RowFormat::Jsonl {
-        return rows.json(&LedgerRow { period, site: SiteAmounts { slot, amounts }, proofs });
+        return rows.json(&LedgerLine::Row(LedgerRow {
+            period,
+            site: SiteAmounts { slot, amounts },
+            proofs,
+        }));
     }
     let Amounts { claimed, given_back, kept, undecided, partial, doubtful } = amounts;
     let numbers =
         [period, slot.into(), claimed, given_back, kept, undecided].map(|it| it.to_string());
     let marks = [partial, doubtful].map(|it| it.to_string());
     let proofs = Vec::from_iter(proofs.into_iter().map(String::from)).join(" ");
-    rows.csv([text_cell(pool)].into_iter().chain(numbers).chain(marks).chain([proofs]))
+    rows.csv(
+        [text_cell(pool)]
+            .into_iter()
+            .chain(numbers)
+            .chain(marks)
+            .chain([proofs])
+            .chain([const { String::new() }; 3]),
+    )
+}
+
+fn add_gap(rows: &mut Rows, gap: Gap) -> Result<()> {
+    if rows.format == RowFormat::Jsonl {
+        return rows.json(&LedgerLine::Gap(GapRow { gap }));
+    }
+    let cells = [gap.from.into(), gap.until.map(String::from).unwrap_or_default(), gap.cause];
+    rows.csv(vec![String::new(); HEADINGS.len() - cells.len()].into_iter().chain(cells))
 }

@@ -10,18 +10,20 @@ mod views;
 mod walk;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::routing::get;
-use stillframe_api::service::{Failure, Routes, page_router, wrong_method};
+use stillframe_api::service::{Failure, Millis, Routes, page_router, wrong_method};
+use stillframe_client::history::Time;
 use stillframe_client::wire::JSON;
 use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::store::{Damage, Store};
+use crate::store::{Damage, Progress, Store};
 
 /// So many threads read the disk for clients, and so many exports may be under way.
 const READERS_MAX: usize = 8;
@@ -45,7 +47,39 @@ struct App {
     exports: Arc<Semaphore>,
 }
 
+fn default_timeout() -> Millis<1> {
+    Millis(Duration::from_secs(5))
+}
+
 impl App {
+    /// The last second is not on disk yet. Waits until `is_known`, and says whether that came in time.
+    async fn wait_until(&self, limit: Millis<1>, is_known: impl Fn(&Progress) -> bool) -> bool {
+        let mut progress = self.store.progress.subscribe();
+        tokio::time::timeout(limit.0, progress.wait_for(is_known)).await.is_ok()
+    }
+
+    /// Waits until what it says of `time` is final.
+    async fn settle(&self, limit: Millis<1>, time: Time) -> Result<(), Failure> {
+        let is_settled = |it: &Progress| it.settled_until() >= time.0;
+        let is_far = Duration::from_millis(time.0.saturating_sub(Time::now().0)) > limit.0;
+        let has_settled = match is_far {
+            true => is_settled(&self.store.progress.borrow()),
+            false => self.wait_until(limit, is_settled).await,
+        };
+        has_settled.then_some(()).ok_or_else(|| self.not_yet(time))
+    }
+
+    /// The refusal of a question whose answer could still change.
+    fn not_yet(&self, subject: impl std::fmt::Display) -> Failure {
+        let progress = self.store.progress.borrow();
+        let why = progress.trouble().map(|why| format!(", and is not recording: {why}"));
+        let (until, why) = (Time(progress.known_until), why.unwrap_or_default());
+        let message = format!(
+            "ask again later about {subject}: the archive has the time until {until} on disk{why}"
+        );
+        Failure::new(StatusCode::GATEWAY_TIMEOUT, "not_yet", message)
+    }
+
     /// Runs `read` on another thread, when its turn comes.
     async fn read<T: Send + 'static>(
         &self,

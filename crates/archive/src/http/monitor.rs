@@ -14,16 +14,15 @@ use stillframe_client::history::{Gap, Status, Time};
 use stillframe_client::wire::Problem;
 
 use super::App;
-use crate::index::VIEWS;
-use crate::store::{SILENCE_MS_MAX, Store};
+use crate::index::{Reading, VIEWS};
+use crate::store::{Progress, SILENCE_MS_MAX, Store};
 
 const GAPS_MAX: usize = 1000;
 
-/// The newest gaps, in order.
-pub fn gaps(store: &Store) -> Result<Vec<Gap>> {
-    let open = store.progress.borrow().open_gap();
-    let mut gaps: Vec<_> =
-        store.index.read(|index| index.gaps_after(0)?.rev().take(GAPS_MAX).collect())?;
+/// The newest gaps, in order. `progress` was read first, so a gap that has ended since is in the index.
+pub fn gaps(index: &Reading, progress: &Progress) -> Result<Vec<Gap>> {
+    let open = progress.open_gap();
+    let mut gaps = index.gaps_after(0)?.rev().take(GAPS_MAX).collect::<Result<Vec<_>>>()?;
     gaps.reverse();
     gaps.extend(open.filter(|open| gaps.last().is_none_or(|it| it.from < open.from)));
     Ok(gaps)
@@ -36,7 +35,7 @@ fn status_of(store: &Store) -> Result<Status> {
     })?;
     let path = |name: &u64| store.segment_path(*name).display().to_string();
     let damaged = Vec::from_iter(store.damaged().keys().map(path));
-    let trouble = progress.trouble().map(|(_, why)| format!("It is not recording: {why}."));
+    let trouble = progress.trouble().map(|why| format!("It is not recording: {why}."));
     let (recording, mut warnings) = (trouble.is_none(), Vec::from_iter(trouble));
     warnings.extend(store.damaged().values().map(|damage| format!("{damage}.")));
     if progress.known_until > Time::now().0 + SILENCE_MS_MAX {
@@ -44,7 +43,7 @@ fn status_of(store: &Store) -> Result<Status> {
         warnings.push(format!("The clock has gone back, so new views are dated {until}."));
     }
     let [first, last] = [first, last].map(|place| place.map(|it| it.entry()));
-    let (bytes, gaps) = (progress.bytes, gaps(store)?);
+    let (bytes, gaps) = (progress.bytes, store.index.read(|index| gaps(index, &progress))?);
     Ok(Status { recording, warnings, first, last, views, bytes, gaps, damaged })
 }
 
@@ -81,7 +80,7 @@ pub async fn healthz() -> &'static str {
 pub async fn readyz(State(app): State<App>) -> Result<&'static str, Failure> {
     match app.store.progress.borrow().trouble() {
         None => Ok("ready\n"),
-        Some((_, why)) => Err(not_recording(why)),
+        Some(why) => Err(not_recording(why)),
     }
 }
 

@@ -33,7 +33,7 @@ const COLUMNS: [&str; 7] = ["round", "group", "total", "counted", "left_out", "l
         (status = 200, description = "One such row a line, or CSV. An export that fails is aborted",
             content((TotalsRow = "application/x-ndjson"), (String = "text/csv"))),
         (status = "4XX", description = "Refused, or not kept", body = Problem),
-        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+        (status = "5XX", description = "It cannot say yet, its disk or a segment has failed, or it is overloaded", body = Problem),
     )
 )]
 pub async fn totals(
@@ -48,7 +48,7 @@ pub async fn totals(
     let Params::<SpanQuery>(span) = Params::of(&uri)?;
     let roster = app.store.roster().ok_or_else(|| not_kept("no view has been kept yet"))?;
     let mut adder = PastTotals::new(&formula.join("&"), &roster)?;
-    let (mut walk, headings) = Walk::new(&app.store, &span, Cursor::default(), &COLUMNS)?;
+    let (mut walk, headings) = Walk::new(&app, &span, Cursor::default(), &COLUMNS).await?;
     export(app, span.format, headings, move |store, rows| {
         let step = walk.step(store, rows, |Kept { snapshot, evidence }| {
             let roster = store.roster_of(snapshot.round())?;

@@ -30,7 +30,7 @@ const COLUMNS: [&str; 5] = ["round", "seq", "value", "encoding", "marks"];
         (status = 200, description = "One such row a line, or CSV. An export that fails is aborted",
             content((ValueRow = "application/x-ndjson"), (String = "text/csv"))),
         (status = "4XX", description = "Refused, or not kept", body = Problem),
-        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+        (status = "5XX", description = "It cannot say yet, its disk or a segment has failed, or it is overloaded", body = Problem),
     )
 )]
 pub async fn values(
@@ -43,7 +43,7 @@ pub async fn values(
         let message = format!("there is no such slot: the archive knows {slots}, from 0");
         return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, "no_such_slot", message));
     };
-    let (mut walk, headings) = Walk::new(&app.store, &query, Cursor::for_slot(slot), &COLUMNS)?;
+    let (mut walk, headings) = Walk::new(&app, &query, Cursor::for_slot(slot), &COLUMNS).await?;
     let (mut last, mut unchanged) = (None, 0);
     export(app, query.format, headings, move |store, rows| {
         let step = walk.step(store, rows, |kept| Ok(Ok(kept)))?;

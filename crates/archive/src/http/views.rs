@@ -1,7 +1,5 @@
 //! Single views: by round, by time, or around a sale.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use axum::Json;
 use axum::extract::State;
@@ -14,24 +12,14 @@ use stillframe_core::lattice::Height;
 use stillframe_core::roster::number_at;
 use utoipa::IntoParams;
 
-use super::{App, not_kept};
+use super::{App, default_timeout, not_kept};
 use crate::cursor::{Cursor, Kept};
 use crate::index::{Place, Reading};
 use crate::store::{Progress, Store};
 
-fn default_timeout() -> Millis<1> {
-    Millis(Duration::from_secs(5))
-}
-
-impl App {
-    /// The last second is not on disk yet. Waits until `is_kept`, unless nothing is being recorded.
-    async fn await_recent(&self, limit: Millis<1>, is_kept: impl Fn(&Progress) -> bool) {
-        let mut progress = self.store.progress.subscribe();
-        let is_down = |it: &Progress| it.known_until > 0 && it.outage.is_some();
-        tokio::time::timeout(limit.0, progress.wait_for(|it| is_kept(it) || is_down(it)))
-            .await
-            .ok();
-    }
+/// No view is on its way, so a question about a round need not wait.
+fn is_down(progress: &Progress) -> bool {
+    progress.open_gap().is_some()
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -68,7 +56,7 @@ pub struct ScanQuery {
                 ("Stillframe-Gap" = String, description = "The gap that the question may fall into, as JSON"),
             )),
         (status = "4XX", description = "Refused, or not kept", body = Problem),
-        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+        (status = "5XX", description = "It cannot say yet, its disk or a segment has failed, or it is overloaded", body = Problem),
     )
 )]
 pub async fn scan(
@@ -86,12 +74,13 @@ pub async fn scan(
             return Err(Failure::bad_request(message));
         }
     };
-    let now = Time::now();
-    let is_kept = |it: &Progress| match moment {
-        Moment::Round(round) => it.known_until > 0 && it.height.round >= round,
-        Moment::At(time) => it.known_until >= time.0 || time > now,
-    };
-    app.await_recent(query.timeout_ms, is_kept).await;
+    match moment {
+        Moment::At(time) => app.settle(query.timeout_ms, time).await?,
+        Moment::Round(round) => {
+            let is_kept = |it: &Progress| it.known_until > 0 && it.height.round >= round;
+            app.wait_until(query.timeout_ms, |it| is_kept(it) || is_down(it)).await;
+        }
+    }
     let read = move |store: &Store| {
         let Some((place, gap)) = find(store, moment)? else { return Ok(None) };
         let kept = Cursor::default().read(store, place)?;
@@ -159,7 +148,7 @@ pub struct SaleQuery {
     responses(
         (status = 200, description = "That view, or those on both sides", body = Sale),
         (status = "4XX", description = "Refused, or not kept", body = Problem),
-        (status = "5XX", description = "The disk or a segment has failed, or it is overloaded", body = Problem),
+        (status = "5XX", description = "It cannot say yet, its disk or a segment has failed, or it is overloaded", body = Problem),
     )
 )]
 pub async fn sale(
@@ -169,8 +158,7 @@ pub async fn sale(
     let weight =
         weight.parse().map_err(|error| Failure::bad_request(format!("weight: {error}")))?;
     let height = Height { round, weight };
-    app.await_recent(timeout_ms, |it| it.height >= height).await;
-    let open_gap = app.store.progress.borrow().open_gap();
+    app.wait_until(timeout_ms, |it| it.height >= height || is_down(it)).await;
     let find = move |index: &Reading| {
         let after = index.reaching(height)?;
         let before = index.last_in(..after.map_or(u64::MAX, |it| it.time))?;
@@ -179,11 +167,18 @@ pub async fn sale(
             it.height.weight == weight && number_at(it.height.round) == number_at(round)
         };
         if let Some(same) = after.into_iter().chain(before).find(is_same) {
-            return Ok(Sale { view: Some(same.entry()), before: None, after: None, gap: None });
+            return Ok(Some(Sale {
+                view: Some(same.entry()),
+                before: None,
+                after: None,
+                gap: None,
+            }));
         }
-        let gap = after.map_or(Ok(open_gap), |after| gap_before(index, after))?;
-        let [before, after] = [before, after].map(|it| it.as_ref().map(Place::entry));
-        Ok(Sale { view: None, before, after, gap })
+        // The very view may yet come.
+        let Some(after) = after else { return Ok(None) };
+        let (gap, before) = (gap_before(index, after)?, before.map(|it| it.entry()));
+        Ok(Some(Sale { view: None, before, after: Some(after.entry()), gap }))
     };
-    app.read(|store| store.index.read(find)).await.map(Json)
+    let sale = app.read(move |store| store.index.read(find)).await?;
+    sale.map(Json).ok_or_else(|| app.not_yet(format!("a sale in round {round}")))
 }

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use serde::Deserialize;
-use stillframe_api::service::Failure;
+use stillframe_api::service::{Failure, Millis};
 use stillframe_client::history::{Gap, RowFormat, Time};
 use utoipa::IntoParams;
 
 use super::description::GapRow;
 use super::export::Rows;
+use super::{App, default_timeout};
 use crate::cursor::{Cursor, Kept};
 use crate::segment::Cause;
 use crate::store::{Damage, Store};
@@ -18,6 +19,7 @@ use crate::store::{Damage, Store};
 pub struct SpanQuery {
     /// It begins with the last view that was kept by then.
     from: Option<Time>,
+    /// By default, as far as the archive knows.
     until: Option<Time>,
     /// The least time between two rows.
     #[serde(default)]
@@ -25,10 +27,14 @@ pub struct SpanQuery {
     step_ms: u64,
     #[serde(default)]
     pub format: RowFormat,
+    /// How long to wait for a span that reaches into the last second to be on disk.
+    #[serde(default = "default_timeout")]
+    #[param(value_type = u64, required = false, minimum = 1, maximum = 600_000, default = 5000)]
+    timeout_ms: Millis<1>,
 }
 
 impl SpanQuery {
-    pub const KEYS: [&str; 4] = ["from", "until", "step_ms", "format"];
+    pub const KEYS: [&str; 5] = ["from", "until", "step_ms", "format", "timeout_ms"];
 }
 
 pub struct Walk {
@@ -52,8 +58,8 @@ pub enum Step<T> {
 
 impl Walk {
     /// Also gives the headings, of which `columns` are those that differ between series.
-    pub fn new(
-        store: &Store,
+    pub async fn new(
+        app: &App,
         query: &SpanQuery,
         cursor: Cursor,
         columns: &[&'static str],
@@ -62,7 +68,14 @@ impl Walk {
         if query.until.is_some_and(|until| until.0 < from) {
             return Err(Failure::bad_request("`until` is before `from`"));
         }
-        let end = Time::now().0.max(store.progress.borrow().known_until);
+        if let Some(last) = query.until.or(query.from) {
+            app.settle(query.timeout_ms, last.min(Time::now())).await?;
+        }
+        let end = {
+            let progress = app.store.progress.borrow();
+            // An open gap gets its row from its first moment on.
+            progress.settled_until().max(progress.open_gap().map_or(0, |it| it.from.0 + 1))
+        };
         let walk = Self {
             from,
             until: query.until.map_or(end, |it| it.0.min(end)),

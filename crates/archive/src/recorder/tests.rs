@@ -247,18 +247,23 @@ fn a_flipped_bit_anywhere_in_a_segment_is_noticed() {
     }
 }
 
-/// Keeps three views, and starts again with no index and half of the segment. Returns its whole bytes.
-fn lose_index_and_end(rig: &mut Rig) -> Vec<u8> {
+/// Keeps three views, and starts again with no index, and only the `part` of the segment and the other
+/// `files`. Returns the segment's whole bytes.
+fn lose_index(rig: &mut Rig, part: fn(&[Place]) -> u64, files: &[&str]) -> Vec<u8> {
     random_views(rig, 3, 20);
     let (old, dir) = (rig.recorder.store.clone(), TempDir::new().unwrap());
     let whole = fs::read(old.segment_path(1000)).unwrap();
     let store = Arc::new(Store::open(dir.path()).unwrap());
     store.save_roster(rig.roster.clone()).unwrap();
-    fs::write(store.segment_path(1000), &whole[..whole.len() / 2]).unwrap();
-    rig.recorder = Recorder::open(store, Duration::from_secs(1), Retention::default()).unwrap();
+    let torn = [&whole[..], &[0x55; 100]].concat();
+    fs::write(store.segment_path(1000), &torn[..part(&rig.places()) as usize]).unwrap();
+    files.iter().for_each(|it| _ = fs::copy(old.dir.join(it), store.dir.join(it)).unwrap());
+    // The second start has an index again.
+    for _ in 0..2 {
+        rig.recorder =
+            Recorder::open(store.clone(), Duration::from_secs(1), Retention::default()).unwrap();
+    }
     rig._dir = dir;
-    rig.write_and_show(9000);
-    rig.recorder.handle(None, 9000);
     whole
 }
 
@@ -270,15 +275,60 @@ fn is_damage_found(store: &Store) -> bool {
 #[test]
 fn views_that_a_copy_brings_back_are_reported_until_they_are_indexed() {
     let mut rig = Rig::new(Retention::default());
-    let whole = lose_index_and_end(&mut rig);
+    let whole = lose_index(&mut rig, |places| places[2].end / 2, &[]);
+    rig.write_and_show(9000);
     fs::write(rig.recorder.store.segment_path(1000), whole).unwrap();
     assert!(is_damage_found(&rig.recorder.store));
 }
 
 #[test]
-#[should_panic(expected = "it passes for a torn write")]
-fn known_issue_with_no_index_damage_to_the_newest_segment_goes_unreported() {
-    let mut rig = Rig::new(Retention::default());
-    lose_index_and_end(&mut rig);
-    assert!(is_damage_found(&rig.recorder.store), "it passes for a torn write");
+fn with_no_index_a_lost_end_of_the_newest_segment_is_told_from_a_torn_write() {
+    let [within, between, torn]: [fn(&[Place]) -> u64; 3] =
+        [|it| it[2].end - 1, |it| it[1].end, |it| it[2].end + 100];
+    for (part, files, is_file_damaged, gap) in [
+        (within, &[][..], true, (2000, "damaged")),
+        (within, &["shown"], true, (2000, "damaged")),
+        (between, &["shown"], false, (2000, "damaged")),
+        (torn, &["shown"], false, (3000, "stopped")),
+    ] {
+        let mut rig = Rig::new(Retention::default());
+        lose_index(&mut rig, part, files);
+        let store = rig.recorder.store.clone();
+        assert_eq!(is_damage_found(&store), is_file_damaged);
+        assert_eq!(store.progress.borrow().open_gap().unwrap().cause, gap.1);
+        rig.write_and_show(9000);
+        assert_eq!(is_damage_found(&store), is_file_damaged);
+        assert_eq!(rig.gaps(), [(gap.0, 9000, gap.1.into())]);
+    }
+}
+
+#[test]
+fn what_is_settled_stays_so_however_late_views_and_scans_come() {
+    let (mut rig, mut random) = (Rig::new(Retention::default()), fastrand::Rng::with_seed(2));
+    let (mut now, mut dated, mut said) = (10_000, 0, Vec::new());
+    for _ in 0..400 {
+        now += [10, 300, 2500][random.usize(..3)];
+        let time = now - [0, 40, 700, 5000][random.usize(..4)];
+        let event = match random.u8(..10) {
+            0..3 => {
+                rig.write([(0, Some(now.to_string().into()))]);
+                dated = time.max(dated);
+                let (view, roster) = (rig.view.clone(), rig.roster.clone());
+                Some(Event::View(Sighting { time: dated, view, roster }))
+            }
+            3 => Some(Event::Unchanged(time)),
+            4 => Some(Event::Lost(Cause::Node, String::new())),
+            _ => None,
+        };
+        rig.recorder.handle(event, now);
+        let progress = rig.recorder.store.progress.borrow().clone();
+        said.push((progress.settled_until(), progress.open_gap(), rig.times().len()));
+    }
+    let (times, gaps) = (rig.times(), rig.gaps());
+    assert!(times.len() > 50 && gaps.len() > 20);
+    for (settled, gap, count) in said {
+        assert_eq!(times.partition_point(|it| *it <= settled), count, "at {settled}");
+        let Some(from) = gap.map(|it| it.from.0).filter(|_| count < times.len()) else { continue };
+        assert!(gaps.iter().any(|it| it.0 == from && it.1 > settled), "{from} to {settled}");
+    }
 }

@@ -80,16 +80,15 @@ impl Archive {
 
     /// Finds the view of a receipt, by the round and weight that `stillframe verify --json` gives.
     pub async fn sale(&self, round: u64, weight: u128) -> Result<Sale, Error> {
-        let wait = self.0.node_timeout_ms();
-        self.get(&format!("/v1/sale?round={round}&weight={weight}&timeout_ms={wait}")).await
+        self.get(&self.waiting(format!("/v1/sale?round={round}&weight={weight}"))).await
     }
 
     /// The totals of `count` periods.
     pub async fn ledger(&self, pool: &str, from: u64, count: u64) -> Result<Ledger, Error> {
-        self.get(&ledger_target(pool, from, count)).await
+        self.get(&self.waiting(ledger_target(pool, from, count))).await
     }
 
-    /// A [`LedgerRow`](crate::history::LedgerRow) for each site in each of those periods.
+    /// A [`LedgerRow`](crate::history::LedgerRow) for each site in each of those periods, and a row for each gap.
     pub async fn ledger_rows(
         &self,
         pool: &str,
@@ -127,7 +126,12 @@ impl Archive {
 
     async fn export(&self, target: String, format: RowFormat) -> Result<Download, Error> {
         let format = if format == RowFormat::Csv { "csv" } else { "jsonl" };
-        Ok(self.0.download(&format!("{target}&format={format}")).await?.0)
+        Ok(self.0.download(&self.waiting(format!("{target}&format={format}"))).await?.0)
+    }
+
+    /// The archive may wait for its last second for nearly as long as the client waits.
+    fn waiting(&self, target: String) -> String {
+        format!("{target}&timeout_ms={}", self.0.node_timeout_ms())
     }
 
     async fn get<T: DeserializeOwned>(&self, target: &str) -> Result<T, Error> {
