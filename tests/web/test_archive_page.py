@@ -36,7 +36,7 @@ def test_the_slider_shows_past_views_under_a_plot_with_its_gaps(
 
             def newest() -> stillframe.PastView | None:
                 try:
-                    past = archive.scan(at="9999-01-01T00:00:00Z")
+                    past = archive.scan(at=datetime.now(UTC))
                 except stillframe.StillframeError:
                     return None
                 return past if past.view.slots[0].value == value else None
