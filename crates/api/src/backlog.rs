@@ -36,9 +36,7 @@ pub(crate) struct Wait {
 impl Backlog {
     /// Call this for each request.
     pub fn note(&self, now: Time, unread_for: Duration) -> Wait {
-        let mean = (MEAN.load(Relaxed) * 15 + unread_for.as_micros() as u64) / 16;
-        MEAN.store(mean, Relaxed);
-        if unread_for < LATE_AFTER || *SW == "off" {
+        if unread_for < LATE_AFTER {
             return Wait::default();
         }
         let (first_at, last_at) = &mut *self.0.lock().expect("nothing panics under this lock");
@@ -58,9 +56,7 @@ impl Wait {
             Call::Read => limit / 5,
             Call::Write => limit / 2,
         };
-        let is_shed = MEAN.load(Relaxed) > 50_000
-            && (*SW == "all" || *SW == "scans" && matches!(call, Call::Read));
-        if !is_shed && (self.unread_for.is_zero() || self.unread_for < most) {
+        if self.unread_for.is_zero() || self.unread_for < most {
             return Ok(limit - self.unread_for);
         }
         let message = format!(
@@ -100,8 +96,3 @@ mod tests {
         assert_eq!([longer, drained], [[None; 2], [Some(5000); 2]]);
     }
 }
-
-use std::sync::atomic::Ordering::Relaxed;
-static MEAN: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-static SW: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or_default());
