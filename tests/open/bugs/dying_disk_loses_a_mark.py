@@ -15,7 +15,7 @@ def boot(site: Site) -> None:
     if CONTROL:
         return boot_with_no_disk(site)
     script = 'mount -t tmpfs none /dev/shm && mount -t tmpfs none /var/tmp && exec "$@"'
-    fail_syncs = "strace -Dfqq -o/dev/null --inject=fsync,fdatasync:error=EIO".split()
+    fail_syncs = "strace", "-Dfqq", "-o/dev/null", "--inject=fsync,fdatasync:error=EIO"
     command = "unshare", "--mount", "sh", "-c", script, "-", *fail_syncs, PROGRAM
     site.process = spawn(site.dir.name, *command, "node", "--dir", site.dir)
 
