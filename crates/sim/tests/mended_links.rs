@@ -1,12 +1,14 @@
 //! A thin voter whose link or upstream fails, and what it does afterwards. Times are simulated.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rayon::prelude::*;
 use stillframe_core::message::feed::Up;
-use stillframe_core::message::{Frame, Lane, Lifeline};
+use stillframe_core::message::{Frame, Lane, Lifeline, Tunnel};
 use stillframe_core::{Message, NodeId};
+use stillframe_sim::load::Load;
 use stillframe_sim::process::Parcel;
 use stillframe_sim::stalls::links::{
     THIN, cut_off, first_wait_after_a_restart, frame, is_piece, new_thin_link,
@@ -192,4 +194,112 @@ fn it_serves_while_all_datagrams_are_stuck_behind_those_of_the_rounds() {
         assert!(world.run_until(ms(10_000), are_done).unwrap(), "seed {seed}");
         assert_eq!(next(&mut world, 20_000, |it| matches!(it, Message::Away(false))), None);
     });
+}
+
+/// A fleet whose thin voter has left the rounds a while ago, and has no load of its own.
+fn settled(seed: u64) -> World {
+    let mut world = new_thin_link(Setup { seed, wire_version: 9, ..Setup::new(13) });
+    next(&mut world, 20_000, leaves).unwrap();
+    world.clients.loads[THIN] = Load::default();
+    world.run_for(ms(10_000)).unwrap();
+    world
+}
+
+/// The other ends close the thin voter's tunnels.
+fn close_tunnels(world: &mut World) {
+    let sent = record(world);
+    world.run_for(ms(1000)).unwrap();
+    let id_of = |it: &Message| if let Message::Tunnel(it) = it.bare() { Some(it.id) } else { None };
+    let tunnels =
+        BTreeMap::from_iter(sent.take().iter().flat_map(|it| Some((it.1, id_of(&it.0)?))));
+    for (voter, id) in tunnels {
+        world.send(voter as usize, &[THIN as NodeId], Tunnel { id, frame: Frame::Close }.into());
+    }
+}
+
+/// The rounds' old datagrams keep coming out of their queues meanwhile.
+fn run_while_queues_drain(world: &mut World, for_ms: u64) {
+    for _ in 0..for_ms / 100 {
+        world.send(0, &[THIN as NodeId], Message::Pass(1));
+        world.run_for(ms(100)).unwrap();
+    }
+}
+
+#[test]
+fn a_tunnel_that_is_accepted_late_still_has_its_time_for_a_handshake() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = settled(seed);
+        close_tunnels(&mut world);
+        // The frames for its first new tunnel are held, and later all but the acceptance.
+        let (first, is_closed) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let is_accepted = Rc::new(Cell::new(false));
+        let (opened, closed, accepts) = (first.clone(), is_closed.clone(), is_accepted.clone());
+        world.filter(move |parcel, to| {
+            let Message::Tunnel(it) = parcel.message.bare() else { return Verdict::Pass };
+            opened.set(opened.get().or(matches!(it.frame, Frame::Open(_)).then_some(it.id)));
+            match it.frame {
+                Frame::Open(_) if opened.get() != Some(it.id) => Verdict::Drop,
+                Frame::Close if opened.get() == Some(it.id) => {
+                    closed.set(true);
+                    Verdict::Pass
+                }
+                Frame::Accept(_) if accepts.get() => Verdict::Pass,
+                _ if to as usize == THIN && opened.get() == Some(it.id) => Verdict::Hold,
+                _ => Verdict::Pass,
+            }
+        });
+        assert!(world.run_until(ms(5000), |_| first.get().is_some()).unwrap());
+        run_while_queues_drain(&mut world, 900);
+        is_accepted.set(true);
+        world.release();
+        run_while_queues_drain(&mut world, 7600);
+        assert!(!is_closed.get(), "seed {seed}");
+    });
+}
+
+/// Each voter's stream loses what is sent in its first two seconds, as a transport does while a handshake lasts.
+#[test]
+fn a_slow_handshake_is_not_begun_again_with_the_next_voter() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = settled(seed);
+        close_tunnels(&mut world);
+        let now = Rc::new(Cell::new(world.now()));
+        let (clock, mut began_at) = (now.clone(), BTreeMap::new());
+        world.filter(move |parcel, to| {
+            let is_lost = parcel.lane == Lane::Bulk
+                && to as usize == THIN
+                && clock.get() < *began_at.entry(parcel.from).or_insert(clock.get()) + ms(2000);
+            if is_lost { Verdict::Drop } else { Verdict::Pass }
+        });
+        world.run_for(ms(1000)).unwrap();
+        let (scan, asked_at) = (world.scan(THIN), world.now());
+        while world.clients.answer(scan).is_none() {
+            assert!(world.now() < asked_at + ms(7000), "seed {seed}");
+            now.set(world.now());
+            run_while_queues_drain(&mut world, 100);
+        }
+    });
+}
+
+/// A poll dates only a certificate that has come within 5 s of it (R17).
+#[test]
+fn a_view_of_six_seconds_is_dated_while_all_datagrams_are_stuck() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = settled(seed);
+        world.set_link_rate(THIN, Some(45_000));
+        world.transport.lost =
+            Some(Box::new(|it| it.lane != Lane::Bulk && frame(&it.message).is_some()));
+        world.run_for(ms(10_000)).unwrap();
+        let scan = world.scan(THIN);
+        let is_done = |world: &World| world.clients.answer(scan).is_some();
+        assert!(world.run_until(ms(25_000), is_done).unwrap(), "seed {seed}");
+    });
+}
+
+#[test]
+fn it_does_not_save_every_view_that_it_is_fed() {
+    let mut world = settled(0);
+    let before = world.processes[THIN].disk.durable.clone();
+    world.run_for(ms(10_000)).unwrap();
+    assert!(world.processes[THIN].disk.durable == before);
 }

@@ -1,7 +1,8 @@
 //! No fault stretches a wait once it has been over for the default timeout. Times are simulated, so
 //! runs repeat exactly.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -263,6 +264,28 @@ fn a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order(
         fleet.wait(TIMEOUT);
         (0..3).map(|_| fleet.save(0..40, 2048)).max().unwrap()
     });
+}
+
+/// A member has no other source for its own row, and would fetch that in every round until the word lapses.
+#[test]
+fn row_mates_that_have_read_an_old_notice_last_soon_send_their_entries_again() {
+    for seed in SEEDS {
+        let mut fleet = Fleet::new(40, seed);
+        let (member, mates) = (7, [6, 8, 9, 10, 11, 12]);
+        fleet.load(0..40, 20.0, 2048);
+        fleet.wait(ms(1000));
+        fleet.0.send(member as usize, &mates, Message::Skipping);
+        fleet.wait(ms(2000));
+        let pushers = Rc::new(RefCell::new(BTreeSet::new()));
+        let seen = pushers.clone();
+        fleet.0.filter(move |parcel, to| {
+            let is_pushed = to == member && matches!(parcel.message.bare(), Message::Bundle(_));
+            seen.borrow_mut().extend(is_pushed.then_some(parcel.from));
+            Verdict::Pass
+        });
+        fleet.wait(ms(500));
+        assert!(pushers.borrow().is_superset(&mates.into()), "seed {seed}: {pushers:?}");
+    }
 }
 
 #[test]

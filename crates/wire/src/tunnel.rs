@@ -40,7 +40,8 @@ pub enum Frame {
     Down(Option<u32>, Down) = 4,
     /// So many numbered messages have come down.
     Ack(u32) = 5,
-    /// The certificate of a view that is on its way. A poll dates it only if it comes soon (R17).
+    /// The certificate of a view that is on its way. A poll dates it only if it comes soon (R17), so it enters the
+    /// stream before the view does.
     Ahead(Box<Certificate>) = 6,
 }
 
@@ -48,7 +49,7 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Up(Some(_), _) | Self::Down(Some(_), _) | Self::Ack(_) => Lane::Bulk,
-            Self::Open(Way::Stream) | Self::Accept(Way::Stream) => Lane::Bulk,
+            Self::Open(Way::Stream) | Self::Accept(Way::Stream) | Self::Ahead(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
