@@ -365,6 +365,8 @@ impl Upstreams {
             };
             (self.claim, self.lost_race) = (None, None);
         }
+        // A search for further voters must not end the upstream's slow handshake.
+        cx.links.keep(cx.now, self.current.as_ref().map(|it| it.link));
         self.race(cx, gateways);
     }
 
