@@ -3,6 +3,8 @@
 //! The feed must leave half of its link free, large views must come at the rate that the rounds need, and a
 //! [probe](super::probe) must come in time.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::AWAY_FOR;
@@ -12,12 +14,15 @@ use crate::lattice::Round;
 use crate::members::Members;
 use crate::read::LOOK_EVERY;
 use crate::samples::SLOW_BY;
+use crate::timing::LAPSE_AFTER;
 use crate::{NodeId, Time};
 
 /// Fewer bytes say little about the link's rate.
 const TIMED_BYTES_MIN: usize = 4 << 10;
-/// Fewer gaps between pieces may all be waits for TCP's window.
-const TIMED_GAPS_MIN: usize = 6;
+/// If a view has fewer gaps between its pieces, most may be waits for TCP's window.
+const TIMED_GAPS_MIN: usize = 3;
+/// A busy machine reads several pieces at once, so one view can seem quick. The verdict is that of so many gaps.
+const JUDGED_GAPS: RangeInclusive<usize> = 6..=32;
 
 /// A view that is arriving.
 #[derive(Default)]
@@ -25,10 +30,9 @@ struct Arrival {
     began_at: Time,
     first_bytes: usize,
     bytes: usize,
-    /// When its last piece came, how many have followed the first, and how many of those more slowly than the rounds need.
+    /// When its last piece came, and whether each after the first came more slowly than the rounds need.
     piece_at: Time,
-    gaps: usize,
-    slow_gaps: usize,
+    were_slow: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -37,6 +41,9 @@ pub(super) struct Headroom {
     /// When the last whole view began to arrive, and its bytes.
     last_at: Option<Time>,
     last_bytes: usize,
+    /// [`Arrival::were_slow`] of the last few large views, newest last, and until when those show a thin link.
+    were_slow: VecDeque<bool>,
+    thin_until: Time,
     /// The feed alone shows that there is no room, until then.
     crowded_until: Time,
     probe: Option<Probe>,
@@ -53,13 +60,14 @@ impl Headroom {
     pub fn note_piece(&mut self, now: Time, (bytes, is_last): (usize, bool)) {
         if let Some(view) = &mut self.arrival {
             let gap = now - view.piece_at;
-            view.gaps += 1;
-            view.slow_gaps += usize::from(gap.as_secs_f64() * self.needed > bytes as f64);
+            let is_judged = self.needed > 0.0 && view.were_slow.len() < *JUDGED_GAPS.end();
+            view.were_slow
+                .extend(is_judged.then_some(gap.as_secs_f64() * self.needed > bytes as f64));
         }
         let new = Arrival { began_at: now, first_bytes: bytes, ..Arrival::default() };
         let view = self.arrival.get_or_insert(new);
         (view.bytes, view.piece_at) = (view.bytes + bytes, now);
-        let Some(Arrival { began_at, first_bytes, bytes, gaps, slow_gaps, .. }) =
+        let Some(Arrival { began_at, first_bytes, bytes, were_slow, .. }) =
             self.arrival.take_if(|_| is_last)
         else {
             return;
@@ -68,11 +76,22 @@ impl Headroom {
         let period = began_at - self.last_at.replace(began_at).unwrap_or(began_at);
         if bytes >= first_bytes + TIMED_BYTES_MIN {
             let took = (now - began_at).mul_f64(bytes as f64 / (bytes - first_bytes) as f64);
-            // A probe cannot show this: its few bytes fit in a shaper's burst, and TLS hands them on together.
-            let is_thin = gaps >= TIMED_GAPS_MIN && slow_gaps * 2 > gaps;
-            let lasts = if is_thin || took * 2 > period { period.max(took) * 2 } else { took };
+            let lasts = if took * 2 > period { period.max(took) * 2 } else { took };
             self.crowded_until = now + lasts;
         }
+        if were_slow.len() >= TIMED_GAPS_MIN {
+            self.judge_gaps(now, were_slow);
+        }
+    }
+
+    /// A probe cannot show this: its few bytes fit in a shaper's burst, and TLS hands them on together.
+    fn judge_gaps(&mut self, now: Time, were_slow: Vec<bool>) {
+        let all = &mut self.were_slow;
+        all.extend(were_slow);
+        all.drain(..all.len().saturating_sub(*JUDGED_GAPS.end()));
+        let slow = all.iter().filter(|it| **it).count();
+        let is_thin = JUDGED_GAPS.contains(&all.len()) && slow * 2 > all.len();
+        self.thin_until = now + LAPSE_AFTER * u32::from(is_thin);
     }
 
     /// Call this whenever the snapshot is one that the feed has brought, or is as new.
@@ -111,7 +130,7 @@ impl Headroom {
     }
 
     fn is_crowded(&self, now: Time) -> bool {
-        now < self.crowded_until
+        now < self.crowded_until.max(self.thin_until)
     }
 
     /// Whether the link has room, if that has lately shown.
@@ -142,7 +161,11 @@ impl Headroom {
             self.end_probe(now, false);
         }
         let Some((_, first_at)) = self.pace_from else { return };
-        let due_at = self.probe_at.max(self.crowded_until).max(first_at + LOOK_EVERY * 4);
+        let due_at = self
+            .probe_at
+            .max(self.crowded_until)
+            .max(self.thin_until)
+            .max(first_at + LOOK_EVERY * 4);
         if self.probe.is_some() || !base.cx.is_due(due_at) || self.needed == 0.0 {
             return;
         }
@@ -170,4 +193,18 @@ fn views_that_come_more_slowly_than_the_rounds_need_show_that_there_is_no_room()
         headroom.has_room(Time::from_millis(1799))
     };
     assert_eq!([has_room(11, 0), has_room(2, 0), has_room(2, 60)], [Some(false), None, None]);
+}
+
+/// On that line a view among 600 has five pieces, and the machine reads some views all at once.
+#[test]
+fn a_few_views_that_seem_quick_do_not_outweigh_many_slow_ones() {
+    let mut headroom = Headroom { needed: 2.4e6, ..Headroom::default() };
+    let mut has_room_after = |view: u64, gap_ms: u64| {
+        let at = |piece: u64| Time::from_millis(view * 300 + piece * gap_ms);
+        (0..5).for_each(|piece| headroom.note_piece(at(piece), (16 << 10, piece == 4)));
+        headroom.has_room(Time::from_millis(view * 300 + 299))
+    };
+    has_room_after(0, 11);
+    assert!((1..20).all(|view| has_room_after(view, 11 * u64::from(view % 3 < 2)) == Some(false)));
+    assert_eq!((20..25).map(|view| has_room_after(view, 2)).last(), Some(None));
 }
