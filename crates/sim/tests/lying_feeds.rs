@@ -230,3 +230,45 @@ fn however_many_followers_bloat_they_get_a_bounded_part_of_the_waves() {
         assert!(waits[1] < ms(300), "{hostile}: {waits:?}");
     });
 }
+
+/// The longest update of the first correct follower, which has this `line`. One that is overdue counts as a timeout.
+fn longest_on_a_thin_link(mut world: World, cast: &FeedCast, line: Line) -> Duration {
+    let visitors = &mut world.guests.as_mut().unwrap().visitors;
+    let at = visitors.iter().position(|it| !cast.liars().contains(it.id)).unwrap();
+    (visitors[at].one_way, visitors[at].downlink) = (ms(75), line);
+    let mut world = started(world);
+    world.run_for(ms(2000)).unwrap();
+    world.turn_feed_liars(cast);
+    let since = world.now();
+    world.run_for(ms(15_000)).unwrap();
+    let thin = &guests(&world).visitors[at..=at];
+    let is_overdue = thin[0].unfinished(world.now() - TIMEOUT).is_some();
+    waits(thin, Wish::Update, since).pop().unwrap_or_default().max(TIMEOUT * u32::from(is_overdue))
+}
+
+/// The link is to these 26 slots as one of 3 Mbit/s is to 600. Its first three voters lie.
+#[test]
+#[should_panic(expected = "an update took")]
+fn known_issue_a_thin_follower_times_out_while_it_leaves_several_liars() {
+    let [calm, longest] = [&[][..], &[0, 1, 4]].map(|liars| {
+        let mut world = unstarted(10, crowd(16), u64::MAX);
+        let load = Load { values: ValueKind::Telemetry, ..LOAD };
+        world.clients.loads.fill(load);
+        world.guests.as_mut().unwrap().crowd.followers_load = load;
+        let cast = cast(&world, "drip", liars, 0);
+        longest_on_a_thin_link(world, &cast, Line::new(0.13, 0.0))
+    });
+    assert!(calm < TIMEOUT, "the control needs {calm:?}");
+    assert!(longest < TIMEOUT * 4, "the wait has grown to {longest:?}");
+    assert!(longest < TIMEOUT, "an update took {longest:?}");
+}
+
+/// Their rests end before their own calls would time out.
+#[test]
+#[should_panic(expected = "an update took")]
+fn known_issue_enough_followers_with_large_values_fill_a_thin_link() {
+    let world = unstarted(4, crowd(26), u64::MAX);
+    let cast = cast(&world, "bloat", &[], 24);
+    let longest = longest_on_a_thin_link(world, &cast, Line::new(1.0, 0.0));
+    assert!(longest < TIMEOUT, "an update took {longest:?}");
+}
