@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use crate::context::Budget;
 use crate::guest::order_of;
+use crate::timing::CHECK_EVERY;
 use crate::{NodeId, Roster, Time};
 
 /// A voter has this many regulars, and twice its even share of the followers.
 const REGULARS_MIN: usize = 4;
 /// A follower's are those that came first.
 const REGULARS_AT_FOLLOWER: usize = 8;
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A guest keeps its place for this long after it last asked.
 const IDLE_MAX: Duration = Duration::from_secs(3);
 /// Hubs have room for about twice this, from all gateways together. They drop the rest, whoever made them.
@@ -126,7 +126,7 @@ impl Rations {
         if now < self.review_at {
             return;
         }
-        self.review_at = now + REVIEW_EVERY;
+        self.review_at = now + CHECK_EVERY;
         if let Some((me, hidden)) = voter() {
             let region = |id: NodeId| &roster.listing().members[id as usize].region;
             let near = roster.voters().iter().filter(|id| region(*id) == region(me)).count();
@@ -168,7 +168,7 @@ impl Rations {
             true => user.own.ready_at(saved),
             false => user.served_at + shared * users.others.max(1),
         };
-        own_at.min(users.pool.ready_at(POOL_SAVED)).min(now + REVIEW_EVERY)
+        own_at.min(users.pool.ready_at(POOL_SAVED)).min(now + CHECK_EVERY)
     }
 
     pub fn polls_regularly(&self, rank: Rank) -> bool {

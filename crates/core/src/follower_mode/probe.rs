@@ -10,6 +10,7 @@ use crate::base::{Base, Chore};
 use crate::gateway::PIECE_BYTES_MIN;
 use crate::message::Lifeline;
 use crate::samples::SLOW_BY;
+use crate::timing::SAMPLE_MAX;
 use crate::{NodeId, Time};
 
 /// Asks for zeros in place of a view's piece.
@@ -18,7 +19,6 @@ pub(crate) const PIECE: u16 = u16::MAX;
 pub(super) static ZEROS: [u8; PIECE_BYTES_MIN] = [0; _];
 /// How many pieces each step has. The first only opens the connection. A thin link fails early, and cheaply.
 const STEPS: [usize; 3] = [1, 6, 18];
-const FIRST_STEP_MAX: Duration = Duration::from_secs(2);
 
 /// About what a link must carry for each voter, besides values: in each second for polls, and in each round.
 const POLL_BYTES: f64 = 1500.0;
@@ -76,7 +76,7 @@ impl Probe {
             Duration::from_secs_f64((self.pieces_left * ZEROS.len()) as f64 / bytes_a_second);
         // A connection that has carried little needs a further round trip to open its window.
         let allowed = trip * self.step as u32 + passing + slack;
-        self.due_at = base.cx.now + if self.step == 0 { FIRST_STEP_MAX + trip } else { allowed };
+        self.due_at = base.cx.now + if self.step == 0 { SAMPLE_MAX + trip } else { allowed };
     }
 
     /// Says whether the link has passed.

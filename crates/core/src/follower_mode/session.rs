@@ -20,12 +20,12 @@ use crate::members::Members;
 use crate::message::feed::{Down, Up};
 use crate::message::guest::ToGateway;
 use crate::message::{Frame, Tunnel, Way};
-use crate::read::{Board, LOOK_EVERY};
+use crate::read::Board;
+use crate::timing::RETRY_GAP_MAX;
 use crate::{GuestOutput, LinkId, NodeId, Time};
 
 /// The rounds' last messages may still fill the link, so it asks a voter for a tunnel this often.
 const OPEN_TRIES: u32 = 3;
-const OPEN_AGAIN_AFTER: Duration = LOOK_EVERY.saturating_mul(2);
 const OPEN_COSTS: Duration = Duration::from_millis(200);
 /// A reset or a slow handshake can lose a request in the stream, so that is made once a second, this often.
 const STREAM_TRIES: u32 = 6;
@@ -403,7 +403,7 @@ impl Session {
             let (at, tries) = it.dialled;
             let paid_at = self.openings.ready_at(Budget::SAVED);
             let turns = tries + OPEN_TRIES * u32::from(away.contains(it.voter));
-            if base.cx.is_due(paid_at.max(at + OPEN_AGAIN_AFTER * turns)) {
+            if base.cx.is_due(paid_at.max(at + RETRY_GAP_MAX * turns)) {
                 self.openings.spend(base.cx.now, OPEN_COSTS);
                 let is_connected = tries == 0 && self.redialled.contains(it.voter);
                 let way = if is_connected { Way::Stream } else { Way::Datagram };
@@ -437,7 +437,7 @@ impl Session {
             self.linked_at = base.cx.now;
             self.sponsored.stop();
         } else if !base.cx.roster.has_takes()
-            && base.cx.is_due(self.linked_at.max(drained_at) + OPEN_AGAIN_AFTER * OPEN_TRIES)
+            && base.cx.is_due(self.linked_at.max(drained_at) + RETRY_GAP_MAX * OPEN_TRIES)
         {
             self.sponsored.advance(&mut Voter { base, board, state: &mut self.host });
         }

@@ -15,12 +15,12 @@ use crate::lattice::Round;
 use crate::message::Position;
 use crate::message::feed::Up;
 use crate::samples::Samples;
+use crate::timing::ANSWER_WAIT_MAX;
 use crate::{NodeId, Time};
 
 const KEPT: usize = 2;
 /// Pings time the way to a voter, keep it open through NAT, and show whether the upstream lags.
 const PING_EVERY: Duration = Duration::from_secs(2);
-const SILENCE_MAX: Duration = Duration::from_secs(8);
 /// More voters are dialled after the time for a handshake. With one link, the follower looks for a second ever more rarely.
 const HANDSHAKE_TRIPS: u32 = 4;
 /// A gateway is replaced once it has failed this many times more than it has served.
@@ -278,7 +278,7 @@ impl Gateways {
             cx.links.dial(cx.now, None);
         }
         self.dials += u32::from(!self.ready.is_empty());
-        self.dial_at = cx.now + doubled(self.handshake(), self.dials / 4, SILENCE_MAX);
+        self.dial_at = cx.now + doubled(self.handshake(), self.dials / 4, ANSWER_WAIT_MAX);
         cx.is_due(self.dial_at);
     }
 
@@ -319,7 +319,7 @@ impl Gateways {
             if cx
                 .links
                 .heard_at(*link)
-                .is_some_and(|at| cx.is_due(at.max(*pinged_at) + SILENCE_MAX))
+                .is_some_and(|at| cx.is_due(at.max(*pinged_at) + ANSWER_WAIT_MAX))
             {
                 cx.links.close(*link);
             }
@@ -338,7 +338,7 @@ impl Gateways {
             if !gateway.awaits_pong && cx.is_due(gateway.ping_at) {
                 (gateway.pinged_at, gateway.awaits_pong) = (cx.now, true);
                 cx.send(gateway.link, Up::Ping { roster: cx.kernel.roster().number(), position });
-                cx.is_due(cx.now + SILENCE_MAX);
+                cx.is_due(cx.now + ANSWER_WAIT_MAX);
             }
         }
     }
