@@ -14,7 +14,7 @@ use crate::lattice::Round;
 use crate::members::Members;
 use crate::read::LOOK_EVERY;
 use crate::samples::SLOW_BY;
-use crate::timing::LAPSE_AFTER;
+use crate::timing::IDLE_AFTER;
 use crate::{NodeId, Time};
 
 /// Fewer bytes say little about the link's rate.
@@ -90,8 +90,12 @@ impl Headroom {
         all.extend(were_slow);
         all.drain(..all.len().saturating_sub(*JUDGED_GAPS.end()));
         let slow = all.iter().filter(|it| **it).count();
-        let is_thin = JUDGED_GAPS.contains(&all.len()) && slow * 2 > all.len();
-        self.thin_until = now + LAPSE_AFTER * u32::from(is_thin);
+        // Pieces are often read in pairs, so under half of a thin link's gaps are slow. A good one has hardly any.
+        if JUDGED_GAPS.contains(&all.len()) && slow * 3 > all.len() {
+            self.thin_until = now + IDLE_AFTER;
+        } else if slow * 16 <= all.len() {
+            self.thin_until = now;
+        }
     }
 
     /// Call this whenever the snapshot is one that the feed has brought, or is as new.
@@ -195,16 +199,16 @@ fn views_that_come_more_slowly_than_the_rounds_need_show_that_there_is_no_room()
     assert_eq!([has_room(11, 0), has_room(2, 0), has_room(2, 60)], [Some(false), None, None]);
 }
 
-/// On that line a view among 600 has five pieces, and the machine reads some views all at once.
+/// On that line a view among 600 has six pieces, which are read in pairs, and some views all at once.
 #[test]
 fn a_few_views_that_seem_quick_do_not_outweigh_many_slow_ones() {
-    let mut headroom = Headroom { needed: 2.4e6, ..Headroom::default() };
+    let mut headroom = Headroom { needed: 2.1e6, ..Headroom::default() };
     let mut has_room_after = |view: u64, gap_ms: u64| {
-        let at = |piece: u64| Time::from_millis(view * 300 + piece * gap_ms);
-        (0..5).for_each(|piece| headroom.note_piece(at(piece), (16 << 10, piece == 4)));
+        let at = |piece: u64| Time::from_millis(view * 300 + piece / 2 * gap_ms);
+        (0..6).for_each(|piece| headroom.note_piece(at(piece), (16 << 10, piece == 5)));
         headroom.has_room(Time::from_millis(view * 300 + 299))
     };
-    has_room_after(0, 11);
-    assert!((1..20).all(|view| has_room_after(view, 11 * u64::from(view % 3 < 2)) == Some(false)));
-    assert_eq!((20..25).map(|view| has_room_after(view, 2)).last(), Some(None));
+    has_room_after(0, 22);
+    assert!((1..60).all(|view| has_room_after(view, 22 * u64::from(view % 12 < 8)) == Some(false)));
+    assert_eq!((60..68).map(|view| has_room_after(view, 2)).last(), Some(None));
 }
