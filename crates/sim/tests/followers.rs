@@ -219,6 +219,18 @@ fn a_load_that_begins_sends_no_view_twice_over_a_thin_link() {
     assert!(longest(&world, WARM_UP) < ms(2800), "{:?}", longest(&world, WARM_UP));
 }
 
+/// Its base would be forgotten during the handshake, and a whole view fills a thin link for a second.
+#[test]
+fn a_very_far_follower_stays_with_a_voter_even_while_it_skips_no_view() {
+    let mut world = fleet(4, crowd(16), 0);
+    visitors(&mut world).take(6).for_each(|it| it.one_way = ms(75));
+    warm_up(&mut world);
+    world.run_for(ms(3000)).unwrap();
+    let (far, near) = guests(&world).visitors.split_at(6);
+    assert!(far.iter().all(|it| it.upstream() < Some(4)));
+    assert!(near.iter().any(|it| it.upstream() >= Some(4)));
+}
+
 #[test]
 fn on_a_full_machine_followers_keep_their_voters() {
     let (mut world, mut rng) = (fleet(7, crowd(36), u64::MAX), fastrand::Rng::with_seed(0));

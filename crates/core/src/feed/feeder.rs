@@ -406,7 +406,8 @@ impl Feeder {
             let sending =
                 Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);
             seat.rank.inspect(|rank| self.rations.spend(now, *rank, work, sending));
-            seat.share.has_skipped |= subscription.is_behind(&self.offer);
+            seat.share.must_stay |=
+                subscription.is_behind(&self.offer) || seat.window.is_very_far();
             seat.share.bytes += bytes * usize::from(difference.from.is_some());
             subscription.note_sent(&self.offer, view);
         }

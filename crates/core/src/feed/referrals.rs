@@ -1,8 +1,8 @@
 //! Keeps a feeder's upload within its budget, by asking subscribers to move below each other.
 //!
 //! Only followers that have proved quick are offered, so slow ones end up as leaves. A subscriber that will not
-//! move is still fed, since its last upstreams may have been liars. One that skips views is not asked: its link has no
-//! room for a second stream, and a follower would have forgotten its base.
+//! move is still fed, since its last upstreams may have been liars. One that skips views or is very far away is not
+//! asked: a follower would have forgotten its base by the time that it is dialled, and thin links have no room for a whole view.
 //!
 //! A follower to which subscribers fail to move is probably behind NAT. It is offered last, and referred first.
 
@@ -23,8 +23,8 @@ const REFER_AGAIN_AFTER: Duration = Duration::from_secs(5);
 pub(super) struct Share {
     /// What it has been sent since the last review, leaving out its first view.
     pub bytes: usize,
-    /// Whether it has skipped several views on end in that time.
-    pub has_skipped: bool,
+    /// Whether it has skipped several views on end in that time, or is very far away.
+    pub must_stay: bool,
     referred_at: Option<Time>,
     /// One that has failed to move before may be refusing, so that says nothing more of those that it is offered.
     has_stayed: bool,
@@ -66,9 +66,9 @@ impl Referrals {
         let mut all = Vec::from_iter(all);
         self.note_moves(now, &mut all);
         // Those that cannot move come off the budget first.
-        for it in all.extract_if(.., |it| it.share.has_skipped) {
+        for it in all.extract_if(.., |it| it.share.must_stay) {
             left -= it.share.bytes as f64;
-            (it.share.bytes, it.share.has_skipped) = (0, false);
+            (it.share.bytes, it.share.must_stay) = (0, false);
         }
         let misses = |id: NodeId| self.misses.get(&id).copied().unwrap_or_default();
         all.sort_by_key(|it| (!it.can_feed, misses(it.id)));
@@ -116,7 +116,7 @@ fn those_beyond_the_budget_are_spread_over_the_quick_ones_that_stay() {
     let mut referrals = Referrals::default();
     let mut review = |second, budget| {
         let all = (0..).zip(&mut shares).map(|(id, share)| {
-            (share.bytes, share.has_skipped) = (100, id == 0);
+            (share.bytes, share.must_stay) = (100, id == 0);
             Subscriber { seat: id.into(), id, can_feed: id == 2 || id == 4, is_whole: true, share }
         });
         referrals.review(Time::from_secs(second), budget, all)

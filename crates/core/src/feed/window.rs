@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
+use crate::samples::SLOW_BY;
 
 /// Fewer bytes say more about the round trip than about the link's rate.
 const TIMED_BYTES_MIN: usize = 8 << 10;
@@ -56,6 +57,10 @@ impl Window {
             let sample = (took - least.min(TRIP_MAX)) / (sent.bytes >> 10) as u32;
             self.per_kib = Some((sample + self.per_kib.unwrap_or(sample)) / 2);
         }
+    }
+
+    pub fn is_very_far(&self) -> bool {
+        self.least_trip > Some(SLOW_BY * 2)
     }
 
     pub fn is_quick(&self) -> bool {
