@@ -103,7 +103,7 @@ impl Session {
         });
         Self {
             follower: Follower::with_view(cx.roster.clone(), base.kernel.snapshot()),
-            sponsored: Sponsored::new(dialler.order()),
+            sponsored: Sponsored::new(dialler.order(), first_id),
             dialler,
             links: BTreeMap::new(),
             first_id,

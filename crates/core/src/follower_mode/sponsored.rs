@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use stillframe_kernel::{Contents, DATE_HOLDS_FOR, Held};
 
+use super::AWAY_FOR;
 use super::host::Voter;
+use crate::context::doubled;
 use crate::gateway::{HEADER_WITHIN, PIECE_BYTES_MIN, SLOTS_BYTES, unpack};
 use crate::guest::{Host, TAGS_PER_VOTER_MAX, add_shown};
 use crate::lattice::{Certificate, Places};
@@ -38,11 +40,16 @@ pub(super) struct Sponsored {
     request: Option<Request>,
     /// How long the last one took.
     pub takes: Duration,
+    /// How many sponsors it has left although their pieces kept coming, since a view last came quickly.
+    overruns: u32,
 }
 
 impl Sponsored {
-    pub fn new(order: VecDeque<NodeId>) -> Self {
-        Self { order, number: 0, request: None, takes: Duration::ZERO }
+    /// It begins at one of the better half, by the random `draw`. Liars that drove it back into the rounds
+    /// would otherwise be asked first again.
+    pub fn new(mut order: VecDeque<NodeId>, draw: u64) -> Self {
+        order.rotate_left((draw % order.len().div_ceil(2).max(1) as u64) as usize);
+        Self { order, number: 0, request: None, takes: Duration::ZERO, overruns: 0 }
     }
 
     pub fn sponsor(&self) -> Option<NodeId> {
@@ -63,11 +70,14 @@ impl Sponsored {
     }
 
     pub fn advance(&mut self, voter: &mut Voter) {
-        if let Some(Request { heard_at, view, .. }) = &self.request {
+        if let Some(Request { began_at, heard_at, view, .. }) = &self.request {
             let patience = if view.is_some() { DATE_HOLDS_FOR } else { HEADER_WITHIN * 5 / 2 };
-            if !voter.base.cx.is_due(*heard_at + patience) {
+            // A liar can dole a view out. But on the thinnest link, some sponsor must be left the time for it.
+            let ends_at = *began_at + doubled(AWAY_FOR / 3, self.overruns / 2, AWAY_FOR * 10);
+            if !voter.base.cx.is_due(ends_at.min(*heard_at + patience)) {
                 return;
             }
+            self.overruns += u32::from(ends_at <= voter.base.cx.now);
             self.fail();
         }
         let Some(&sponsor) = self.order.front() else { return };
@@ -153,6 +163,7 @@ impl Sponsored {
                         voter.adopt(now, certificate, &contents.into())?;
                     }
                     voter.serve_scans(now, &mut std::iter::empty());
+                    self.overruns *= u32::from(now > request.began_at + AWAY_FOR / 6);
                     (self.takes, self.request) =
                         ((now - request.began_at).min(DATE_HOLDS_FOR), None);
                     return Some(());
