@@ -402,7 +402,6 @@ impl Feeder {
             let (last, is_whole) = (subscription.last(), subscription.is_whole);
             let difference = self.differences.between(&self.offer, last, &view, is_whole);
             let (receipt, bytes) = self.send_cells(id, &difference);
-            seat.window.log(seat.guest, bytes, self.offer.recent[0].round());
             seat.window.note_sent(now, receipt, bytes);
             let sending =
                 Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);

@@ -109,7 +109,7 @@ impl Gateway {
     ) -> Result<Option<GatewayOutput>, ()> {
         let (wakes, whom) = match message {
             Up::Poll { nonce, effort, singly } => {
-                if self.roster().voters().contains(guest) && !crate::scratch::on("noforget") {
+                if self.roster().voters().contains(guest) {
                     client.forget_if_answered(nonce);
                 }
                 let (thorough, guest) = (singly || effort > 0, Some(guest));

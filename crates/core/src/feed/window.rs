@@ -30,7 +30,6 @@ pub(super) struct Window {
     least_trip: Option<Duration>,
     /// What each KiB adds to that.
     per_kib: Option<Duration>,
-    sample: Option<Duration>,
 }
 
 impl Window {
@@ -40,7 +39,7 @@ impl Window {
             (1, Some(sent)) if sent.bytes < TIMED_BYTES_MIN => Time::ZERO,
             // An eighth of the link is left for the answers to polls.
             (1, Some(Sent { at, bytes, .. })) => {
-                self.per_kib.map_or(Time::MAX, |it| *at + it * (bytes >> 10) as u32 * if crate::scratch::on("whole") { 7 } else { 9 } / 8)
+                self.per_kib.map_or(Time::MAX, |it| *at + it * (bytes >> 10) as u32 * 9 / 8)
             }
             _ => Time::MAX,
         }

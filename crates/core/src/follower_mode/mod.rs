@@ -149,7 +149,6 @@ impl FollowerMode {
     /// Call this at each look, unless it is away. `signers` have signed the best certificate.
     pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
         let cause = self.lag.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
-        if crate::scratch::on("frames") && (signs.is_clogged || signs.certified > signs.held + 1) { crate::scratch::log(format_args!("{} look {} {} clogged {} slow {} {:?} {cause:?}", base.cx.me, signs.held, signs.certified, signs.is_clogged, signs.is_slow, signs.trip)); }
         self.degraded.look(base, signs.trip, self.lag.trip);
         // One that rebuilds is behind whatever its processor. But a full link would never bring it a view.
         let cause = cause.filter(|it| *it == Cause::Link || !base.kernel.is_rebuilding());
@@ -180,7 +179,6 @@ impl FollowerMode {
 
     fn come_back(&mut self, base: &mut Base, board: &Board, is_needed: bool) {
         let (Some(away), now) = (self.away.take(), base.cx.now) else { return };
-        crate::scratch::log(format_args!("{} BACK needed {is_needed} room {:?} called {:?}", base.cx.me, away.headroom.has_room(now), away.called_at));
         if is_needed && !self.has_good_link {
             // A feed that has stopped says nothing of the link as it is now.
             let is_flowing =

@@ -186,7 +186,6 @@ impl Session {
         (from, Tunnel { id, frame }): (NodeId, Tunnel),
     ) -> Vec<(usize, bool)> {
         let (link, now, mut pieces) = (id.wrapping_sub(self.first_id), base.cx.now, Vec::new());
-        if crate::scratch::on("frames") { crate::scratch::log(format_args!("{} from {from} link {link} {:.60}", base.cx.me, format!("{frame:?}"))); }
         let is_its = |it: &&mut Link| it.voter == from && self.dialler.is_open(link);
         let Some(it) = self.links.get_mut(&link).filter(is_its) else {
             matches!(frame, Frame::Open(_) | Frame::Down(Some(_), _))
@@ -200,7 +199,7 @@ impl Session {
             waiting.into_iter().for_each(|message| it.send(base, id, message));
             self.dialler.note_answered(link);
             // The stream's handshake begins only now, and must have its time.
-            if !crate::scratch::on("noaccept") { self.dialler.note_heard(now, link); }
+            self.dialler.note_heard(now, link);
         }
         if let Frame::Down(number, Down::Tags { .. }) = frame {
             it.streams_polls = number.is_some();
@@ -282,7 +281,7 @@ impl Session {
                 continue;
             }
             // A slow handshake outlasts the first messages. That connection is up by now, and another would take as long.
-            if self.redialled.contains(it.voter) || crate::scratch::on("noredial") {
+            if self.redialled.contains(it.voter) {
                 self.dialler.close(*link);
             } else {
                 self.redialled.insert(it.voter);

@@ -182,7 +182,6 @@ impl Upstream {
 }
 
 pub(super) fn send(cx: &mut Context, to: NodeId, id: u64, frame: Frame) {
-    if crate::scratch::on("frames") { crate::scratch::log(format_args!("{} to {to} {} {:.60}", cx.me, id % 1000, format!("{frame:?}"))); }
     cx.send(to, Tunnel { id, frame });
 }
 

@@ -38,9 +38,7 @@ impl Quota {
     /// An operator who has capped a follower has said what it needs.
     pub(super) fn excess(&self, base: &Base, slot: NodeId, bytes: usize) -> usize {
         let roster = &base.cx.roster;
-        let pays = !crate::scratch::on("noquota")
-            && roster.is_follower(slot)
-            && roster.value_bytes_max(slot) == VALUE_BYTES_MAX;
+        let pays = roster.is_follower(slot) && roster.value_bytes_max(slot) == VALUE_BYTES_MAX;
         bytes.saturating_sub(FREE_BYTES_MIN.max(self.voters_bytes * 2)) * usize::from(pays)
     }
 

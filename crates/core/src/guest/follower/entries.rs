@@ -59,8 +59,6 @@ pub(super) struct Entries {
     polled_for: Option<Time>,
     to_end: Samples<9>,
     ended: u64,
-    shown: (Seq, bool),
-    shifted: bool,
 }
 
 impl Entries {
@@ -112,14 +110,6 @@ impl Entries {
             self.ended += 1;
         }
         let rounds = round.saturating_sub(std::mem::replace(&mut self.round, round));
-        if rounds > 0 {
-            let has_risen = seq > self.shown.0;
-            let has_missed = !has_risen && self.shown.1 && self.uncovered.is_some() && rounds == 1;
-            self.shifted ^= has_missed && crate::scratch::on("flip");
-            self.shown = (seq, has_risen);
-        }
-        let other = gateways.links().iter().copied().find(|it| *it != link && cx.links.is_near(*it) && !gateways.has_failed(*it));
-        let link = other.filter(|_| self.shifted).unwrap_or(link);
         if let Some(wait) =
             self.wait.as_mut().filter(|it| cx.now > it.repeated_at + gateways.trip())
         {
@@ -137,15 +127,6 @@ impl Entries {
         self.gateway = Some(link);
         if has_reason && is_time && self.sign(cx) {
             self.send(cx, link);
-            if crate::scratch::on("both") && gateways.least_trip() > Duration::from_millis(100) {
-                gateways.links().iter().filter(|it| **it != link).for_each(|it| self.send(cx, *it));
-            }
-            if gateways.least_trip() > Duration::from_millis(110) {
-                crate::scratch::log(format_args!(
-                    "{me} sign {link} {round} shown {}",
-                    crate::lattice::round_of(seq)
-                ));
-            }
         }
         if self.wait.is_none() && (self.uncovered.is_some() || is_time && !awaits_poll) {
             self.uncovered.is_none().then(|| self.send(cx, link));

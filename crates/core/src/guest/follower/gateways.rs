@@ -135,7 +135,7 @@ impl Gateways {
         (trip + self.slack() * 2) * HANDSHAKE_TRIPS
     }
 
-    pub fn has_failed(&self, link: LinkId) -> bool {
+    fn has_failed(&self, link: LinkId) -> bool {
         self.all.iter().any(|it| {
             it.link == link && (it.strikes >= STRIKES_MAX || it.passed_over >= PASSED_OVER_MAX)
         })
@@ -273,14 +273,6 @@ impl Gateways {
             .into_iter()
             .for_each(|it| cx.links.close(it));
         let is_first = self.dial_at == Time::ZERO;
-        crate::scratch::log(format_args!(
-            "{} dial {:?} {} {} {:?}",
-            cx.kernel.id(),
-            self.least_trip(),
-            self.ready.len(),
-            self.are_mute,
-            Vec::from_iter(self.all.iter().map(|it| (it.strikes, it.passed_over)))
-        ));
         (self.ready.len() == KEPT).then(|| self.replacements.spend(cx.now, REPLACEMENT_COSTS));
         if !is_first || self.dial_near(cx).is_none() {
             cx.links.dial(cx.now, None);

@@ -220,24 +220,6 @@ impl Guest {
 impl Follower {
     /// A link that has lied is closed.
     pub fn handle_message(&mut self, cx: &mut Context, link: LinkId, message: Down) {
-        if self.gateways.least_trip() > Duration::from_millis(110) {
-            let (me, log) = (cx.kernel.id(), crate::scratch::log);
-            match &message {
-                Down::Cells { cells, receipt } if receipt.is_some() => log(format_args!(
-                    "{me} cells {link} {} {}",
-                    cells.iter().map(|it| it.bytes()).sum::<usize>(),
-                    receipt.is_some()
-                )),
-                Down::Certified(it, _) => {
-                    log(format_args!("{me} cert {link} {}", it.height().round))
-                }
-                Down::Begin { has_base, .. } => {
-                    log(format_args!("{me} begin {link} {has_base} {:?}", cx.links.voter(link)))
-                }
-                Down::Refer(_) => log(format_args!("{me} refer {link}")),
-                _ => {}
-            }
-        }
         if self.take(cx, link, message).is_none() {
             self.upstreams.leave(cx, link);
             cx.links.close(link);

@@ -382,11 +382,11 @@ impl Upstreams {
         let (slack, earned_max) = (lag_slack(gateways), trip * ARRIVING_TRIPS_MAX);
         // On a very long link a view takes as long again to begin, for the last one's receipt and TCP's slow start.
         let to_begin =
-            if trip > SLOW_BY * 2 && !(crate::scratch::on("keen") && self.base_bytes > 100_000 && self.arriving() == claim.arriving) { earned_max.min(WAIT_MAX / 3) } else { Duration::ZERO };
+            if trip > SLOW_BY * 2 { earned_max.min(WAIT_MAX / 3) } else { Duration::ZERO };
         let patience = slack + (trip + expected) * 2;
         let arrived_for = self.arriving().saturating_sub(claim.arriving);
         let earned =
-            (to_begin + arrived_for.min(earned_max * if crate::scratch::on("grace") { 2 } else { 1 })).max(earned_max * u32::from(self.is_skipping && !(crate::scratch::on("keen") && self.base_bytes > 100_000 && self.arriving() == claim.arriving)));
+            (to_begin + arrived_for.min(earned_max)).max(earned_max * u32::from(self.is_skipping));
         let was_late = self.lost_race.is_some();
         let due_at =
             (claim.at + cx.kernel.link_delay() + (patience + earned) * u32::from(!was_late))
@@ -396,12 +396,6 @@ impl Upstreams {
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
         self.lost_race = None;
         self.races.spend(cx.now, RACE_COSTS);
-        crate::scratch::log(format_args!(
-            "{} race {trip:?} {:?} {}",
-            cx.kernel.id(),
-            cx.now - claim.at,
-            self.is_skipping
-        ));
         let allowed = slack + patience.max(self.standard.newest() * 2) + to_begin + earned_max;
         let (began_at, ends_at) =
             (cx.now, cx.now + doubled(allowed, self.failed_rivals / 2, RACE_MAX));
