@@ -230,5 +230,29 @@ The same tester read the later changes as they landed.
 | `far_bids_that_are_granted_drop_nothing_of_a_full_list_however_many_follow` | Narrower than its first form, which no release had | One case walked ahead day by day, and now leaps. The walk is a stated limit of pools with no calendar |
 | The simulator's test of the longest shard gained a pool, and two parsers' too large slots rose to 1,000,000 | As strict | The first is set-up, and the second is the first number past the new limit |
 | The thin voters' tests, ported from the lifeline to follower mode | As strict | Limits, seeds and times are the same. The test of helpers went with them. Under wire version 9, a thin voter misses 0.4.1's 15 s at a change of the roster, which is now a known issue |
-| `a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order` | **Weaker** | No simulated voter sends `Skipping` any more, so it no longer reaches its case |
+| `a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order` | As strict | It first seemed weaker, since no simulated voter sends `Skipping` any more. But the test sends that itself |
 | Two known issues on bare quorums became plain tests, and four rows moved to the limits | Stricter, and as strict | A bound of 12 s is now 5 s. The four keep their expected failures |
+
+### The rest, at 5edd57a4
+
+54 assertions of 0.4.1 were changed or gone by then. A model tester read the others one by one. It also compared every test function with that of eef1c366, by its name, its numbers and its count of assertions.
+
+| Checks | Verdict | Why |
+|---|---|---|
+| cost.rs, owners.rs, the two of detours, mutants.rs, slow_links.rs, restarts.rs, commands.rs, files.rs, common/mod.rs | As strict | Only the type of an id changed |
+| waves.rs, and one of disasters.rs | Stricter | A `--free-from` must now be 200 periods past the sales, so more words are refused. The word that was refused still is |
+| mended_links.rs (4), returns.rs (2), recovery.rs, thin_voters.rs (3) | As strict | A sponsor became an upstream, and `Skipping` became `Away`. Seeds and times are the same, also in the helpers that moved to `stalls/links.rs`. A voter that is away is now asked nothing for 5 s, where only the next request was looked at |
+| The set-up of lying_upstreams.rs | As strict | The liar is now the voter that has delivered a view, and not one that only raced it. The bounds are 0.4.1's. The test of helpers went with them |
+| The same tests, for the path among voters of 0.4.1 | **Was weaker** | That path still asks sponsors, and after the port no test had one lie. Restored in lying_sponsors.rs, two failed: see [the audit](audit-of-0.5.md#a-second-round) |
+| Three cases of marks use a light site for an observer | As strict | They need a guest whose first gateway is known. The audit's **marks** has an observer and a follower |
+| The same cases, once a guest with no disk asked a quorum again | Stricter | It must show the mark first, so showing none no longer passes. `guest_loses_a_mark_it_never_saved` is an expected failure again |
+| The simulator's and the cluster's test of an observer | Stricter | The first keeps its bound on bytes, and adds both switches of version and a bound on waits. The second no longer sets an option |
+| The fixtures' tests | Stricter | Those of format 5 run on format 6 too, with the same assertions. No released fixture changed |
+| The count of subscribers skips light sites | As strict | They have no upstream, and the tests that used it had none |
+| `the_limit_that_the_manual_asks_for_gives_every_share_in_full` | As strict | Seats now grow with files, so both sides are held to 0.4.1's 1,024. A new test covers the rest |
+| Two expected failures on bare quorums, one on large values and one on a second switch became plain tests | Stricter | Each keeps its flags or seeds and the bound that it failed. One runs four seeds for one |
+| `known_issue_voters_that_return_together_slow_a_bare_quorum` became a plain test | As strict, but it shows no fix | Its seeds took another course. The bug keeps its row in the limits, and has no expected failure |
+| The audit's `id` excuses a new id around takes and claims | As strict for the promise | One id still names one view. The excuse ends with a process's first value, or the second after a claim, and a plant checks that |
+| The audit's `shape` and `would-fit` in **wide** | As strict | Only that run lists chosen slots for a whole view, and only it changes ratings from the start |
+| The audit's MQTT cases read `before` or `retained` | As strict | The case of a retained message now compares the whole topic |
+| `restart_keeps_effect_without_cause` | **Was weaker** | It passed when it missed its case, which on a busy machine it did in 8 of 10 tries, on 0.4.1 too. It now forces the case, and a miss is an error. 0.4.1 failed 6 of 6, and this release held 12 of 12 |
