@@ -93,10 +93,18 @@ FULL = [
 def each_lie(program: Path, seed: int) -> list[Scenario]:
     """Two short runs for each lie, told by f nodes: one with hubs and one without. The seed picks sizes."""
     return [
-        Scenario(size, 12, (i + seed) % 3 > 0, lie, (size - 1) // 3)
+        with_occasion(Scenario(size, 12, (i + seed) % 3 > 0, lie, (size - 1) // 3))
         for i, lie in enumerate(scenario.lies(program))
         for size in [(4, 16), (7, 13)][(i + seed) % 2]
     ]
+
+
+def with_occasion(plan: Scenario) -> Scenario:
+    """Some lies can be told only about a pool or a hand-over."""
+    if plan.lie in ("pocket", "tout") and plan.liars > 1:
+        # These liars then fall silent, and a voter that moves is absent too.
+        return replace(plan, liars=plan.liars - 1, changes=True, only=("move", "kill"))
+    return replace(plan, reserves=plan.lie == "self-grant")
 
 
 def upgrades(previous: Path | None, mixed: bool) -> list[Scenario]:

@@ -23,6 +23,8 @@ FLEET_PATHS = ["tuning.code_from_bytes=0", "tuning.checkpoint_after_bytes=200000
 ONE_ORDER = "tuning.cutter_rounds=1000000000"
 LARGE_VIEW_BYTES = 80_000
 RELAYS_FROM = 13  # Smaller clusters have no hubs or relays, which some lies need.
+# These need a proof, a thin link, a claim with no value, or a file. `audit.mixed` has the first two told.
+WITHOUT_OCCASION = "forget", "waylay", "flatten", "scrawl"
 
 
 @dataclass(frozen=True)
@@ -203,7 +205,7 @@ def run(scenario: Scenario, program: Path, folder: Path) -> tuple[bool, str]:
     if passed and scenario.reserves and not history.grants:
         return False, f"{report}\nbut nothing was granted"
     if passed and scenario.nodes >= RELAYS_FROM:
-        if liars and not told:
+        if liars and not told and scenario.lie not in WITHOUT_OCCASION:
             return False, f"{report}\nbut no lie was told"
         if not liars and not {"collect", "poll"} <= {what for _, what in history.deeds}:
             return False, f"{report}\nbut no collector sent a seal, or no hub was polled"

@@ -100,7 +100,7 @@ PLANS = {
         hostile="equivocate equivocate",
         no_disks=True,
         gap=0.2,
-        needs="marks with no disk",
+        needs="marks with no disk, lies",
     ),
     "thin": Plan(
         "thin thin thin thin restart move image cut blackout",
@@ -109,6 +109,17 @@ PLANS = {
         gap=0.06,
         storm_seconds=40,
         needs="away",
+    ),
+    "waylaid": Plan(
+        "thin thin thin restart cut",
+        light=1,
+        liars=1,
+        lie="waylay",
+        thin_kbit=400,
+        gap=0.06,
+        storms=1,
+        storm_seconds=40,
+        needs="away, lies",
     ),
     "starved": Plan(
         "starve starve starve thin restart move cut blackout wipe",

@@ -257,6 +257,8 @@ class Fleet:
                 site.lie = ["--lying-gateway"]
         elif plan.liars:
             lie = [f"--lie={plan.lie}", f"--liars={plan.liars}", f"--seed={self.seed}"]
+            # A voter is handed its saved proofs as it starts.
+            lie += ["--at-once"] * (plan.lie == "forget")
             if plan.feed_lie:
                 lie += [f"--feed-lie={plan.feed_lie}", f"--lying-followers={plan.lying_followers}"]
             for slot in must(liar, *lie, "--dir", self.sites[0].folder, "--print-liars").split(","):
