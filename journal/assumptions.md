@@ -58,3 +58,25 @@ The other is the guest's mark, which no promise covers: a correct site's grants 
 
 Too early a `--free-from` first stayed a known issue, since the commands took one that was only a little early. It now needs a thief or a disaster to erase a sale, and then an operator who overrules the check, or a sale 200 periods past all that other sites list.
 The third tester confirmed that row only after [a hole in the check](audit-of-0.5.md#what-showed) had been closed.
+
+## A last reading
+
+A model tester read every row of the known issues, and each line of the README's. Three were wrong answers, and are now only on the page of assumptions. Two take a stolen key, and one an operator who runs a site twice under wire version 8.
+The rest are stalls, memory, or power that stays unsold. Three misjudge the margin, so the heading now says which answers are never wrong.
+One comes close: a liar that spent 2⁴⁸ hashes on a value under 0.3.0 can spoil the upgrade from that release. That is an outage, since each node keeps its old log.
+
+The row on a guest's marks now also covers a disk that is mended while the guest is off. It may stand, since it takes an operator's deed and a lying gateway, and no value or grant rests on a mark. Totals there do add the liar's slot.
+
+Each fix of a wrong answer was also run against 0.4.1, where its script must fail.
+
+| Case | Script in `tests/open` | 0.4.1 | 5edd57a4 |
+|---|---|---|---|
+| A read-only folder | `read_only_folder_serves_earlier_roster` | An old value | Held |
+| An effect without its cause | `restart_keeps_effect_without_cause` | The replaced value, [once the script forced its case](checks-that-had-weakened.md#the-rest-at-5edd57a4) | Held |
+| Copies of a site | `copies_write_and_sell_under_faults` | The slot was marked | Held |
+| An early update | `early_update_misses_unmet_standby` | It replaced the standby's | Held |
+| A quiet watch | `curl_fails_at_a_cut_off_watch` | No `curl` ended | Held |
+| A guest's marks | `guest_reaches_only_a_liar`, `guest_shows_a_mark_of_one_voter` | Taken back | Held |
+| MQTT | `mqtt_retained_again_is_ignored`, `mqtt_hidden_crash_sets_topic_back` | An old message was present | Held |
+
+The other five rows of MQTT and light sites' signatures have unit tests and lines in `scripts/weaken`, and no script that 0.4.1 could run.

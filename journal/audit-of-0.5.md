@@ -37,7 +37,7 @@ Both wrong rules had passed their authors' searches, in which every site traded 
 - A power cut is made by shutting ext4 down, and an archive that still ran then called its segment damaged. It is now paused first, like its node.
 - In **wide**, a list of the running sites stands for a whole view. A watch that outlasted a site's joining then looked like a view without that site's update, and is now judged as a part.
 
-## The final record, on 7921356a
+## The first record, on 7921356a
 
 It ran beside CI and other work, with 9 to 16 runnable threads a core. **No run lost an update, showed a stale, mixed or forged view, or oversold.** But it is no clean pass, and `stall` means little on such a machine. So it needs repeating on a quiet one.
 
@@ -62,3 +62,39 @@ The same seeds had run on e936945a ten minutes earlier, and 22 of 33 held. **pol
 **roles** also found a stall for good. A voter that was off for its demotion and some later changes never became a follower, in 15 of 20 starts. It is fixed, and then showed in none of 8: `a_voter_that_was_off_for_its_demotion_and_later_changes_becomes_a_follower`.
 
 One voter of seven on 400 kbit/s also served in a half-upgraded fleet. It failed none of 136 calls as 0.4.1 among new voters, and 5 of 112 as a new voter among those of 0.4.1. With one release throughout it failed none. Each is one run.
+
+## A second round
+
+A model tester then tried what had had no independent test, on a machine with four to nine runnable threads a core.
+
+| Added | Case |
+|---|---|
+| **admission** | Changes of 4,000 keys, and of the light sites' total, go in under power cuts and other faults, beside a lying gateway |
+| **budgets** | Declared gaps, the total, 429s, and limits that are lowered below a saved value |
+| **marks** | A follower, a light site and an observer boot with no disk, again and again, while two gateways withhold proofs |
+| **horizons**, **early-words** | Horizons, calendars, a range's limit, and the check of `--free-from` |
+| **waylaid** | A liar keeps calling a thin voter, and never feeds it |
+
+| Find | Outcome |
+|---|---|
+| A guest probed its disk with a write that it did not sync. On a disk that takes writes and fails syncs, it took a liar's mark back at every boot, though no gateway lied | Fixed: `dying_disk_loses_a_mark` |
+| Among voters of 0.4.1, a thin voter whose first two sponsors were silent asked the same two for good. One sponsor that doled a view out kept it for ever. 0.4.1 did neither | Fixed: `lying_sponsors.rs` has both cases |
+| A gateway kept its debts when the light sites' total was raised. After a slip to 10 bytes a second, a site's updates timed out for as long as we waited, which was 25 s | Fixed, and now part of **budgets** |
+| Two known issues were wrong answers, though only with a stolen key. The README listed a third, which takes two copies of a site | [Moved to the assumptions](assumptions.md#a-last-reading) |
+
+These held: values in flight while their limit was lowered, 20 followers that all wrote large values and bids, and a dozen slips in an admission, each of which was refused by name.
+So did 1,500 homes of `bench --homes` beside two lying gateways of seven, while the other voters were killed and paused. No call failed from 14 s after the pause.
+
+### The audit's own faults
+
+| Fault | Now |
+|---|---|
+| A ledger with an open gap was judged as if it had none | It is judged up to that gap, and in full once the gap has ended, which it must within 30 s |
+| On a slow machine **roles** ran out of time before its cases | The last storm of every run goes on until all its faults have been drawn |
+| `full` took 409 `stale_ticket` at an opening for wrong, though a concurrent stamp had passed it | It is allowed only on such an overlap |
+| Seven lies were never told in `full`, which failed for that | Five get a pool, a hand-over, a proof or a thin link. `flatten` and `scrawl` still find no occasion |
+| In **marks**, the gateways at first withheld nothing | The run needs told lies |
+
+A first try at a hand-over's lies moved a voter while f liars were silent. `submit` kept failing, as it must with f+1 voters absent, so those scenarios have one liar fewer.
+
+`python3 -m audit full --previous` had not run on this release. On the release build of 5edd57a4, 236 of its 244 scenarios passed, and the other eight are the two faults above.

@@ -52,7 +52,12 @@ def budgets(faults: Changes) -> None:
     expect(light, "refused", shown(light) == b"%d" % (saved - 1), shown(light))
     keeps_to(1)
 
+    # A total that is raised again holds at once.
+    change(faults, "limit --total-bytes-per-second=10")
+    for _ in range(BURST):
+        status_of_update(light, b"slip")
     change(faults, "limit --total-bytes-per-second=1000000")
+    expect(light, "stall", ask(light, "update", b"quick"), "the total was raised")
     for site, size in (light, 256), (follower, 65536):
         assert ask(site, "update", b"x" * size)
         change(faults, f"limit {site.slot} --value-bytes=8")
