@@ -15,7 +15,7 @@ in_two_terminals() {
         'stillframe up'*)
             eval "exec $line" &
             up=$!
-            for port in {7400..7406}; do soon stillframe status --node "http://127.0.0.1:$port"; done
+            for port in $(seq 7400 "${last_port:-7406}"); do soon stillframe status --node "http://127.0.0.1:$port"; done
             ;;
         *) eval "$line" ;;
         esac
@@ -70,6 +70,10 @@ END
 stop $up
 
 in_two_terminals docs/guests.md 'stillframe up'
+value 4 0.82
+stop $up
+
+last_port=7411 in_two_terminals docs/followers.md 'stillframe up'
 value 4 0.82
 stop $up
 
