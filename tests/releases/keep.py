@@ -3,8 +3,9 @@
     unshare --net sh -c 'ip link set lo up && python3 tests/releases/keep.py target/release'
 
 The fleet has been through a disaster, has gained and retired a site, has a new operator's key and a proven
-liar, and is killed while its sites write equal values. It has names, a shared setting, a light site, an
-observer, and a pool with claims and doubts. Its keys are for this test only.
+liar, and is killed while its sites write equal values. It has names, a shared setting, a light site, a
+follower, an observer, a pool with claims, doubts and a bid that is partly given back, and one with a
+calendar. Its keys are for this test only.
 """
 
 import json
@@ -13,13 +14,14 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleet import API_PORT, FIXTURES, PEER_PORT, Fleet, until
 
 FOUNDERS = range(7)
-RETIRED, ADDED, LIGHT, OBSERVER = 5, 7, 8, 9
+RETIRED, ADDED, LIGHT, FOLLOWER, OBSERVER = 5, 7, 8, 9, 10
 STEADY = "charge=0.82"
 
 
@@ -54,11 +56,29 @@ def name_sites(fleet: Fleet) -> None:
 
 
 def admit_guests(fleet: Fleet) -> None:
-    for site, kind in (LIGHT, "light"), (OBSERVER, "observer"):
+    changes = {
+        LIGHT: "admit --light",
+        FOLLOWER: f"add --follower --address=127.0.0.1:{PEER_PORT + FOLLOWER} --key",
+        OBSERVER: "admit --observer",
+    }
+    for site, change in changes.items():
         fleet.do(f"keygen --dir=node-{site} --api-port={API_PORT + site}")
-        fleet.change(f"admit --{kind} node-{site}/public.key")
+        fleet.change(f"{change} node-{site}/public.key")
         give_roster(fleet, site)
-    fleet.start([LIGHT, OBSERVER])
+    fleet.start(changes)
+
+
+def bid(fleet: Fleet) -> None:
+    """A pool with a calendar takes only periods that will soon be over, so the bid is in the other."""
+    horizon = int(time.time()) // 900 + 96
+    fleet.change(
+        f"pool day --limit=50 --rating=9 --calendar=15min --open-until={horizon}"
+    )
+    fleet.change("pool line --limit=700 --from=41 --until=41")
+    calls = {"bid": "bid line@40=5x2,70", "give-back": "give-back --keep=50"}
+    for name, words in calls.items():
+        answer = fleet.do(f"{words} --id=day --json --timeout-ms=60000", FOLLOWER)
+        (fleet.folder / f"receipt-{name}.json").write_text(answer)
 
 
 def reserve(fleet: Fleet, site: int) -> None:
@@ -127,23 +147,23 @@ def live(fleet: Fleet) -> None:
     admit_guests(fleet)
     fleet.change("set poll_gap_ms=20")
     fleet.change("pool line --limit=1000 --rating=90 --free-from=20")
-    # Only site 0 has had an update since it started, so the others' claims go to their annexes.
-    for site in 0, RETIRED, ADDED, LIGHT:
+    for site in 0, RETIRED, ADDED, LIGHT, FOLLOWER:
         reserve(fleet, site)
+    bid(fleet)
     fleet.change("operator --new-key=second.key")
     fleet.change(f"retire {RETIRED} --operator-key=second.key --free-from=31")
     fleet.kill([RETIRED])
     liar = catch_a_liar(fleet)
     save_proof(fleet, "liar")
     save_proof(fleet, "chosen", f"--slots=0,{RETIRED},{LIGHT}", OBSERVER)
-    free = {period: fleet.free(0, period) for period in (9, 19, 30, 31)}
+    free = {period: fleet.free(0, period) for period in (9, 19, 30, 31, 41, 42)}
     fleet.kill([OBSERVER])
 
     del saved[liar]
-    sites = [site for site in fleet.running if site != LIGHT]
+    sites = [site for site in fleet.running if site not in (LIGHT, FOLLOWER)]
     saved |= kill_under_load(fleet)
     facts = {"sites": sites, "liar": liar, "retired": [RETIRED], "saved": saved}
-    facts |= {"light": [LIGHT], "observers": [OBSERVER], "free": free}
+    facts |= {"light": [LIGHT, FOLLOWER], "observers": [OBSERVER], "free": free}
     (fleet.folder / "facts.json").write_text(json.dumps(facts))
 
 

@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 from fleet import FIXTURES, Fleet, slots
 
-RELEASES = ["0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 @pytest.fixture(autouse=True)
@@ -59,6 +59,8 @@ def assert_saved_proofs_verify(fleet: Fleet, facts: Any) -> None:
             said = fleet.do(f"verify proof-{name}.json --roster={roster}")
             assert "members signed these" in said
             assert ("signed two values" in said) == (name == "liar")
+        for receipt in fleet.folder.glob("receipt-*.json"):
+            assert "Verified" in fleet.do(f"verify {receipt.name} --roster={roster}")
         if facts["free"]:
             assert "members signed" in fleet.do(
                 f"verify proof-chosen.json --roster={roster}"
