@@ -131,9 +131,31 @@ On those machines a look came every 1.5 s, so that took 7 s. These are single ru
 
 A pause makes one late look, so a second one is enough. Over a tenth of those voters' calls still time out.
 
+## Calls that lie unread
+
+A call's timeout began when the node read it, and a starved node reads late. It now counts from the arrival that the kernel gives, if that is over half a second ago. While that queue stands, scans are refused
+after a fifth of their timeout, and other calls after half (`api/src/backlog.rs`). A queue stands once a call that came while it was being worked off is late too, so one pause refuses only calls with no time left.
+
+We also tried refusing calls at once wherever they lay unread for 50 ms on average, to leave a starved voter's time to the rounds. "Try refusing scans, or all calls" has the switches.
+These fleets ran side by side on a machine with 5 to 15 runnable threads a core, so only columns compare, and roughly. Each figure is the percentage that failed in one run.
+
+| f dead, and two on 2% | Updates at healthy sites | All calls | Scans at healthy sites |
+|---|---|---|---|
+| Nothing is refused | 62, 75, 28 | 50, 60, 22 | 0 |
+| Scans are refused at once | 22, 18, 16 | 19, 16, 15 | 2 to 5 |
+| All calls are | 19, 77, 68 | 19, 64, 57 | 0.3 to 1.4 |
+
+| All calls | All on 3% | All on 1.5% |
+|---|---|---|
+| Nothing is refused | 4.9, 8.3, 0 | 30, 39 |
+| **Only while the queue stands** | 3.2, 5.7, 0 | 24, 34 |
+
+The starved voter's client thread took 5.6 to 6.6 of its 20 ms in every variant. We had guessed that a refusal costs a third of an answer, but the time goes on waking, system calls and cold memory.
+Refusing scans at once did gain, and we did not trace how. It stays out: it is far from 1%, and it refused scans at nodes that would have served them, as it would at any node on half of what it uses.
+
 ## What is left
 
-- No scan is refused early, and the client thread has no share. A node whose clients fill its processor answers them up to 4 s after their timeout.
+- The client thread has no share of the processor. A call that has timed out still waits for its connection's turn, and for up to 200 ms for its reason, so a starved node answers late.
 - Loss shows only after a few pings. That probably explains the late calls that are left in `link/lossy`.
 - The degraded mode, the scanner's gap for a stall, the surge and the waits that follow a node's own lateness all stay.
 - The runs on real processes above are from before follower mode, the third round trip and the longer memory of loss. The case with half of the processor time was not run again.

@@ -41,6 +41,9 @@ We also gave the router's two lapses and its first knock the shared figures, and
 That leaves 185, and **the aim of 145 is missed.** Followers, their feed and follower mode have 46, guests and gateways 25, and the two transports 27. Most of the rest are prices in budgets, each of another kind of work.
 A follower estimates round trips in four places, each with its own first guess and slack. That is the largest duplicate left.
 
+A later reading of those for polls, waves and datagrams deleted none. Each bounds what a liar can cost, prices work, or has a measured gain, such as the scanner's strain and the surge in [backing-off](backing-off.md#what-failed).
+The expiry of half-received datagrams looked idle, but without it a lossy node could keep four from each of 600 peers, or 40 MB. None was switched off and measured again.
+
 ## One table of peers' health
 
 `health` has one record for each voter, where five vectors and two maps stood in four files. The rules are as before. Two tables stay apart: the read thread's `attendance`, which picks hubs with no lock, and the rounds' `peers`, which holds bans and strikes.

@@ -104,7 +104,7 @@ Datagrams lost here. The cut overtook the cellular voters' bundles, so those wai
 | That, without the tenth | 91 / 1,175, 116 / 1,255, 98 / 1,002 | 116 / 1,003, 98 / 1,170, 102 / 1,147 | 94 / 991, 93 / 1,116, 130 / 1,305 |
 
 Without the tenth, the medians' ratios are 1.02 / **1.15** calm and 1.04 / 0.98 among liars, where 1.05 is allowed. Calm rounds are 3 to 8% longer in every pair, mostly before the cut, and a node uses 0.130 of a core for 0.122.
-We have not traced that. The draft had the trace's code and the liars' hooks compiled in, and wire version 9 tries edits on every value. The two builds cast different liars. Calls failed in six of these runs, in both builds.
+[We looked for the cause later.](#what-made-calm-rounds-longer) The draft had the trace's code and the liars' hooks compiled in. The two builds cast different liars. Calls failed in six of these runs, in both builds.
 
 | 100 nodes on one 32-core machine, three runs of 8 s in turn, with thin LTO | 0.4.1 | c42bc696 |
 |---|---|---|
@@ -112,6 +112,24 @@ We have not traced that. The draft had the trace's code and the liars' hooks com
 | Cores a node | 0.186, 0.181, 0.185 | 0.197, 0.190, 0.190 |
 
 The medians' ratios are 0.97 / 1.01, and the worst pair's 1.10 / 1.05. That build has no trace, so at least 3% more processor time is the product's own.
+
+## What made calm rounds longer
+
+**It is work, and no rule.** The simulator charges nothing for the core's own logic. With `measure --fleet --start-speedup 8 --settle 2s --warm-up 4s --span 4s`, both releases end 3.2 rounds a second,
+and acknowledgments' p99 is 625 and 637 ms. So we profiled those two runs, and 600 real nodes on one 32-core machine at 3 updates and 0.3 scans a second.
+
+| Samples of about 110,000, in the simulator | 0.4.1 | 5edd57a4 | Cause |
+|---|---|---|---|
+| A pass of the round thread, with what is inlined | 3,000 | 9,300 | **Each pass added up the values of two or more finished batches,** 1,200 entries, to see how many batches to keep |
+| Hashes of single blocks | 5,500 | 7,600 | Most likely the leaves: under wire version 9, each takes in its slot's take |
+| A slot's newest seq | 700 | 2,200 | It looks in three cells, each through two levels of pages |
+
+The batches are now weighed only when one is added. The other two are the price of takes and of paged views, and stay. The simulator makes the first look worse than it is, since each node's memory is cold when its turn comes.
+The real nodes did not show it at all, but they ended under one round a second, and each pass took in many messages.
+
+They showed something else. With their paths in doubt, the router ranked all 599 relays 20 times a second, and used none. That took about 3% of a node's time, and all of the router's reviews 6%, on the round thread. It now ranks them only if a way has a relay or seeks one.
+
+**Our suspects were wrong.** Edits give up on a random value within 255 bytes, and zstd tries one in eight, as in 0.4.1. No light site ran. And with bundles by TCP alone, those 600 used the same 0.043 of a core each, against 0.042 with 0.4.1.
 
 ## The roofline
 
