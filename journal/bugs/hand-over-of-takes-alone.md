@@ -9,3 +9,12 @@
 The special case for a weight of 0 stays: a log of 0.4.1 has no seal for it, and a voter of 0.4.1 would be shown an empty one.
 
 **Test.** `a_change_before_the_first_value_comes_into_force`
+
+## That fix stopped a muster
+
+Six of 4,000 `--changes` seeds still never put their roster in force. A quorum needed a voter that was new or had restarted, and it could not muster.
+The others' answers named that hand-over in their locks. But a peer shows only the seals that raise a view, so the voter never held it.
+
+**Fix.** An answer names only the seals that raise the snapshot. No other binds a vote, and a muster dropped any other as soon as it had inherited it.
+
+**Test.** `a_new_voter_musters_after_a_change_before_the_first_value`
