@@ -7,13 +7,13 @@ use std::time::Duration;
 use stillframe_kernel::Held;
 
 use crate::context::Budget;
-use crate::gateway::{GuestPoll, GuestReport, Stock};
+use crate::gateway::{Claims, GuestPoll, GuestReport, Stock};
 use crate::grid::Grid;
 use crate::lattice::{Height, LIVE_ROUNDS, Published, seq_of};
 use crate::members::Members;
 use crate::message::feed::{Down, Up};
 use crate::message::guest::{MARKS_MAX, ToGuest};
-use crate::message::{LastVote, Nonce, Request, Tags};
+use crate::message::{Nonce, Request, Tags};
 use crate::read::Board;
 use crate::{GatewayOutput, NodeId, Roster, Time, Tuning};
 
@@ -27,8 +27,7 @@ struct Poll {
     singly: bool,
     /// Each hub's last report, until it has been sent on.
     unsent: BTreeMap<(u16, NodeId), Vec<Tags>>,
-    /// What hubs say that the voters have stated.
-    claimed: BTreeMap<LastVote, Members>,
+    claimed: Claims,
     /// Some reports have been sent on.
     has_answered: bool,
     /// The follower has had all that it needs, unless a hub has lied.
@@ -38,29 +37,17 @@ struct Poll {
 impl Poll {
     fn take_report(&mut self, grid: &Grid, voters: usize, report: &GuestReport) {
         let parts = report.parts_by_id(grid);
-        for part in &parts {
-            self.claimed.entry(part.voted).or_default().extend(part.voters.iter());
-        }
-        // Liars can state any number of heights, and only the lowest can make a quorum.
-        while self.claimed.len() > voters {
-            self.claimed.pop_last();
-        }
+        self.claimed.add(&parts, voters);
         self.unsent.insert((report.report.block, report.hub), parts);
     }
 
     /// Reports share one message until they have a quorum, since fewer are of no use.
     fn take_parts(&mut self, quorum: usize, height: Height) -> Option<Vec<Tags>> {
-        let up_to = |most: Option<Height>| {
-            let low =
-                self.claimed.iter().filter(|(it, _)| most.is_none_or(|most| it.height <= most));
-            Members::from_iter(low.flat_map(|(_, voters)| voters.iter())).len()
-        };
-        if self.unsent.is_empty() || up_to(None) < quorum {
+        if self.unsent.is_empty() || self.claimed.count(|_| true) < quorum {
             return None;
         }
-        let is_confirmed =
-            self.claimed.iter().any(|(it, by)| it.view.is_some() && by.len() >= quorum);
-        self.is_served = !self.singly && (is_confirmed || up_to(Some(height)) >= quorum);
+        let is_fresh = self.claimed.count(|it| it <= height) >= quorum;
+        self.is_served = !self.singly && (is_fresh || self.claimed.confirm_a_ballot(quorum));
         self.has_answered = true;
         Some(std::mem::take(&mut self.unsent).into_values().flatten().collect())
     }
@@ -109,9 +96,6 @@ impl Gateway {
     ) -> Result<Option<GatewayOutput>, ()> {
         let (wakes, whom) = match message {
             Up::Poll { nonce, effort, singly } => {
-                if self.roster().voters().contains(guest) {
-                    client.forget_if_answered(nonce);
-                }
                 let (thorough, guest) = (singly || effort > 0, Some(guest));
                 let request = Request { nonce, singly, thorough, idle: false, guest };
                 let poll = GuestPoll { request, effort, is_urgent: true };
@@ -188,18 +172,14 @@ impl Gateway {
 }
 
 impl Client {
-    /// A voter's answers can travel as datagrams. If it asks again, they may be lost, and must not count as had.
-    fn forget_if_answered(&mut self, nonce: Nonce) {
-        self.polls.retain(|it| it.nonce != nonce || !it.has_answered);
-    }
-
-    /// Says whether it is within the budget. A poll that is made again keeps what the hubs have said.
+    /// Says whether it is within the budget. A poll that is made again keeps what the hubs have said, unless that
+    /// has been sent on. It was then lost or too little, and must not count as had.
     fn begin_poll(&mut self, now: Time, Request { nonce, singly, .. }: Request) -> bool {
         if !self.poll_budget.try_spend(now, POLL_COSTS, POLL_COSTS * POLLS_MAX as u32 * 2) {
             return false;
         }
         let at = self.polls.iter().position(|it| it.nonce == nonce);
-        let old = at.and_then(|at| self.polls.remove(at));
+        let old = at.and_then(|at| self.polls.remove(at)).filter(|it| !it.has_answered);
         let (unsent, claimed) = old.map(|it| (it.unsent, it.claimed)).unwrap_or_default();
         self.polls.truncate(POLLS_MAX - 1);
         self.polls.push_front(Poll {
@@ -212,4 +192,21 @@ impl Client {
         });
         true
     }
+}
+
+#[test]
+fn a_poll_that_is_made_again_after_its_answer_waits_for_a_whole_quorum() {
+    let (mut client, nonce) = (Client::default(), Nonce::default());
+    let request = Request { nonce, singly: false, thorough: false, idle: false, guest: Some(4) };
+    let mut ask_and_hear = |voters: &[NodeId]| {
+        assert!(client.begin_poll(Time::ZERO, request));
+        let voters = Members::from_iter(voters.iter().copied());
+        let parts = vec![Tags { voted: Default::default(), voters, tags: vec![0] }];
+        client.polls[0].claimed.add(&parts, 4);
+        client.polls[0].unsent.insert((0, 0), parts);
+        client.polls[0].take_parts(3, Height::default()).is_some()
+    };
+    // The second report replaces the first, so the follower gets too few tags.
+    let sent = [&[0, 1][..], &[2], &[0], &[0, 1, 2]].map(&mut ask_and_hear);
+    assert_eq!(sent, [false, true, false, true]);
 }
