@@ -54,6 +54,8 @@ pub(super) struct Entries {
     gateway: Option<LinkId>,
     /// Its last entry, until a view covers that.
     uncovered: Option<Arc<Held>>,
+    /// How many takes it has signed since its last write.
+    takes: u32,
     wait: Option<Wait>,
     /// When the last wait began for which it has polled.
     polled_for: Option<Time>,
@@ -148,7 +150,10 @@ impl Entries {
     }
 
     fn sign(&mut self, cx: &mut Context) -> bool {
-        cx.kernel.sign_update(cx.now).map(|held| self.uncovered = Some(held)).is_some()
+        let Some(held) = cx.kernel.sign_update(cx.now) else { return false };
+        self.takes = if held.entry().is_take() { self.takes.saturating_add(1) } else { 0 };
+        self.uncovered = Some(held);
+        true
     }
 
     /// With no entry to send, it needs a later round in which to sign one.
@@ -179,8 +184,11 @@ impl Entries {
             (if is_passed_over { 0 } else { wait.views }, wait.repeats + u32::from(!is_lost));
         *wait = Wait { views, repeated_at: cx.now, repeats, link: gateway, ..*wait };
         cx.is_due(late_at(wait));
-        // A relay passes each seq on only once. But each new take would put the first write off (R23).
-        (is_passed_over && self.uncovered.is_some()).then(|| self.sign(cx));
+        // A relay passes each seq on only once. But only the last take counts (R23), so each gets twice the time of
+        // the one before. Otherwise a follower whose entries always land late would never write.
+        let is_take = self.uncovered.as_ref().is_some_and(|it| it.entry().is_take());
+        let may_land = is_take && repeats < 2_u32.saturating_pow(self.takes);
+        (is_passed_over && self.uncovered.is_some() && !may_land).then(|| self.sign(cx));
         for link in gateways.links() {
             self.send(cx, *link);
             self.uncovered.is_some().then(|| cx.send(*link, Up::CallRound));
