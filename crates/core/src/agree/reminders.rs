@@ -77,6 +77,14 @@ impl Reminders {
         }
     }
 
+    /// `voter` has missed all that was sent while it was away. By now the collectors' reminders may be far apart.
+    pub fn note_return(&self, base: &mut Base, voter: NodeId) {
+        let open = self.own.as_ref().filter(|own| own.cut.round == base.round());
+        if let Some(own) = open.filter(|_| base.allows(voter, Chore::Repeat)) {
+            base.cx.send(voter, Message::Cut(Box::new(own.clone())));
+        }
+    }
+
     pub fn advance(&mut self, base: &mut Base, collector: &Collector, voter: &Voter) {
         if std::mem::replace(&mut self.round, base.round()) != base.round() {
             self.count = 0;
