@@ -103,7 +103,7 @@ We blamed the two further rounds of a first write. The main cause was [a misname
 
 ## Seeds
 
-The simulator still begins at version 8 by default, and [19 of its tests](#the-scripted-tests-under-version-9) fail if it begins at 9. These sweeps are from seed 200000, with `--wire-version 9` for all but the last two.
+These first sweeps are from seed 200000, under version 9 for all but the last. [Larger ones](hundred-thousand-seeds.md) came later.
 
 | Kind | Seeds | Failed |
 |---|---|---|
@@ -117,15 +117,38 @@ The simulator still begins at version 8 by default, and [19 of its tests](#the-s
 
 ## The scripted tests under version 9
 
-New fleets run version 9, so the simulator's scripts should too. At eef1c366 we changed the default in `Setup::new` and in `measure`, and ran all but the seeds and the models. Of 579 tests, 19 failed, and none by a wrong answer.
-The default was left at 8, since the rounds and the slow voters were being changed at the time.
+New fleets run version 9, so the simulator's scripts, seeds and `measure` now do too. With the default changed at 5edd57a4, 37 of 617 tests failed, and none by a wrong answer. No limit or seed of any was changed.
 
-| Tests | What happens under version 9 | How we know |
+| Tests | Why they failed | Now |
 |---|---|---|
-| `stand_ins::a_certificate_that_is_shown…`, `cells::a_voter_that_is_behind…`, `rations::a_certificate_that_is_not_kept…`, `cuts::no_cut_for_slow_voters…`, `starts::a_member_that_alone_knows…`, `stragglers::a_relay_that_waits…`, `a_light_site_that_signs_ahead…` | The script does not reach its case. Most take a first update for one round, or the grid for the roster's order | Read |
-| `light_copies::a_light_site_is_shown…` | It tests a rule of version 8 | Read |
-| `a_lone_update_takes_four…`, `no_wave_waits…`, `a_load_that_begins_at_once…`, `members_on_thin_links…` (3.35 s, against 3) | They time first updates, which need a take | Read |
-| `polls_leave_slow_processors…` (5.1 to 5.7 s, against 5), `known_issue_very_far_links…` (17 late seeds, against 12), `one_liar_leaves_220_seals…` (6.3 s, against 5) | **Real delays.** We suspect the take's two further rounds | Not traced |
-| `polls::a_calm_fleet_asks_one_hub…` | Some of 471 polls went to a fifth hub, among four blocks | Counted |
-| `values::a_third_of_the_relays_forging…` | Six members asked for four batches' lists, 22 times in all | Counted |
-| `slow_members_are_named…` | Nobody named the voter with 150 ms of lag. It seems to leave the rounds, so that the census does not list it | The census's counts |
+| Eleven that take a first update for one round, such as `one_liar_leaves_220_seals…` and `a_lone_update_takes_four…`, and two in `pacing` | The script met a take where it meant a value | Their members write once beforehand, by `take_slots` or `measure --taken` |
+| Five that read the grid, an entry or the annexes as version 8 has them, and one that counted on an open round | Rows are scattered, values travel as edits, and takes are listed with annexes | They read those as version 9 has them. `annexes_keep_every_promise…` would have passed on takes alone |
+| `a_light_site_that_signs_ahead…` | The lie signed nothing valid. Mended, it gets 61 values in 10 s, where the test allows 60. Not traced | Under version 8 |
+| `a_light_site_is_shown…`, `a_claim_after_a_lost_disk…`, `it_serves_among_voters_that_have_no_feed` | They are about a rule of version 8, or about voters of 0.4.1 | Under version 8 |
+| The three below, and `it_stays_away_when_the_roster_changes` | **A take's two further rounds** | Under version 8, beside an expected failure under 9 |
+| `a_third_of_the_relays_forging…` | Correct voters ask for 22 to 48 lists in a second, on each of four seeds, and for none under version 8. Not traced | The same |
+| Mixed seeds 673 and 1389 | [They are late](bugs/late-mixed-seeds.md#under-wire-version-9) | The same |
+| Seven whose outcome varies with the seed | See below | Under version 8 only |
+
+**What a take costs where rounds are slow.** These are regressions against 0.4.1, in a process's first updates.
+
+| Longest call, in seconds | Limit | Version 9 |
+|---|---|---|
+| 40 sites on slow processors, after a blackout | 5 | 5.2 to 6.2, in 7 of 12 seeds |
+| A bare quorum with two starved voters, as a load begins | 5 | 6.2 |
+| 200 voters on six cores, as a load begins | 3.5 | 3.8 |
+
+We looked for a cure, and built none. Both rounds are in R23's argument. The second is empty, but on a full processor its pairings are the cost, and not its pacing.
+A take at every start would hide both rounds, but a standby would then stop its original just by starting.
+
+**Tests that pass by their seeds' luck.** We ran six of those seven on three other sets of seeds, under each version. So four of them state more than the system keeps, under version 8 too.
+
+| Test | Sets that failed, of three: version 8, version 9 | How |
+|---|---|---|
+| `repeats_do_not_keep_a_link_full…` | 2, 2 | A call takes 5.2 to 6.1 s |
+| `a_quorum_that_needs_the_slow_members…` | 2, 1 | One call in 24 seeds passes its 5 or 10 round trips |
+| `hidden_voters_that_are_away_are_called_back…` | 2, 1 | In one seed of four, a call takes over 5 s |
+| `a_calm_fleet_asks_one_hub…` | 1, 1 | One poll of 534 goes to further hubs |
+| `where_every_hop_is_slow…`, `it_does_on_far_links…` | 0, 0 | Only their own seeds fail under version 9 |
+
+The seventh is `known_issue_very_far_links…`. Under version 9, 15 to 17 of its 96 seeds are late, where it allows 12. That was not traced.

@@ -48,3 +48,17 @@ Since polls are gathered while the rounds are late, 673 and 1400 pass too, so th
 Those went on sending it the rounds through their relays. We think that it knew no public member after the outage, and that its next knock was up to 18 s off. Knocking sooner while it knows none was not tried.
 
 Seed 1737 failed as `early`, by a fault of the set-up. An aged fleet began with one certificate, so the check took a live cut of that very round for one whose round had not begun. The check now gets the certificates of the rounds before it too.
+
+## Under wire version 9
+
+Of 7,750 mixed seeds, 22 had a call that took 5.0 to 14 s, which is one in 350. We sorted all by the times of their rounds, returns and starts, and read the messages of four.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 377 | A voter that took the feed signed a new take whenever two rounds passed it over. Three were certified, each just after the next had been signed, and only the last counts | Fixed: each take gets twice the time of the one before |
+| 3092, and by their outlines 1879, 2307, 4054 and 4580 | Two needed voters came back to a round whose cuts they had missed. No cutter repeated one for 7 s | Fixed: a cutter shows its open cut to a voter that returns. All five pass |
+| 1389, and by its outline 7140 | A hidden voter that has restarted and is away sends its inquiry straight to other hidden ones, as above. So it has no floor, and signs nothing until it returns | Open |
+| 673, and by their outlines 5727 and 7193 | A quorum needs voters that have just returned, and steps are still 1 to 2 s long. In 673 they mustered 2 to 6 s after the healing, and voters then vouched for each rival cut up to 3 s apart. One round took 6 s | Open |
+| 7, 609, 3203, 3255, 3385, 4015, 5083, 5719, 6209, 6884, 7377 | Rounds go on, at 0.6 to 2 s each, and the update needs 4 to 12 of them. Most are a first one after a start, which needs R11's rounds and then a take's. Why a far voter needed ten in 6884 was not traced | Open |
+
+`known_issue_a_few_mixed_seeds_are_late` runs some of the open ones.

@@ -62,8 +62,9 @@ fn a_guest_holds_little_of_a_false_view() {
 /// What a node holds after so many rounds of the largest values, of which peers have had it keep the first half.
 fn mebibytes_with_pins(members: usize, rounds: usize) -> usize {
     let mut world = World::new(Setup { measuring: true, grain: ms(5), ..Setup::new(members) });
-    world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES_MAX));
     world.start_all();
+    world.take_slots(&Vec::from_iter(0..members)).unwrap();
+    world.clients.loads.iter_mut().for_each(|it| it.values = ValueKind::Random(VALUE_BYTES_MAX));
     for liar in 1..=rounds {
         // A slow member has more recent views kept for it.
         world.send(liar, &[0], Message::Slow { millis: 2000 });

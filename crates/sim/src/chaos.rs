@@ -112,7 +112,7 @@ impl Plan {
         let (disk_latency, grain) = (any_ms(rng, 0.2, 30.0), any_ms(rng, 0.001, 3.0));
         let mut plan = Self {
             setup: Setup {
-                wire_version: stillframe_core::roster::FIRST_WIRE_VERSION,
+                wire_version: stillframe_core::message::WIRE_VERSION,
                 members,
                 spare: 0,
                 geography,

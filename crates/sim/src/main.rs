@@ -92,7 +92,7 @@ struct Overrides {
     /// With --changes: switch between the wire versions too
     #[arg(long, requires = "changes", conflicts_with_all = ["growth", "wire_version"])]
     switches: bool,
-    /// Begin with this wire version [default: 8]
+    /// Begin with this wire version [default: 9]
     #[arg(long)]
     wire_version: Option<u16>,
     /// Submit rival changes at once during the run

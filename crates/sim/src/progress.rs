@@ -21,6 +21,12 @@ impl World {
         self.drain(pids)
     }
 
+    /// Has each of `pids` write once, so that its next update needs no take (R23).
+    pub fn take_slots(&mut self, pids: &[Pid]) -> Result<(), Violation> {
+        pids.iter().for_each(|pid| _ = self.update(*pid));
+        self.drain(pids)
+    }
+
     /// Waits for all that has been asked of `pids`. It adds no request, which might free one that is stuck.
     pub fn drain(&mut self, pids: &[Pid]) -> Result<(), Violation> {
         let asked = self.clients.operations.len() as RequestId;

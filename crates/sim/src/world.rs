@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use stillframe_core::crypto::SecretKeys;
+use stillframe_core::crypto::{Digest, SecretKeys};
+use stillframe_core::lattice::Body;
+use stillframe_core::message::WIRE_VERSION;
 use stillframe_core::roster::{Edit, FIRST_WIRE_VERSION, GuestEdit};
 use stillframe_core::{Node, NodeId, Output, RequestId, Roster, Site, Status, Time, Tuning};
 
@@ -59,8 +61,13 @@ impl Setup {
             grain: Duration::from_micros(1),
             measuring: false,
             seed: 0,
-            wire_version: FIRST_WIRE_VERSION,
+            wire_version: WIRE_VERSION,
         }
+    }
+
+    /// The same under the wire version of 0.4.1, which has no takes.
+    pub fn under_version_8(self) -> Self {
+        Self { wire_version: FIRST_WIRE_VERSION, ..self }
     }
 
     /// The first roster, with those `guests`.
@@ -407,6 +414,8 @@ impl World {
                         "says that another has written its slot".into(),
                     );
                 }
+                // R24: it may finish its take with an entry that no client has asked for.
+                self.watch.updated(id, Digest::of(&Body::barrier()));
                 self.end_updates(pid);
             }
             Output::Rejoined(round) => self.processes[pid].rejoined_in = Some(round),

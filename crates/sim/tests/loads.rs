@@ -44,6 +44,9 @@ fn waits(change: impl Fn(&mut Load), step: impl Fn(&mut World)) -> [Duration; 2]
 fn a_lone_update_takes_four_round_trips_and_two_syncs_at_most() {
     for members in [4, MEMBERS] {
         let mut world = quiet(members);
+        // One at a time, which leaves the fleet quiet.
+        (0..members).for_each(|pid| world.take_slots(&[pid]).unwrap());
+        world.run_for(ms(2000)).unwrap();
         let most = ROUND_TRIP * 4 + world.setup.disk_latency * 2;
         let mut longest = Duration::ZERO;
         for turn in 0..20 {

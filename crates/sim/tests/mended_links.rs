@@ -185,7 +185,7 @@ fn a_view_of_large_values_takes_little_more_than_its_links_time() {
 #[test]
 fn it_serves_while_all_datagrams_are_stuck_behind_those_of_the_rounds() {
     (0..4).into_par_iter().for_each(|seed| {
-        let mut world = new_thin_link(Setup { seed, wire_version: 9, ..Setup::new(13) });
+        let mut world = new_thin_link(Setup { seed, ..Setup::new(13) });
         next(&mut world, 20_000, leaves).unwrap();
         world.transport.lost =
             Some(Box::new(|it| it.lane != Lane::Bulk && frame(&it.message).is_some()));

@@ -38,7 +38,7 @@ impl Report {
 #[test]
 fn no_wave_waits_for_owners_that_have_nothing_new() {
     for traffic in ["", "--busy 30%"] {
-        let report = Report::of(traffic);
+        let report = Report::of(&format!("--taken {traffic}"));
         assert!(report.update_p99() < 130.0, "{}", report.0);
     }
 }
@@ -69,7 +69,7 @@ fn a_lone_update_waits_for_three_checks_of_a_sum() {
 #[test]
 fn a_load_that_begins_at_once_soon_makes_whole_waves() {
     for seed in 1..=3 {
-        let onset = "-n 64 --scans 0.1 --warm-up 0s --span 250ms --work 2";
+        let onset = "-n 64 --taken --scans 0.1 --warm-up 0s --span 250ms --work 2";
         let report =
             Report::of(&format!("{onset} --round-trip-near 4ms --jitter 2ms --seed {seed}"));
         assert!(report.figure(" Bundle ", 1) < 240.0, "{}", report.0);

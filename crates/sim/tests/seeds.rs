@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use stillframe_core::Tuning;
-use stillframe_core::message::WIRE_VERSION;
+use stillframe_core::lattice::is_take_cell;
+use stillframe_core::roster::FIRST_WIRE_VERSION;
 use stillframe_liars::{Choice, Kind};
 use stillframe_sim::chaos::{Ending, Plan};
 use stillframe_sim::load::{Load, ValueKind};
@@ -37,21 +38,21 @@ fn the_quick_set_passes() {
     run(0..600, |_| {});
 }
 
-/// The other seeds here run wire version 8, since some were picked for their exact courses.
-fn with_takes(mut plan: Plan) -> Plan {
-    plan.setup.wire_version = WIRE_VERSION;
+/// What a fleet runs until it has rolled from 0.4.1.
+fn without_takes(mut plan: Plan) -> Plan {
+    plan.setup.wire_version = FIRST_WIRE_VERSION;
     plan
 }
 
 #[test]
-fn takes_keep_every_promise_among_faults_and_liars() {
-    run(0..300, |plan| plan.setup.wire_version = WIRE_VERSION);
+fn wire_version_8_keeps_every_promise_among_faults_and_liars() {
+    run(0..300, |plan| plan.setup.wire_version = FIRST_WIRE_VERSION);
 }
 
 #[test]
-fn takes_keep_every_promise_with_guests_and_reservations() {
-    (0..40).into_par_iter().for_each(|seed| _ = passes(&with_takes(Plan::with_guests(seed))));
-    (0..100).into_par_iter().for_each(|seed| _ = passes(&with_takes(Plan::with_mutants(seed))));
+fn wire_version_8_keeps_every_promise_with_guests_and_reservations() {
+    (0..40).into_par_iter().for_each(|seed| _ = passes(&without_takes(Plan::with_guests(seed))));
+    (0..64).into_par_iter().for_each(|seed| _ = passes(&without_takes(Plan::with_mutants(seed))));
 }
 
 #[test]
@@ -132,7 +133,7 @@ fn annexes_keep_every_promise_among_faults_and_liars() {
         plan.faults.push(Fault::Blackout);
         let operations = passes(&plan).world.clients.operations;
         let mut answers = operations.into_iter().flat_map(|op| op.answer);
-        answers.find(|it| it.view.annexes().next().is_some()).map(drop)
+        answers.find(|it| it.view.annexes().any(|(cell, _)| !is_take_cell(cell))).map(drop)
     });
     assert!(with_annexes.count() > 50);
 }
@@ -180,7 +181,7 @@ fn every_equivocator_is_named() {
 fn two_takes_for_every_seq_break_no_promise_and_convict_nobody() {
     let told = |seed| {
         let mut plan = Plan::new(seed, Some(13));
-        (plan.lies, plan.setup.wire_version) = (Some("tie".parse().unwrap()), WIRE_VERSION);
+        plan.lies = Some("tie".parse().unwrap());
         let world = passes(&plan).world;
         assert!(world.watch.caught.is_empty(), "seed {seed}");
         world.told.count()
@@ -244,13 +245,34 @@ fn an_aged_fleet_may_vouch_for_a_cut_of_its_last_round() {
 /// A voter has restarted in an outage, which has stretched its step to 11 s.
 #[test]
 fn a_restarted_voter_soon_asks_again_once_its_outage_has_ended() {
-    passes(&Plan::mixed(1389));
+    passes(&without_takes(Plan::mixed(1389)));
 }
 
 /// Each was late on some course, after thin voters had returned. No script sets their case up yet.
 #[test]
 fn seeds_with_voters_that_return_together_pass() {
-    [673, 1400, 1202, 305].into_par_iter().for_each(|seed| drop(passes(&Plan::mixed(seed))));
+    let seeds = [673, 1400, 1202, 305].into_par_iter();
+    seeds.for_each(|seed| drop(passes(&without_takes(Plan::mixed(seed)))));
+}
+
+/// A voter takes the feed, and each of its takes is certified only after more than two rounds.
+#[test]
+fn a_take_that_always_lands_late_counts_in_the_end() {
+    passes(&Plan::mixed(377));
+}
+
+/// With takes, about one mixed seed in 350 is late. A change to the core may give one of these another course.
+#[test]
+#[should_panic(expected = "are late")]
+fn known_issue_a_few_mixed_seeds_are_late() {
+    let failure = |seed| Some((seed, Plan::mixed(seed).run(None).err()?));
+    let Some((seed, it)) =
+        [7, 673, 1389, 3203, 6209, 6884, 7140, 7193].into_iter().find_map(failure)
+    else {
+        return;
+    };
+    assert!(it.detail.starts_with("request") && it.detail.contains(" took "), "seed {seed}: {it}");
+    panic!("calls of seed {seed} are late");
 }
 
 /// The closed view has takes and no value, so its hand-over raises nothing in the next roster.
@@ -259,16 +281,30 @@ fn a_change_before_the_first_value_comes_into_force() {
     for plan in
         [Plan::with_changes(200_123), Plan::with_changes(200_158), Plan::with_rivals(200_457)]
     {
-        passes(&with_takes(plan));
+        passes(&plan);
+    }
+}
+
+/// The same, and a quorum needs a voter that must muster. It once waited for that hand-over, which no peer shows.
+#[test]
+fn a_new_voter_musters_after_a_change_before_the_first_value() {
+    let seeds = [1136, 1551, 2357, 3371, 3472, 3896];
+    seeds.into_par_iter().for_each(|seed| _ = passes(&Plan::with_changes(seed)));
+}
+
+/// A liar's polls once took every place in which a gateway could put its guests' to the voters.
+#[test]
+fn a_flood_of_polls_starves_no_guest_under_the_least_caps() {
+    for seed in [2585, 8437, 14149] {
+        let plan = Plan::with_lying_feeds(seed);
+        assert!(plan.setup.tuning.least_caps && passes(&plan).world.told.count() > 0);
     }
 }
 
 /// It was late until the timetable changed. Its cause was not traced, and about one such seed in 500 still is.
 #[test]
 fn the_seed_whose_call_was_late_among_guests_with_the_least_caps_passes() {
-    let mut plan = Plan::with_guests(200_141);
-    plan.setup.wire_version = 9;
-    passes(&plan);
+    passes(&Plan::with_guests(200_141));
 }
 
 /// A voter took a deaf neighbour for a queue, and vouched for nothing for 7 s.

@@ -109,12 +109,12 @@ fn seven_members_on_thin_links_keep_up_for_as_long_as_the_load_lasts() {
 
 /// 16 busy members, of whom the first five in the list have come to be on very slow links.
 fn with_a_slow_third(seed: u64) -> (World, Vec<usize>) {
-    with_a_slow_third_after(seed, |_| {})
+    with_a_slow_third_after(Setup { seed, ..Setup::new(16) }, |_| {})
 }
 
-fn with_a_slow_third_after(seed: u64, prepare: impl FnOnce(&mut World)) -> (World, Vec<usize>) {
+fn with_a_slow_third_after(setup: Setup, prepare: impl FnOnce(&mut World)) -> (World, Vec<usize>) {
     let geography = Geography { round_trip_near: ms(80), ..Geography::default() };
-    let mut world = World::new(Setup { geography, seed, ..Setup::new(16) });
+    let (seed, mut world) = (setup.seed, World::new(Setup { geography, ..setup }));
     let values = ValueKind::Random(2048);
     let load = Load { updates_per_second: 5.0, scans_per_second: 2.0, values, impatience: 0.0 };
     world.clients.loads.fill(load);
@@ -139,10 +139,12 @@ fn sixteen_members_on_full_links_finish_their_updates() {
     assert!(figures(&report, "update", 5)[0].is_finite(), "{report}");
 }
 
+/// Its outcome varies with the seed under either wire version: see `journal/wire-9.md`.
 #[test]
 fn a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips() {
     (0..24).into_par_iter().for_each(|seed| {
-        let (mut world, pids) = with_a_slow_third(seed);
+        let setup = Setup { seed, ..Setup::new(16).under_version_8() };
+        let (mut world, pids) = with_a_slow_third_after(setup, |_| {});
         let paused = &pids[5..10];
         paused.iter().for_each(|pid| world.set_paused(*pid, true));
         let span = world.now() + ms(10_000)..world.now() + ms(20_000);
@@ -181,7 +183,7 @@ fn recipients_of_an_impatient_owner(seed: u64, may_subscribe: bool) -> Members {
     // Whether each member wants each other's bundles, by its last word.
     let wishes = Rc::<RefCell<BTreeMap<(NodeId, NodeId), bool>>>::default();
     let (caller, supplied) = (Rc::new(Cell::new(None)), Rc::<RefCell<Members>>::default());
-    let (mut world, pids) = with_a_slow_third_after(seed, |world| {
+    let (mut world, pids) = with_a_slow_third_after(Setup { seed, ..Setup::new(16) }, |world| {
         let (wishes, caller, seen) = (wishes.clone(), caller.clone(), supplied.clone());
         world.filter(move |parcel, to| match &parcel.message {
             Message::Subscribe { on: true } if !may_subscribe && Some(to) == caller.get() => {

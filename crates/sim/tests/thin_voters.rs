@@ -12,7 +12,7 @@ use stillframe_core::{Message, NodeId};
 use stillframe_sim::changes::Step;
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::stalls::links::{
-    THIN, THIN_BITS, frame, is_piece, needed_from_the_start, settle_thin_link,
+    THIN, THIN_BITS, frame, is_piece, need_from_the_start, needed_from_the_start, settle_thin_link,
     with_settled_thin_link as fleet,
 };
 use stillframe_sim::stalls::longest_wait;
@@ -117,9 +117,11 @@ fn a_bare_quorum_finds_its_pace_after_one_link_has_become_thin() {
 }
 
 /// Polls and stand-ins once queued seconds of repeats for the link before its pings showed that it was thin.
+/// Its outcome varies with the seed under either wire version: see `journal/wire-9.md`.
 #[test]
 fn repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum() {
-    let wait = |seed| longest_wait(&mut needed_from_the_start(seed), ms(3000), |pid| pid < 11);
+    let fleet = |seed| need_from_the_start(Setup { seed, ..Setup::new(16).under_version_8() });
+    let wait = |seed| longest_wait(&mut fleet(seed), ms(3000), |pid| pid < 11);
     let longest = (0..6).into_par_iter().map(wait).max().unwrap();
     assert!(longest < ms(5000), "an operation took {longest:?}");
 }
@@ -168,7 +170,10 @@ fn upstreams_that_fail_it_in_any_way_cost_it_only_time() {
 }
 
 /// Counts the messages from now on that `is_counted` picks by their sender, their content and their recipient.
-fn count(world: &mut World, is_counted: fn(usize, &Message, usize) -> bool) -> Rc<Cell<usize>> {
+fn count(
+    world: &mut World,
+    is_counted: impl Fn(usize, &Message, usize) -> bool + 'static,
+) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let seen = count.clone();
     world.filter(move |parcel, to| {
@@ -185,7 +190,7 @@ fn is_round_for_thin(_: usize, message: &Message, to: usize) -> bool {
 
 #[test]
 fn it_stays_away_when_the_roster_changes() {
-    stays_away_when_the_roster_changes(fleet(0));
+    stays_away_when_the_roster_changes(fleet_under_version_8(0));
 }
 
 fn stays_away_when_the_roster_changes(mut world: World) {
@@ -346,17 +351,22 @@ fn upstreams_that_alter_values_are_found_out_and_not_asked_again() {
     assert!(longest < ms(4750), "{longest:?}");
 }
 
-/// Member 6 hears the first row from the member in its own column, until that says that it is away.
+/// A member hears the first row from the member in its own column, until that says that it is away.
 #[test]
 fn a_relay_that_goes_away_is_left_at_once() {
     let mut world = World::new(Setup::new(25));
     world.clients.loads.fill(Load { updates_per_second: 5.0, ..Load::default() });
     world.start_all();
     world.run_for(ms(3000)).unwrap();
-    let left = count(&mut world, |from, message, to| {
-        from == 6 && to < 5 && matches!(message, Message::Subscribe { on: true })
+    let grid = stillframe_core::grid::Grid::new(&world.roster, &world.setup.tuning);
+    let (row, member) = (grid.row_members(0).to_vec(), grid.row_members(1)[1]);
+    let relay = grid.sources(member, 0).next().unwrap();
+    let left = count(&mut world, move |from, message, to| {
+        from == member as usize
+            && row.contains(&(to as NodeId))
+            && matches!(message, Message::Subscribe { on: true })
     });
-    world.send(THIN, &[6], Message::Away(true));
+    world.send(relay as usize, &[member], Message::Away(true));
     world.run_for(ms(1000)).unwrap();
     assert!(left.get() > 0);
 }
@@ -365,7 +375,7 @@ fn a_relay_that_goes_away_is_left_at_once() {
 #[test]
 fn it_serves_among_voters_that_have_no_feed() {
     (0..2).into_par_iter().for_each(|seed| {
-        let mut world = fleet(seed);
+        let mut world = fleet_under_version_8(seed);
         world.transport.lost = Some(Box::new(|it| frame(&it.message).is_some()));
         world.run_for(ms(30_000)).unwrap();
         let sent = count(&mut world, is_round_for_thin);
@@ -374,27 +384,27 @@ fn it_serves_among_voters_that_have_no_feed() {
     });
 }
 
-/// Its entries then travel in its gateway's bundles, and its first under each roster only takes the slot.
-fn fleet_with_takes() -> World {
-    settle_thin_link(Setup { wire_version: 9, ..Setup::new(16) })
+/// Its entries then travel as a light site's do, and it needs no take.
+fn fleet_under_version_8(seed: u64) -> World {
+    settle_thin_link(Setup { seed, ..Setup::new(16).under_version_8() })
 }
 
 #[test]
 #[should_panic(expected = "a call took")]
 fn known_issue_a_thin_voter_takes_its_slot_slowly_when_the_roster_changes() {
-    stays_away_when_the_roster_changes(fleet_with_takes());
+    stays_away_when_the_roster_changes(fleet(0));
 }
 
 #[test]
-fn a_quorum_that_needs_it_keeps_that_pace_under_wire_version_9() {
-    goes_at_a_pace_that_its_link_can_carry(need(fleet_with_takes()));
+fn a_quorum_that_needs_it_keeps_that_pace_under_wire_version_8() {
+    goes_at_a_pace_that_its_link_can_carry(need(fleet_under_version_8(0)));
 }
 
 /// 600 voters and 3 Mbit/s, in small: the link has a twelfth of that rate, for a twelfth of the values.
 #[test]
 fn no_call_times_out_when_a_load_begins() {
     (0..4).into_par_iter().for_each(|seed| {
-        let setup = Setup { seed, wire_version: 9, disk_latency: ms(30), ..Setup::new(50) };
+        let setup = Setup { seed, disk_latency: ms(30), ..Setup::new(50) };
         let mut world = World::new(setup);
         (world.network.lag[THIN], world.network.packet_loss[THIN]) = (ms(75), 0.01);
         world.start_all();

@@ -20,7 +20,11 @@ struct Fleet(World);
 
 impl Fleet {
     fn new(members: usize, seed: u64) -> Self {
-        let mut fleet = Self(World::new(Setup { seed, ..Setup::new(members) }));
+        Self::with(Setup { seed, ..Setup::new(members) })
+    }
+
+    fn with(setup: Setup) -> Self {
+        let mut fleet = Self(World::new(setup));
         fleet.0.start_all();
         fleet.wait(ms(3000));
         fleet
@@ -270,7 +274,8 @@ fn a_long_pause_under_load_leaves_no_stall_though_notices_are_read_out_of_order(
 #[test]
 fn row_mates_that_have_read_an_old_notice_last_soon_send_their_entries_again() {
     for seed in SEEDS {
-        let mut fleet = Fleet::new(40, seed);
+        // Only voters of 0.4.1 send that notice.
+        let mut fleet = Fleet::with(Setup { seed, ..Setup::new(40).under_version_8() });
         let (member, mates) = (7, [6, 8, 9, 10, 11, 12]);
         fleet.load(0..40, 20.0, 2048);
         fleet.wait(ms(1000));

@@ -64,8 +64,9 @@ impl GuestLie {
             (Self::Overreach, _) => ask.slots = Some(Runs(vec![(rng.u32(..), rng.u32(..))])),
             (Self::Hurry, errand) => {
                 let slot = roster.guest_id(&keys.public().signing).unwrap_or_default();
-                let held = ask.held.list(roster.slots()).into_iter().flatten();
-                let newest = held.map(|(_, seq)| seq).max().unwrap_or_default();
+                let held = ask.held.list_cells(roster.slots()).into_iter().flatten();
+                // A take has an odd seq, at which no value is valid.
+                let newest = held.map(|(_, seq)| seq & !1).max().unwrap_or_default();
                 let rounds = if rng.u8(..8) == 0 { 1 << 20 } else { rng.u64(..4) };
                 *errand = Errand::Publish(sign(slot, newest + 2 * rounds, vec![0]));
             }

@@ -208,7 +208,8 @@ impl Guests {
         }
     }
 
-    fn deliver_to_visitors(&mut self, now: Time) {
+    fn deliver_to_visitors(&mut self, world: &World) {
+        let now = world.now;
         for wire in self.wires.values_mut() {
             let visitor = &mut self.visitors[wire.visitor];
             while let Some((at, message)) = wire.coming.pop_front_if(|(at, _)| *at <= now) {
@@ -219,6 +220,7 @@ impl Guests {
             let is_awake = now >= visitor.paused_until;
             while let Some((_, message)) = wire.down.pop_front_if(|(at, _)| *at <= now && is_awake)
             {
+                world.note(&[visitor.id], "recv", format_args!("<- {:?} {message:?}", wire.link));
                 match (wire.link, wire.connection, &mut visitor.hostile) {
                     (Some(link), ..) => visitor.hear(now, link, message),
                     (_, Some(connection), Some(hostile)) => hostile.hear(connection, message),
@@ -241,7 +243,7 @@ impl World {
         self.visit(guests.tick_at);
         guests.deliver_to_gateways(self);
         guests.turn_gateways(self);
-        guests.deliver_to_visitors(self.now);
+        guests.deliver_to_visitors(self);
         (0..guests.visitors.len()).for_each(|at| guests.turn_visitor(self, at));
         self.guests = Some(guests);
     }

@@ -264,6 +264,9 @@ impl Options {
         live: &mut Vec<Pid>,
         groups: &mut Vec<Group>,
     ) -> Result<Cast, Violation> {
+        if self.taken {
+            world.take_slots(live)?;
+        }
         world.run_for(self.settle)?;
         world.clients.loads = self.loads(self.surge);
         live.iter().for_each(|pid| world.begin_load(*pid));

@@ -257,6 +257,9 @@ pub struct Options {
     /// Idle time before the load, in which the detours that members took to start up expire
     #[arg(long, default_value = "7s", value_parser = parse_duration)]
     pub(super) settle: Duration,
+    /// Have each member write once before that, so that the load's first updates need no take
+    #[arg(long)]
+    pub(super) taken: bool,
     /// Time under load before the measured span
     #[arg(long, default_value = "1500ms", value_parser = parse_duration)]
     pub(super) warm_up: Duration,
@@ -281,6 +284,6 @@ pub struct Options {
     #[arg(long, default_value_t = 0)]
     pub(super) seed: u64,
     /// The roster's wire version
-    #[arg(long, default_value_t = stillframe_core::roster::FIRST_WIRE_VERSION)]
+    #[arg(long, default_value_t = stillframe_core::message::WIRE_VERSION)]
     pub wire_version: u16,
 }

@@ -54,7 +54,11 @@ pub fn called_back(seed: u64) -> World {
 
 /// Under a light load, f members have died, and then the link has become thin.
 pub fn needed_from_the_start(seed: u64) -> World {
-    let mut world = World::new(Setup { seed, ..Setup::new(16) });
+    need_from_the_start(Setup { seed, ..Setup::new(16) })
+}
+
+pub fn need_from_the_start(setup: Setup) -> World {
+    let mut world = World::new(setup);
     let load = Load { updates_per_second: 1.0, scans_per_second: 1.0, ..Load::default() };
     world.clients.loads.fill(load);
     world.start_all();

@@ -194,6 +194,7 @@ fn a_certificate_that_is_not_kept_is_seldom_checked_again() {
     let mut setup = Setup::new(4);
     setup.tuning.least_caps = true;
     let mut fleet = Fleet::with(setup);
+    fleet.take_slots(&[WRITER as usize]).unwrap();
     fleet.lose(|_, to| to == VICTIM);
     let [lower, higher] = [(); 2].map(|()| {
         let round = fleet.round();

@@ -1,6 +1,8 @@
 //! A quorum with no member to spare must bring all its voters to one cut.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use stillframe_core::Message;
@@ -11,8 +13,8 @@ use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, World, ms};
 
 use crate::script::{
-    Mode, Script, carries_entry_of, entries_of, ids, is_of_a_round, sent_by, votes_of, vouch_in,
-    vouches_of,
+    Mode, Script, carries_entry_of, cluster, entries_of, ids, is_of_a_round, sent_by, votes_of,
+    vouch_in, vouches_of,
 };
 use crate::{busy, spread_out, with_seeds};
 
@@ -164,6 +166,8 @@ fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
         let mut script = Script::settled(setup);
         let (correct, _) = script.split();
         let [slow, owner, writer, ..] = correct[..] else { unreachable!() };
+        script.take_slots(&[owner, writer]).unwrap();
+        let first = script.snapshot().view.seq(owner as _);
         script.network.lag[slow] = ms(150);
         script.wait(ms(5000));
         script.leave_a_bare_quorum();
@@ -188,7 +192,7 @@ fn no_cut_for_slow_voters_holds_a_lapsed_entry() {
         script.unblock();
         assert_eq!(
             (script.answer(update).round, script.snapshot().view.version(owner as _).seq),
-            (last, 0)
+            (last, first)
         );
         script.until("the owner knows", |world| world.status(owner).unwrap().round == last);
         let update = script.update(owner);
@@ -358,4 +362,23 @@ fn a_voter_ends_a_jam_that_more_than_f_others_have_found() {
         script.wait(ms(100));
         assert!(vouches_of(&script, late).any(|cut| cut.batch == empty));
     });
+}
+
+/// It has missed the cut, and after a long round no reminder may be due for seconds. Mixed seed 3092 found this.
+#[test]
+fn a_voter_that_returns_is_shown_the_open_cut_at_once() {
+    let (mut script, [b, x, y, z]) = cluster();
+    script.block(Verdict::Drop, move |from, _, message| from != z && vouch_in(message).is_some());
+    script.send(z, &ids(&[b, x, y]), Message::Away(true));
+    script.set_paused(z, true);
+    script.update(x);
+    script.wait(ms(3000));
+    let is_shown = Rc::new(Cell::new(false));
+    let seen = is_shown.clone();
+    script.block(Verdict::Drop, move |_, to, message| {
+        seen.set(seen.get() || to == z && matches!(message, Message::Cut(_)));
+        vouch_in(message).is_some()
+    });
+    script.send(z, &ids(&[b, x, y]), Message::Away(false));
+    assert!(script.run_until(ms(2), |_| is_shown.get()).unwrap());
 }

@@ -17,9 +17,10 @@ fn acknowledgments(world: &mut World) -> [usize; 2] {
     [0, 1].map(|at| copy(world, at).waits.iter().filter(|it| it.0 == Wish::Update).count())
 }
 
+/// C8. Later wire versions have takes instead.
 #[test]
 fn a_light_site_is_shown_another_copys_entry_before_its_own_hides_that() {
-    let mut world = World::new(Setup::new(4));
+    let mut world = World::new(Setup::new(4).under_version_8());
     world.admit_guests(Crowd { light: 1, ..Crowd::default() });
     world.guests.as_mut().unwrap().add_copy_of(0);
     world.clients.loads.fill(Load { updates_per_second: 20.0, ..Load::default() });

@@ -11,7 +11,7 @@ use crate::script::{Script, sent_by};
 /// With a wrong name, every voter looks for an entry that nobody has, and then asks for the batch's list.
 #[test]
 fn no_voter_needs_the_list_of_a_batch_with_a_light_sites_take() {
-    let mut script = Script::unstarted(Setup { wire_version: 9, ..Setup::new(16) });
+    let mut script = Script::unstarted(Setup::new(16));
     script.admit_guests(Crowd { light: 4, ..Crowd::default() });
     script.start_all();
     script.load(&Vec::from_iter(0..16), busy(20.0));

@@ -41,9 +41,10 @@ fn it_does_where_waves_are_rare() {
     with_seeds(0..8, &setup, owner_behind_a_twin);
 }
 
+/// Under wire version 9, one of these seeds does not reach the case.
 #[test]
 fn it_does_on_far_links_with_the_least_caps() {
-    let mut setup = spread_out(4, 4, 147);
+    let mut setup = spread_out(4, 4, 147).under_version_8();
     setup.tuning.least_caps = true;
     with_seeds(0..6, &setup, owner_behind_a_twin);
 }

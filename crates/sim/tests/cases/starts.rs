@@ -11,7 +11,7 @@ use stillframe_sim::network::Cut;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Setup, Verdict, ms, wire};
 
-use crate::script::{Script, cluster, ids, is, sent_by, vote_in, vouch_in, vouches_of};
+use crate::script::{Script, cluster_of_writers, ids, is, sent_by, vote_in, vouch_in, vouches_of};
 use crate::{busy, spread_out, with_seeds};
 
 /// Half of the correct members are down for a while. The other f stay hung, mute, paused or deaf.
@@ -105,7 +105,7 @@ fn nor_how_long_a_stand_in_waits_in_the_next() {
 #[test]
 fn a_member_that_alone_knows_of_a_certificate_holds_up_no_one() {
     for restarts in 0..8 {
-        let (mut script, [b, x, y, z]) = cluster();
+        let (mut script, [b, x, y, z]) = cluster_of_writers();
         script.block(Verdict::Drop, move |from, to, message| {
             (vote_in(message).is_some() && to != b)
                 || (wire::certificate(message).is_some() && (from, to) != (b, x))

@@ -35,8 +35,7 @@ fn a_relay_that_waits_for_one_mate_passes_on_what_has_been_cut_at_once() {
         sent_by(world, relay).filter(is_bundle).any(|it| carries_entry_of(it, late))
     };
     assert!(!is_passed_on(&script));
-    let entry = entries_of(&script, late).pop().unwrap();
-    let is_entry = |it: &&Message| carries_entry_of(it, entry.slot as usize);
+    let is_entry = |it: &&Message| carries_entry_of(it, late);
     let bundle = sent_by(&script, late).find(is_entry).unwrap().clone();
     script.send(late, &ids(&[relay]), bundle);
     assert!(script.run_until(ms(15), is_passed_on).unwrap(), "it waits for the other mate");

@@ -176,7 +176,7 @@ fn a_third_that_cut_no_wave_are_stood_in_for_before_any_update_is_overdue() {
 fn an_incumbent_that_is_slower_than_other_cutters_resigns_and_a_quick_one_stays() {
     for is_slow in [false, true] {
         let geography = Geography { regions: 4, round_trip_far: ms(20), ..Geography::default() };
-        let mut setup = Setup { geography, wire_version: 9, ..Setup::new(MEMBERS) };
+        let mut setup = Setup { geography, ..Setup::new(MEMBERS) };
         setup.tuning.wave_gap_min = ms(90);
         let mut fleet = Fleet::settled(setup, 5000);
         // The member after one that is known to be absent becomes the incumbent.

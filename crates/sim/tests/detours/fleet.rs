@@ -36,8 +36,16 @@ impl Fleet {
     }
 
     pub fn idle() -> Self {
+        Self::idle_with(Setup::new(MEMBERS))
+    }
+
+    pub fn busy_under_version_8() -> Self {
+        Self::loaded(Self::idle_with(Setup::new(MEMBERS).under_version_8()))
+    }
+
+    fn idle_with(setup: Setup) -> Self {
         let geography = Geography { regions: 1, ..Geography::default() };
-        Self::settled(Setup { geography, ..Setup::new(MEMBERS) }, 5000)
+        Self::settled(Setup { geography, ..setup }, 5000)
     }
 
     /// Every member has been voting for `millis`.

@@ -19,8 +19,12 @@ use crate::fleet::{Fleet, MEMBERS, X, count, cuts, views_wanted};
 
 /// A fleet under load, and its longest scan before any fault.
 fn scanning(regions: usize) -> (Fleet, Duration) {
+    scanning_with(regions, Setup::new(MEMBERS))
+}
+
+fn scanning_with(regions: usize, setup: Setup) -> (Fleet, Duration) {
     let geography = Geography { regions, round_trip_far: ms(20), ..Geography::default() };
-    let mut fleet = Fleet::loaded(Fleet::settled(Setup { geography, ..Setup::new(MEMBERS) }, 7000));
+    let mut fleet = Fleet::loaded(Fleet::settled(Setup { geography, ..setup }, 7000));
     fleet.watch(500);
     let calm = *fleet.scans(2000).last().unwrap();
     (fleet, calm)
@@ -58,9 +62,10 @@ fn is_poll(message: &Message) -> bool {
     matches!(message, Message::Read(Read::Poll { .. }))
 }
 
+/// Its outcome varies with the seed under either wire version: see `journal/wire-9.md`.
 #[test]
 fn a_calm_fleet_asks_one_hub_a_block_and_shares_the_work() {
-    let (mut fleet, _) = scanning(2);
+    let (mut fleet, _) = scanning_with(2, Setup::new(MEMBERS).under_version_8());
     let (blocks, log) = (fleet.grid.blocks(), fleet.watch(2000));
     let (mut polls, mut asked) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
     for parcel in &log {

@@ -82,6 +82,7 @@ fn a_certificate_that_is_shown_to_one_voter_becomes_known_to_all() {
         Some(share) => to != collector && matches!(share.subject, Subject::Ballot(_)),
         None => wire::certificate(message).is_some_and(|it| it.ballot.round > round),
     });
+    fleet.world.update(line[1] as usize);
     let won = std::iter::repeat_with(|| fleet.watch(5)).take(200).find_map(|log| {
         let mut shown = log.iter().flat_map(|parcel| wire::certificate(&parcel.message));
         shown.find(|it| it.ballot.round > round).cloned()

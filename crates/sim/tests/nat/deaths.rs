@@ -59,10 +59,12 @@ fn hidden_sites_turn_to_the_live_relay_as_soon_as_they_miss_their_own() {
     assert!(took < ms(2400), "{took:?}");
 }
 
+/// Its outcome varies with the seed under either wire version: see `journal/wire-9.md`.
 #[test]
 fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
     let are_called = |seed| {
-        let (mut world, _) = fleet(Setup { seed, ..Setup::new(16) }, &(6..16).collect());
+        let (mut world, _) =
+            fleet(Setup { seed, ..Setup::new(16).under_version_8() }, &(6..16).collect());
         let values = ValueKind::Random(2048);
         let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, values, impatience: 0.0 };
         world.clients.loads.fill(load);

@@ -47,7 +47,18 @@ pub fn cluster() -> (Script, [Pid; 4]) {
 }
 
 pub fn cluster_with(tuning: Tuning) -> (Script, [Pid; 4]) {
-    let mut script = Script::settled(Setup { tuning, ..Setup::new(4) });
+    in_order(Script::settled(Setup { tuning, ..Setup::new(4) }))
+}
+
+/// The same once each has written, so that an update needs one round (R23).
+pub fn cluster_of_writers() -> (Script, [Pid; 4]) {
+    let (mut script, all) = cluster();
+    script.take_slots(&all).unwrap();
+    script.wait(ms(200));
+    in_order(script)
+}
+
+pub fn in_order(mut script: Script) -> (Script, [Pid; 4]) {
     script.forget();
     let order = script.order().try_into().unwrap();
     (script, order)

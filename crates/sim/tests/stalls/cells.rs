@@ -1,6 +1,7 @@
 //! Cuts and views in which a slot and its annex are mixed up.
 
 use stillframe_core::NodeId;
+use stillframe_core::lattice::is_take_cell;
 use stillframe_liars::{Liar, Plot};
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, World, ms};
@@ -50,5 +51,6 @@ fn a_voter_that_is_behind_takes_no_view_that_hides_an_annex() {
     script.wait(ms(1000));
     script.crash(liar);
     script.finish(&correct);
-    assert_eq!(script.watch.snapshot(behind as NodeId).unwrap().view.annexes().count(), 1);
+    let view = &script.watch.snapshot(behind as NodeId).unwrap().view;
+    assert_eq!(view.annexes().filter(|(cell, _)| !is_take_cell(*cell)).count(), 1);
 }

@@ -103,6 +103,7 @@ fn a_third_keep_showing_seals_whose_batches_no_one_has() {
 /// simulator reports any that is. Voters would take minutes to vouch for so many, so the script signs for them.
 fn overfull(count: usize) -> Duration {
     let mut script = fleet(240, NEAR);
+    script.take_slots(&Vec::from_iter(0..240)).unwrap();
     let correct = corrupt(&mut script, |order| vec![order[0]]);
     let (liar, voters) = (script.liars[0], &correct[..script.roster.quorum() - 1]);
     let entries = overhear(&mut script, &correct[..count]);

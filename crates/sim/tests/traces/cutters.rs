@@ -5,17 +5,20 @@ use stillframe_core::message::Subject;
 use stillframe_core::{Message, NodeId, Tuning, VALUE_BYTES_MAX};
 use stillframe_sim::{World, ms};
 
-use crate::script::{Mode, cluster, cluster_with, entries_of, has_signed, sent_by};
+use crate::script::{
+    Mode, carries_entry_of, cluster, cluster_of_writers, cluster_with, entries_of, has_signed,
+    sent_by,
+};
 
 #[test]
 fn a_cutter_that_answers_scans_but_never_cuts_is_stood_in_for() {
-    let (mut script, [b, x, y, z]) = cluster();
+    let (mut script, [b, x, y, z]) = cluster_of_writers();
     let k = script.round();
     script.cast(&[b], Mode::Present);
     script.clients.loads[y].scans_per_second = 100.0;
     script.begin_load(y);
     let update = script.update(x);
-    script.until("X signs", |world| !entries_of(world, x).is_empty());
+    script.until("X signs", |world| sent_by(world, x).any(|it| carries_entry_of(it, x)));
     let scan = script.scan(z);
     assert_eq!(script.answer(scan).round, k);
 
@@ -81,6 +84,7 @@ fn values_that_are_vouched_for_and_never_sealed_do_not_fill_the_disk() {
 #[test]
 fn an_owner_that_offers_forbidden_seqs_delays_no_one_else() {
     let (mut script, [b, x, y, z]) = cluster();
+    script.take_slots(&[y]).unwrap();
     script.urge(x, script.round() + 100);
     script.take_over(z);
     let (top, floor) = (script.seq(), script.round() + 5);

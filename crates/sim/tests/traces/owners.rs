@@ -4,9 +4,11 @@ use stillframe_core::crypto::Digest;
 use stillframe_core::io::Standing;
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::disk::Image;
-use stillframe_sim::{Verdict, ms};
+use stillframe_sim::{Setup, Verdict, ms};
 
-use crate::script::{Script, carries_entry_of, cluster, entries_of, ids, is};
+use crate::script::{
+    Script, carries_entry_of, cluster, cluster_of_writers, entries_of, ids, in_order, is,
+};
 
 #[test]
 fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
@@ -30,10 +32,10 @@ fn an_entry_from_before_a_restart_is_certified_after_it_and_is_no_twin() {
 }
 
 /// X signs a second value and loses its disk, and its next process is asked for a claim. The late
-/// value is certified while the claim's entry is on its way.
+/// value is certified while the claim's entry is on its way. With takes, that ends the claim instead (R24).
 #[test]
 fn a_claim_after_a_lost_disk_sets_no_late_value_back() {
-    let (mut script, [b, x, y, z]) = cluster();
+    let (mut script, [b, x, y, z]) = in_order(Script::settled(Setup::new(4).under_version_8()));
     let shown = |script: &mut Script| {
         let scan = script.scan(y);
         script.answer(scan).view.version(x as NodeId)
@@ -69,7 +71,7 @@ fn a_claim_after_a_lost_disk_sets_no_late_value_back() {
 
 #[test]
 fn an_update_is_not_signed_again_after_a_newer_one_that_timed_out() {
-    let (mut script, [b, x, y, z]) = cluster();
+    let (mut script, [b, x, y, z]) = cluster_of_writers();
     script.clients.loads[y].updates_per_second = 20.0;
     script.begin_load(y);
     script.block(Verdict::Drop, move |_, _, message| carries_entry_of(message, x));

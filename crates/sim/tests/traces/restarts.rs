@@ -181,7 +181,7 @@ fn a_restarted_owner_signs_nothing_below_its_floor() {
     assert!(is(&script, x, Standing::Mustered) && entries_of(&script, x).is_empty());
     stop_at(&mut script, r + 1);
     script.until("X signs", |world| !entries_of(world, x).is_empty());
-    assert_eq!(entries_of(&script, x)[0].seq, seq_of(r + 2));
+    assert_eq!(entries_of(&script, x)[0].seq, seq_of(r + 2) + 1, "it begins with a take");
     script.finish(&[b, x, y, z]);
 }
 
@@ -236,7 +236,8 @@ fn a_value_that_no_disk_holds_whole_survives_a_blackout_and_a_dead_node() {
         script.clients.loads[x].values = ValueKind::Random(4096);
         let update = script.update(x);
         let saved = script.answer(update).view;
-        let value = entries_of(&script, x).remove(0).value;
+        let value = entries_of(&script, x).pop().unwrap().value;
+        assert_eq!(value.len(), 4096);
         assert!(script.processes.iter().all(|process| !process.disk.holds(&value)));
 
         let survivors = Vec::from_iter((0..4).filter(|pid| *pid != dead));

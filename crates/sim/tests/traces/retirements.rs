@@ -52,6 +52,8 @@ fn an_update_that_begins_at_a_retired_site_gets_into_no_second_hand_over() {
 /// or when the others hold the bid. If that entry could then make a second hand-over, it makes one.
 fn guess_at_a_retired_sites_entry(is_early: bool) {
     let mut script = Script::settled(Setup::new(6));
+    script.take_slots(&[5]).unwrap();
+    script.wait(ms(200));
     let next = script.sign(&script.roster, &[4, 5].map(Step::Retire)).unwrap();
     script.cast(&[3], Mode::Honest);
     let (round, value) =

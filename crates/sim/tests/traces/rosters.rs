@@ -15,7 +15,9 @@ use stillframe_sim::network::Geography;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Setup, Verdict, World, ms, wire};
 
-use crate::script::{Mode, Script, cluster, is, sent_by, vote_in, votes_of, vouch_in};
+use crate::script::{
+    Mode, Script, cluster, cluster_of_writers, is, sent_by, vote_in, votes_of, vouch_in,
+};
 
 /// The next roster, with the same members.
 fn renewal(world: &World) -> Arc<Roster> {
@@ -96,7 +98,8 @@ fn a_member_that_hears_of_no_change_gets_no_fresh_view_of_the_old_roster() {
 
 #[test]
 fn a_larger_hand_over_that_surfaces_late_is_joined() {
-    let (mut script, [b, x, y, z]) = cluster();
+    let (mut script, [b, x, y, z]) = cluster_of_writers();
+    let first = script.snapshot().view.seq(x as NodeId);
     let (next, early) = (renewal(&script), script.update(y));
     script.answer(early);
 
@@ -139,14 +142,14 @@ fn a_larger_hand_over_that_surfaces_late_is_joined() {
     script.block(Verdict::Hold, move |from, to, _| from == maker || to == maker);
     let scan = script.scan(b);
     let scan = script.answer(scan);
-    assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, 0));
+    assert_eq!((number_at(scan.round), scan.view.seq(x as NodeId)), (1, first));
 
     // The maker's lock holds the larger one, and its vote is needed.
     script.crash(b);
     script.unblock();
     let update = script.update(y);
     let seq = script.answer(update).view.seq(x as NodeId);
-    assert!(seq > 0 && number_at(seq) == 0);
+    assert!(seq > first && number_at(seq) == 0);
     script.finish(&[x, y, z]);
 }
 

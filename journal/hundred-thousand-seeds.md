@@ -1,0 +1,37 @@
+# A hundred thousand seeds
+
+**Question.** Do 100,000 seeds with followers, liars, changes of the roster and blackouts pass? Only 716 had been run, and about one seed in 500 of the other kinds was known to be late.
+Each takes 2 s of a core, so all take 55 core-hours, which one busy machine of 32 cores cannot give. We therefore borrow machines twice: for a part of them, to find failures while they can be fixed, and for all on the final code.
+
+## The first sweep
+
+The code of 5edd57a4 ran in the dev profile on 40 machines of 8 cores, for seven minutes. Each kind began at seed 0, under wire version 9 unless it switches. The slower machines left out some of their last seeds.
+
+| Kind | Seeds | Failed |
+|---|---|---|
+| `--followers --feed-lies` | 29,160 | 20 |
+| The same with `--homes` | 2,960 | 3 |
+| `--followers` | 3,800 | 1 |
+| `--guests` | 7,750 | 2 |
+| `--mixed` | 7,750 | 39 |
+| Plain, with up to 40 members | 14,473 | 2 |
+| `--changes` | 4,000 | 6 |
+| `--rivals`, `--mutants`, `--changes --switches` | 2,900, 2,850, 2,850 | None |
+
+**None gave a wrong answer or lost an update.** Thirteen failed as `forgery`, by a fault of the check.
+
+| Cause | Seeds | State |
+|---|---|---|
+| A voter with an empty disk took its own late value for another's, and finished its take with an empty list of claims, as R24 says. No client had asked for that entry | 13, such as `--mixed` 54 | The check allows that one entry, and only to a node that was displaced |
+| A new voter [could not muster](bugs/hand-over-of-takes-alone.md#that-fix-stopped-a-muster), so the fleet stopped for good | 6 `--changes`, and 15770 | Fixed |
+| A gateway put its guests' polls to the voters only while its hub had room, and a liar's polls kept that full | 2585, 4653, 6529, 8437 and others with `flood-more`, all with the least caps | Fixed: guests' questions have places of their own |
+| A feeder counted tags that it had never sent, since a later report had replaced them. It then answered each repeat of the poll with the first report alone, for ever | `--mixed` 123, 1138, 1649, 1667 and 4350, in each of which a guest could reach few voters | Fixed: a repeat after an answer begins the count afresh |
+| A take that lands late never counted, and voters that return missed the open cut | Six `--mixed`, such as 377 and 3092 | [Fixed](bugs/late-mixed-seeds.md#under-wire-version-9) |
+| A call is late after a return or a start | 16 `--mixed` | [Open](bugs/late-mixed-seeds.md#under-wire-version-9) |
+| Voters that a bare quorum needs on a late link answer two questions a second from each hub. A flooding follower makes its gateway ask 100, so a correct guest's is hardly ever among those | 14148, and by its outline 10584. Both have delays of up to 1 s to the end | Open |
+| With the least caps a hub keeps two questions. With such delays, and 20 guests or more, nearly all are pushed out before a bare quorum has answered. We infer that from the plans and the guests' repeats | 11901, 12373, 13185, 17197, 23097 and others, all with 14 voters or more. A node keeps 256 | Open |
+| Three near voters end a round every 30 ms. The fourth is 110 ms away, fetches each view, and never votes. Its calls finish | 20401, with the least caps | Open |
+| A voter that is 300 ms away has left the rounds, and goes on taking the feed for over 150 s. Its calls finish | `--mixed` 5079. In 6271, liars are there too, and we did not read it | Open |
+
+**A wrong guess.** For 14148 we first blamed a gateway's cap on the heights that voters have stated. A poll that is repeated while rounds go on can fill it with two voters' old heights, and no third then counts.
+That is so, and it is fixed, but the seed failed as before.
