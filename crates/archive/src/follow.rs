@@ -14,6 +14,7 @@ use stillframe_client::{Choice, Client, FloorKeeping};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::roster::number_at;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cursor::Kept;
@@ -45,9 +46,9 @@ pub enum Event {
 /// The last view's hash, and when it came or was confirmed.
 type Last = RefCell<Option<(Digest, Instant)>>;
 
-pub async fn run(connect: impl Fn() -> Result<Client>, events: SyncSender<Event>) {
+pub async fn run(connect: impl Fn() -> Result<Client>, asked: &Notify, events: SyncSender<Event>) {
     loop {
-        let Err(error) = converse(&connect, &events).await;
+        let Err(error) = converse(&connect, asked, &events).await;
         let cause = if error.is::<Lag>() { Cause::Slow } else { Cause::Node };
         if events.send(Event::Lost(cause, format!("{error:#}"))).is_err() {
             return;
@@ -59,13 +60,14 @@ pub async fn run(connect: impl Fn() -> Result<Client>, events: SyncSender<Event>
 /// The recorder refuses views that go back, so the client needs no floors.
 async fn converse(
     connect: &impl Fn() -> Result<Client>,
+    asked: &Notify,
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let client = connect()?.with_floors(FloorKeeping::Off).with_timeout(PATIENCE);
     let last = Last::default();
     tokio::select! {
         ended = read_views(&client, &last, events) => ended,
-        ended = confirm_when_quiet(client.clone(), &last, events) => ended,
+        ended = confirm_when_quiet(client.clone(), &last, asked, events) => ended,
     }
 }
 
@@ -119,19 +121,29 @@ fn take_piece(unread: &mut BytesMut) -> Result<Option<Piece>> {
     piece.map(Some).context("the node's answer makes no sense: it may be of another release")
 }
 
-/// To a watch, a node that is cut off looks like a fleet in which nothing happens.
-async fn confirm_when_quiet(
-    client: Client,
-    last: &Last,
-    events: &SyncSender<Event>,
-) -> Result<Infallible> {
-    let client = client.with_slots(Choice::from_iter([0])).with_values_ahead(false);
+async fn until_quiet(last: &Last) {
     loop {
         sleep(RETRY_GAP).await;
         let Some((_, since)) = *last.borrow() else { continue };
         sleep_until(since + QUIET).await;
-        if last.borrow().is_some_and(|(_, newer)| newer > since) {
-            continue;
+        if last.borrow().is_none_or(|(_, newer)| newer <= since) {
+            return;
+        }
+    }
+}
+
+/// To a watch, a node that is cut off looks like a fleet in which nothing happens.
+async fn confirm_when_quiet(
+    client: Client,
+    last: &Last,
+    asked: &Notify,
+    events: &SyncSender<Event>,
+) -> Result<Infallible> {
+    let client = client.with_slots(Choice::from_iter([0])).with_values_ahead(false);
+    loop {
+        tokio::select! {
+            () = until_quiet(last) => {}
+            () = asked.notified() => {}
         }
         let began = Time::now().0;
         let Ok(scanned) = client.scan().await else { continue };

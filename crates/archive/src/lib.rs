@@ -56,9 +56,9 @@ pub fn start(
     let recorder = Recorder::open(store.clone(), interval, retention)?;
     let (events, inbox) = std::sync::mpsc::sync_channel(WAITING_MAX);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let scrubbed = store.clone();
+    let (scrubbed, asked) = (store.clone(), store.asked.clone());
     let thread = |name: &str| Builder::new().name(name.into());
-    thread("follow").spawn(move || runtime.block_on(follow::run(connect, events)))?;
+    thread("follow").spawn(move || runtime.block_on(follow::run(connect, &asked, events)))?;
     thread("record").spawn(move || recorder.run(inbox))?;
     thread("scrub").spawn(move || scrub::run(&scrubbed))?;
     Ok(http::routes(store))

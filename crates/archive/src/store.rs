@@ -13,7 +13,7 @@ use stillframe_core::Roster;
 use stillframe_core::lattice::{Height, Round};
 use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::index::Index;
 use crate::segment::{Cause, Segment};
@@ -75,6 +75,8 @@ pub struct Store {
     pub dir: PathBuf,
     pub index: Index,
     pub progress: watch::Sender<Progress>,
+    /// A question waits for more progress, which in a quiet fleet takes a scan.
+    pub asked: Arc<Notify>,
     /// The newest roster, and the last earlier one that was needed.
     rosters: Mutex<[Option<Arc<Roster>>; 2]>,
     /// The segments that have failed a check, each with words for an operator.
@@ -106,6 +108,7 @@ impl Store {
             dir: dir.into(),
             index,
             progress: watch::Sender::default(),
+            asked: Arc::default(),
             rosters: Mutex::new([roster, None]),
             damaged: Mutex::default(),
             _lock: lock,

@@ -55,6 +55,9 @@ impl App {
     /// The last second is not on disk yet. Waits until `is_known`, and says whether that came in time.
     async fn wait_until(&self, limit: Millis<1>, is_known: impl Fn(&Progress) -> bool) -> bool {
         let mut progress = self.store.progress.subscribe();
+        if !is_known(&progress.borrow()) {
+            self.store.asked.notify_one();
+        }
         tokio::time::timeout(limit.0, progress.wait_for(is_known)).await.is_ok()
     }
 
