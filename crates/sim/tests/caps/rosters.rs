@@ -10,7 +10,7 @@ use stillframe_core::roster::pools::Terms;
 use stillframe_core::roster::{GuestEdit, LIGHT_VALUE_BYTES_MAX, Limits};
 use stillframe_core::{Message, NodeId, Roster};
 use stillframe_sim::changes::Step;
-use stillframe_sim::{World, ms};
+use stillframe_sim::{Setup, World, ms};
 
 use crate::fleet::Fleet;
 
@@ -34,7 +34,11 @@ fn change(fleet: &mut Fleet, steps: &[Step]) -> Arc<Roster> {
 
 /// Four members, of which the victim has missed `changes` changes of about 300 KB each.
 fn with_history(changes: u32) -> Fleet {
-    let mut fleet = Fleet::new(4);
+    with_history_under(Setup::new(4), changes)
+}
+
+fn with_history_under(setup: Setup, changes: u32) -> Fleet {
+    let mut fleet = Fleet::with(setup);
     fleet.lose(|parcel, to| to == VICTIM || parcel.from == VICTIM);
     (0..changes).for_each(|_| _ = change(&mut fleet, &[Step::Move(WRITER); 1000]));
     fleet
@@ -50,9 +54,10 @@ fn a_history_longer_than_any_message_reaches_a_member_that_missed_it() {
     fleet.judge(VICTIM, |_| {});
 }
 
+/// Under wire version 9 a large change must be asked for by itself, which `homes.rs` tests.
 #[test]
 fn a_member_that_keeps_asking_for_the_history_gets_a_trickle() {
-    let mut fleet = with_history(1);
+    let mut fleet = with_history_under(Setup::new(4).under_version_8(), 1);
     fleet.take_over(&[VICTIM]);
     fleet.lose(|_, _| false);
     fleet.transport.log = Some(Vec::new());
