@@ -35,7 +35,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [followers-on-600-sites](followers-on-600-sites.md) | A follower signs before the certificate where a wave follows it closely. The cutter keeps its wait | Stands |
 | [quicker-followers](quicker-followers.md) | A follower blames no one for its own lateness, and polls through one voter. The waves keep their pace | Stands |
 | [followers-shares](followers-shares.md) | A follower rests after a value that is far larger than the voters', and longer the more do so | Stands |
-| [thin-followers](thin-followers.md) | Differences count their skips in markers, which a thin link gains two or three times over | Stands |
+| [thin-followers](thin-followers.md) | A very far follower stays with a voter, and differences count their skips in markers | Stands |
 | [changing-roles](changing-roles.md) | A promoted or demoted site keeps its key, and starts again by itself | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [homes](homes.md) | 100,000 light sites: their load generator, their budgets, and how a crowd collapsed | Stands, with most aims missed on real links |

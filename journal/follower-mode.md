@@ -62,7 +62,19 @@ Rounds are quicker there, so more datagrams are stuck. Both seeds failed in CI. 
 | And a tunnel that loses a message is opened once more to the same voter, in the stream | 0 of 8 | First scans took 17 to 26 s |
 
 Our first guess for the second row was R17, since a view took over 5 s. That was wrong: an undated poll ends, and a new one begins. The second row's runs had that useless change too.
-**Only `slow-link` tests these three, and eight runs do not show that it never fails.** Its margin is a few seconds, where the lifeline had ten.
+Eight runs do not show that it never fails.
+
+### A second reading
+
+Another model read those three cures, and gave each a test that fails without it: `a_tunnel_that_is_accepted_late_still_has_its_time_for_a_handshake`, `a_poll_that_is_made_again_after_its_answer_waits_for_a_whole_quorum` and `a_slow_handshake_is_not_begun_again_with_the_next_voter`. It found two more faults.
+
+| Fault | Cure |
+|---|---|
+| With the first cure in place, its test still failed in three seeds of four. Among few voters, the search for a second one came round to the first, and closed a link that had been silent for 4 s | The search spares the upstream's link |
+| The certificate that goes ahead of a view was a datagram, and stuck with the rest. A view of over 5 s was then never dated | It enters the stream before its view |
+
+First scans then took 16.6 to 19.4 s in four runs, on a busy machine. In one traced run the voter left 2.3 s after its link shrank. The datagrams of those seconds took until 17 s to pass, and left each new connection a sixteenth of the link meanwhile.
+So the handshake took 6 s, and a view of 2 s took 3 more. **That backlog is the cause, and it stays.** Only leaving sooner would shorten it, which would also take out voters that have merely paused. That was not tried.
 
 ## The first calls of a load
 
@@ -142,9 +154,22 @@ That is 5 s, of the 4.75 allowed. **A voter that meets the flood cannot meet the
 
 **They came back, and failed again.** In the one run of 80 s, 15 of the 28 failed their calls for a further 2 to 5 s each, all after the 19 s for which a voter stays away at least. No log was kept, so that they returned is our inference.
 Four thin sites share a line of 12 Mbit/s, where the probe asks for about 19. We think that it passed because TLS hands its small pieces on together, which hides their gaps. Runs of 20 s cannot show this, and nor can the simulator.
-A voter now also stays out while most pieces of its large views come more slowly than the rounds need. And each relapse puts the next try off four times as long, up to 19 minutes among 600, where that was one. **Only a unit test covers this. It has not run on real links.**
+A voter then also stayed out while most pieces of its large views came more slowly than the rounds need, which [was not enough](#they-still-came-back). And each relapse puts the next try off four times as long, up to 19 minutes among 600, where that was one.
 
 In one further run, whose nodes started late, the thin sites were still catching up when the load began, and failed calls for 8 to 20 s. That was not traced.
+
+### They still came back
+
+In a run of 100 s they returned every 35 to 75 s, at all seven machines, and 1,938 of their 70,000 calls failed after the warm-up. A view among 600 voters has five or six pieces, and the rule judged only views of seven or more.
+
+| Rule | Result |
+|---|---|
+| Over half of the last 32 gaps between pieces are slow, in any views of four pieces or more | **No gain** in a run of 70 s: 1,457 thin calls failed. Its log showed that pieces are read in pairs, so that a thin link has only 42% of slow gaps |
+| A third are slow, and that holds for 10 s, or until hardly any is | Replayed on that log's 6,314 verdicts, no thin voter would ever have been free to probe. The starved ones on good links would |
+
+**The second rule has not run on real links itself.**
+
+A voter in follower mode also saved each view that it was fed, since the check of its disk took it for idle. That was 3.3 MB a second among 600, and is now 22 KB.
 
 By its code, the probe allowed only the round trip from before the voter left, so a link that had become longer should have failed it. It now allows the quickest of the tunnels.
 `one_whose_link_has_become_longer_and_has_room_votes_again` shows that among 31 voters: it returns in 5 s, and without the change not in 40. The test's first form had 10, whose probe has time to spare, and showed nothing.
@@ -167,14 +192,15 @@ The price is that an observer now receives every view, asked for or not. A reade
 | ca2fbd79: the lifeline's transfer, race, errands and remnants, and the carried scans | 1,396 | 2,295 | 8 more |
 | Skipping, with its resets in the transport and the stripes of a fetched view. The cures above, up to the observers | 424 | 297 | 5 fewer |
 
-So there are two client paths, but **the code has grown by about 770 lines, and by three durations.**
+So there are two client paths, but **the code has grown by about 770 lines, and by three durations.** Four of the feed's durations have since been merged into the shared ones, which removed no timer.
 The tunnel, with its order and its window, takes about 700 lines. The voter's host, roll call and link delay take 330, and the way through sponsors 170.
 That way was kept: without it, a thin voter that is upgraded before the rest finishes nothing until they follow. It can go with wire version 8, and so can the sponsors' answers and `Message::Skipping`.
+A model tester restored 0.4.1's tests of lying sponsors for it, and two failed. A voter asked the same two silent sponsors after each return, and never left one that sent a piece every 4 s. It now begins at a random one, and gives a view 20 s at first.
 A voter of 0.4.1 that skips now gets no reset from its peers, which by its code costs it 2 s.
 
 ## Next
 
-1. Run the mixed fleet for 80 s, to see that thin voters stay out.
+1. Run the mixed fleet for 80 s, to see that thin voters stay out by the new rule.
 2. Let a voter probe its link as it starts, and begin in follower mode if the fleet's polls alone would fill it. Its first update would then be a follower's. The price is a voter fewer in an idle fleet.
 3. Where a view takes 8 s, the follower still races a correct upstream about once a view, which wastes a part of the link.
 4. `degraded`, which was the draft, is still needed by a bare quorum. It can go once repeats pass one gate.

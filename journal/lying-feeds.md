@@ -70,7 +70,7 @@ When a region's voters hang and its followers do not, the small fleet's fibre we
 | How large is an unproven view? | Twice the last certified one and 8 MiB, and twice as much after each overflow | Keeping digests and proving the size, as a light site does. It saves three moves in a rare case, for a second path |
 | Whom does a voter serve? | Regulars by rank, a small share for all others, and a pool. Work waits and is not dropped | Equal shares, which 100 liars at every voter make too small. A cap on seats, which fails where few voters can be dialled. Counting at hubs, where a lying gateway can name any guest |
 | Who is behind NAT? | A feeder counts the subscribers that fail to move to each follower | A probe by the voter, which needs it to dial followers |
-| Who caps a follower's value? | The operator, by `roster limit` | A lower default, since a follower is promised a voter's values |
+| Who caps a follower's value? | The operator, by `roster limit`. Large ones [now rest](followers-shares.md) by default too | A lower default, since a follower is promised a voter's values |
 
 ## What failed, and wrong guesses
 
@@ -97,7 +97,7 @@ The machine was busy, so its times are rough. With `drip` it had 20 / 117, and 1
 
 ## Next
 
-1. Hostile followers and lying upstreams together [still miss twice calm](quicker-followers.md#liars-on-600-sites) on 600 sites.
+1. Hostile followers and lying upstreams together [still miss twice calm](followers-shares.md#on-600-sites) on 600 sites.
 2. A cellular follower waits 600 ms for each liar that it meets, and so misses twice calm when all liars drip or creep. A third voter would make two in a row rare.
 3. A lying upstream with a lying gateway can stay a round behind unnoticed. A ballot that a quorum names would be tighter evidence than the round before.
 4. Followers that each keep just within a regular's polls at a dozen voters can still fill the hubs. No lie does that yet. A regular that pads its views can also use a far follower's four trips.

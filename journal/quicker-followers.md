@@ -119,7 +119,7 @@ This is 7c68f693, on the same machines half an hour later. One on fibre had been
 | No site sends over 30 Mbit/s | The busiest sends 27 to 28 | Met |
 
 **On these quiet machines the changes gain little.** Against the build from before them, which ran earlier and not in this series, the medians fell by 2 / 5 ms, and the p99s went from 52 / 336 to 52 / 311.
-Thin sites' p99s are higher than that build's 1,279 / 1,933 in two runs, at the same medians. We did not trace whether a starved machine or the longer wait for a view is the cause.
+Thin sites' p99s are higher than that build's 1,279 / 1,933 in two runs, at the same medians. [Referrals were later found to cause such runs](thin-followers.md#where-the-time-goes).
 
 0.4 of 0.4.1's scans is 45 ms here, which is 11 above the median. 0.35 of its acknowledgments is 230, which needs rounds and entries of about 100 each.
 
