@@ -65,8 +65,26 @@ impl Signed {
     }
 
     pub fn record(&self, next: &Roster, summary: &str) -> Result<()> {
-        let note = format!("{}\n{summary}", hex::encode(next.digest().0));
+        let note = format!("{}\n{}", hex::encode(next.digest().0), ends_of(summary));
         self.0.parent().map_or(Ok(()), create_folder)?;
         replace_text(&self.0, &note)
     }
+}
+
+/// An admission's summary has a line for each site, and each of its dozens of changes has a note.
+fn ends_of(summary: &str) -> String {
+    const KEPT: usize = 100;
+    let mut lines = Vec::from_iter(summary.split_inclusive('\n'));
+    if lines.len() > 2 * KEPT {
+        lines.splice(KEPT..lines.len() - KEPT, ["  ...\n"]);
+    }
+    lines.concat()
+}
+
+#[test]
+fn a_note_keeps_only_the_ends_of_a_long_summary() {
+    let summary = |lines| String::from_iter((0..lines).map(|it| format!("line {it}\n")));
+    assert_eq!(ends_of(&summary(200)), summary(200));
+    let ends = ends_of(&summary(100_000));
+    assert!(ends.starts_with("line 0\n") && ends.ends_with("line 99999\n") && ends.len() < 3000);
 }
