@@ -511,8 +511,11 @@ impl Guest {
         let job = self.jobs[SCANS].as_ref().filter(|job| Job::leader([*job]).is_none())?;
         let is_crowded = self.links.crowd * LINKS_MAX as u32 > DATE_HOLDS_FOR;
         (is_crowded && self.is_due(now, job.began_at + DATE_HOLDS_FOR)).then_some(())?;
+        // One that has reached no gateway stands in no line, and must go on dialling.
+        let is_in_line = self.links.ids().any(|link| self.links.is_answered(link));
         let share = f64::from(self.rng.next_u32()) / f64::from(u32::MAX);
-        (self.rests_until, self.wants_poll) = (now + self.spread().mul_f64(share), true);
+        let rest = self.spread().mul_f64(share) * u32::from(is_in_line);
+        (self.rests_until, self.wants_poll) = (now + rest, true);
         self.jobs[SCANS].take().inspect(|job| _ = self.unserved_since.get_or_insert(job.began_at))
     }
 
