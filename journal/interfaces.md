@@ -161,3 +161,57 @@ Python would need a compiled decoder and a lighter HTTP library: a scan of four 
 | It writes on the connection's own thread | 4.1 and 5.0 ms for those in two runs, and 30 against 35 for 10,000 slots of 2 KB. But a slow reader would then use up the call's time |
 | It leaves the pipe at 64 KiB | 46 and 54 ms for 10,000 slots of 2 KB, against 35 |
 | It keeps its floor in memory | No gain that three runs could show |
+
+## A fourth pass: every feature, at real nodes
+
+Bids, proofs and the archive had never been timed through the interfaces, and a server with no protocol cannot serve them. `scripts/bench/features` starts a fleet with an archive, and has the four interfaces take turns at each call.
+**For the third time, the worst gaps were at sizes that nobody had tried.**
+
+The figures are the ranges of three runs' medians in ms, old and new in turn on an idle 32-core EPYC, built with thin LTO. The three fleets have four voters each:
+
+| Fleet | Flags |
+|---|---|
+| 4 sites | `--seconds 3` |
+| 130 sites | `--sites 130 --bytes 9000 --pools 3 --periods 288 --seconds 15` |
+| 40,000 idle slots | `--homes 40000 --periods 96 --seconds 3` |
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A tally has rows only for the sites that count for something, and only the claims that sites list are read | A bid of 96 periods among 40,000 slots, from Rust | 484 to 571 | 23 to 24 |
+| | What is free in those periods | 163 to 176 | 5.2 to 5.5 |
+| | `verify` of that bid | 523 to 588 | 171 to 176 |
+| Python's blocking `Archive` takes rows from its event loop 10 ms at a time, and not one by one | A ledger's rows among 130 sites | 7,500 to 7,980 | 842 to 897, with the wait below |
+| A question that waits has the archive ask its node at once | A ledger in a quiet fleet | 747 to 754 | 4 to 15, in one run of a debug build on a busy machine |
+
+**The tally** had a row for each site in each period. Among 60,000 slots, reading 4,096 periods held up all of a node's clients for over 5 s, and each scrape of `/metrics` for 0.46 s. By arithmetic, a bid of that length took 13 GB.
+Its change by itself, in one run on a busy machine, took a bid of 96 periods there from 0.92 s to 0.24, the 4,096 periods to 0.77 s, and a scrape to 0.1. The release build ran before, and a debug build after.
+A pool in which tens of thousands of sites all hold claims still costs their number times the periods. That was not timed.
+
+**The ledger's wait** had only just come in when this found it. A fix had made the ledger wait until the archive has heard from its node since the question, and a quiet fleet is asked only every 750 ms. Before that fix it took 0.5 to 22 ms.
+Our first remedy woke the archive only for questions about a time, and the benchmark showed that it changed nothing for the ledger.
+
+These are the medians, for curl, the commands, Rust and Python. The first two include the start of a process, which is most of their time. The fleets are quiet, so both clients already hold the values that they scan.
+
+| Call | 4 sites | 130 sites | 40,000 idle slots |
+|---|---|---|---|
+| Update | 19, 17, 12, 14 | 22, 22, 15, 21 | 18, 19, 12, 12 |
+| Scan | 12, 7.2, 1.0, 1.9 | 14, 11, 1.3, 2.2 | 14, 32, 5.7, 43 |
+| Every other site's slot | 12, 7.8, 0.9, 1.8 | 12, 11, 1.7, 2.2 | 12, 9.1, 1.1, 2.1 |
+| Scan with a proof | 12, 7.5, 1.0, 1.9 | 15, 14, 1.9, 3.6 | 15, 36, 4.6, 44 |
+| A watch's first view | 9.5, 6.1, 1.3, 2.4 | 14, 11, 2.6, 5.9 | 17, 30, 22, 47 |
+| Total | 12, 7.2, 1.0, 1.8 | 10, 6.7, 1.3, 1.9 | 12, 8.4, 2.1, 2.9 |
+| Reserve | 19, 19, 39, 40 | 29, 31, 19, 28 | 35, 41, 26, 29 |
+| Bid | 19, 16, 11, 12 | 55, 57, 43, 45 | 38, 42, 23, 29 |
+| List the bids | 12, 9.5, 1.7, 3.3 | 13, 9.1, 3.8, 6.3 | 10, 8.3, 1.3, 3.3 |
+| Give back | 19, 16, 15, 13 | 24, 26, 14, 19 | 20, 19, 9.1, 11 |
+| What is free in those periods | 9.7, 6.1, 1.0, 1.6 | 12, 8.7, 3.8, 4.5 | 15, 13, 5.3, 6.5 |
+| A past view with its proof | 10, 6.2, 0.7, 1.4 | 24, 23, 20, 16 | 18, 22, 11, 42 |
+| One slot's history | 12, 8.0, 1.6, 2.5 | 21, 17, 13, 13 | 42, 35, 31, 31 |
+| A total's history | 14, 8.6, 2.1, 3.4 | 106, 104, 96, 98 | 128, 124, 123, 119 |
+| `verify` a scan, a bid, a ledger | 16, 12, 25 | 18, 32, 112 | 147, 175, 207 |
+
+| Gap that is left | Cause |
+|---|---|
+| A scan of 40,000 slots takes Python 7 times as long as Rust, and the command twice as long as curl | Python makes an object for each slot. The command's was not profiled |
+| In the smallest fleet, both clients' reservations take twice as long as curl's | Not traced. Each follows another interface's reservation at once, so it may wait for the round that marks that one as granted |
+| `verify` takes 0.15 s among 40,000 slots, whatever it checks | It reads the whole roster |
