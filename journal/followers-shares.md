@@ -21,7 +21,7 @@ So either those writers' calls time out, or the thin link's do. **We serve the w
 |---|---|---|
 | What is free? | 4 KiB, or twice the size that more than f voters' values reach. Or whatever cap the roster gives that follower | The median of all owners, which hostile followers can raise. Packed bytes, which a lying gateway can inflate, and which would slow 2 KB of random bytes |
 | Who waits? | A follower pays after a large value, so one that writes them seldom never waits | Turns by round, for which a first value waits half a cycle. An equal share of bytes for each of 479, which is either 20 s for 64 KiB or too much for a thin link |
-| How long? | Until all excess together is a quarter of the waves' budget. Beside more than f owners of small values, until it is a hundredth, but for at most 2.5 s | One share. A quarter is six times a thin link, and a hundredth would time out nine writers of 64 KiB |
+| How long? | Until all excess together is a quarter of the waves' budget. Beside more than f owners of small values, until it is a hundredth, but for at most 2.5 s | One share. A quarter is six times a thin link, and a hundredth would time out eight writers of 64 KiB |
 | Who counts? | Every voter, from the certified views. Relays allow half of the rest | The gateway alone: a follower can use any of 121, and 40 of those lie. The view alone, which a small value in between would clear |
 | If all save up for one wave? | A gateway sends one large entry a round, or its part of half a second's budget | |
 
@@ -63,7 +63,7 @@ The liars run on the fleet's own machines. One that gorges fills the line that i
 | That, and thin followers race a silent upstream sooner and an arriving view later | 1,906 / 2,552 | 2,059 / 3,846 | Failed | 618 / 1,639 | 72, 2,327, 1,192 | 5.7 s | 49, 64 |
 | The same, apart | 1,757 / 2,044 | 507 / 1,850 | 1,729 / 3,072 | 596 / 1,601 | 0, 64, 891 | 3.1 s | |
 
-**So large values are now a small part of the cost, and the aim is still missed.** It is that no call fails, and that waits stay within twice calm. Apart, 480 of about 170,000 calls failed, and the p99s are 4 to 25 times calm.
+**So large values are now a small part of the cost, and the aim is still missed.** It is that no call fails, and that waits stay within twice calm. Apart, 480 of about 145,000 calls failed, and the p99s are 4 to 25 times calm.
 These machines lost 8 to 10% of their time at the median. [The earlier runs with a cap](quicker-followers.md#liars-on-600-sites) had half these waits, on other machines, and this set had no such run.
 
 | Stage | The least | What the logs show |
