@@ -91,7 +91,7 @@ With 269, voters' scans have a p99 of 32 to 37, so a follower's tail is its own.
 ## Checks
 
 The model check of F1 catches each of six weakenings. Of `--followers` seeds 1,000 to 1,599, one fails: in 1472 a call at a voter takes 5.03 s after the healing. The same seed passes without followers.
-In the stall, voters ask each other for the batches of rival cuts and for two guests' entries, and get empty answers. Why no one has them is not traced.
+In the stall, voters ask each other for the batches of rival cuts and for two guests' entries, and get empty answers. The cuts had [misnamed takes](hundred-thousand-seeds.md#older-seeds).
 
 ### The thin link's limits
 
@@ -126,8 +126,6 @@ It tightened the simulator in four places. A voter's scan must be as high as any
 ## Next
 
 [The 600 sites](followers-on-600-sites.md) and [lying feeds](lying-feeds.md) have what has been done since, and what still misses its aim.
-Seeds 1472 and 200093 pass now, but only since other changes gave them another course. Their causes were never traced.
-
 A follower is fed every slot, light sites' too. Among 100,000 slots it must choose.
 A follower behind NAT is offered in vain once by each feeder.
 

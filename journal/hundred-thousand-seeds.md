@@ -35,3 +35,16 @@ The code of 5edd57a4 ran in the dev profile on 40 machines of 8 cores, for seven
 
 **A wrong guess.** For 14148 we first blamed a gateway's cap on the heights that voters have stated. A poll that is repeated while rounds go on can fill it with two voters' old heights, and no third then counts.
 That is so, and it is fixed, but the seed failed as before.
+
+## Older seeds
+
+Three late seeds had been left untraced, and passed on later code. We built the commits that had recorded them, c90e1999 and cafb2dbb, and replayed them there.
+
+| Seed | Voters asked hundreds of times for | The site had signed |
+|---|---|---|
+| `--guests` 200141 | Slot 24 at a seq that ends in 228 | A take at 227 |
+| `--followers` 200093 | Slot 23 at one that ends in 274 | A take at 273 |
+| `--followers` 1472 | Slot 18 at 62 | A take at 61 |
+
+So all three are [the misnamed take](bugs/cut-misnames-a-light-take.md), which a6608802 fixed. Each stand-in cut the same take again, and rounds took 2.6 to 4.5 s.
+We had blamed the least caps, which two of them had by chance. No seed of these kinds was late in the first sweep.

@@ -111,8 +111,8 @@ These first sweeps are from seed 200000, under version 9 for all but the last. [
 | `--mutants` | 500 | None |
 | `--changes` | 600 | Two [stall](bugs/hand-over-of-takes-alone.md) |
 | `--rivals` | 500 | One stalls in the same way |
-| `--guests` | 600 | 200141 is late, at 7.3 s. Not traced |
-| `--followers` | 400 | 200093 is late, at 6.1 s. Not traced |
+| `--guests` | 600 | 200141 is late, at 7.3 s, for [a misnamed take](hundred-thousand-seeds.md#older-seeds) |
+| `--followers` | 400 | 200093 is late, at 6.1 s, for the same |
 | `--changes --switches` | 600 | In 200083, 200279, 200280 and 200575, a node said that another process had written its slot |
 
 ## The scripted tests under version 9

@@ -301,7 +301,7 @@ fn a_flood_of_polls_starves_no_guest_under_the_least_caps() {
     }
 }
 
-/// It was late until the timetable changed. Its cause was not traced, and about one such seed in 500 still is.
+/// A cut misnamed a light site's take, so voters looked for an entry that no one had.
 #[test]
 fn the_seed_whose_call_was_late_among_guests_with_the_least_caps_passes() {
     passes(&Plan::with_guests(200_141));
