@@ -256,3 +256,14 @@ The same tester read the later changes as they landed.
 | The audit's `shape` and `would-fit` in **wide** | As strict | Only that run lists chosen slots for a whole view, and only it changes ratings from the start |
 | The audit's MQTT cases read `before` or `retained` | As strict | The case of a retained message now compares the whole topic |
 | `restart_keeps_effect_without_cause` | **Was weaker** | It passed when it missed its case, which on a busy machine it did in 8 of 10 tries, on 0.4.1 too. It now forces the case, and a miss is an error. 0.4.1 failed 6 of 6, and this release held 12 of 12 |
+
+The same tester read the later changes as they landed.
+
+| Checks | Verdict | Why |
+|---|---|---|
+| The simulator's scripts, [now under wire version 9](wire-9.md#the-scripted-tests-under-version-9), whose members write once beforehand | As strict | Limits and seeds are the same, and each reaches the case that it had under version 8. A first update is no longer timed there |
+| Those that stay under version 8, beside an expected failure under 9 | As strict, and they show regressions | Each has a row in the limits |
+| Eight that stay under version 8 with nothing beside them | As strict as in 0.4.1, but **they do not cover the default** | Seven fail under version 9 on their own seeds, and one by a light site's 61st value where it allows 60. None has an expected failure |
+| The simulator's check of forgery allows a displaced node one more entry | As strict | That entry has no value and changes no claim, and R24 calls for it |
+| The test of a longer link has 31 voters for 10 | Stricter | It had passed without its change |
+| The archive's tests of exports, and the audit's `kept-other` | Stricter | They compare the gaps' rows too, and the excuse for an archive that lags is gone |
