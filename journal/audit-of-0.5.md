@@ -52,7 +52,7 @@ It ran beside CI and other work, with 9 to 16 runnable threads a core. **No run 
 | **wide** | Every rule on nodes held. Its archive did not: see below |
 
 In **wide** the archive fell 14 s behind at the end, and reported that as an open gap. The 83 wrong rows of its ledger are for the last periods, in the samples that were read. The audit excuses a gap only where a row says `partial`, which no archive can say before the gap has ended, so that rule needs mending.
-It also had six `kept-other`, and two rows that stayed `undecided` although every call was answered and the next crash came 9 s later. Changes of the roster came in between, and the cause was not traced.
+It also had six `kept-other`, and two rows that stayed `undecided` although every call was answered and the next crash came 9 s later. Changes of the roster came in between, which [put a mark off](bugs/mark-waits-for-a-steady-roster.md).
 An earlier try of **wide** ended when `roster submit` kept timing out with 65,000 slots, at over 20 runnable threads a core.
 
 The same seeds had run on e936945a ten minutes earlier, and 22 of 33 held. **polls**, **writers**, **thin**, **relays**, **starved**, **firewalls** and **away** then failed `stall` alone, and most of their errors said that the node had stood still for 28 to 65% of the time.
