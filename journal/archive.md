@@ -58,7 +58,7 @@ What matters is the parser. The quick ones take the longest match, which runs in
 | **Level 14** | 289 | 122 | 212 |
 | The best of 16 settings of `dfast`, `greedy` and `lazy` | 422 | 156 | 20 |
 
-So a record gets level 14 if that takes at most a third of the time since the last, and otherwise level 3. With a sale in each of 6.5 rounds a second, 171 bytes a value make 58 GB a day. That is worked out, and not measured.
+So a record gets level 14 if that takes at most a third of the time since the last, and otherwise level 3. With a sale in each of 6.5 rounds a second, 171 bytes a value would make 58 GB a day. With its key records the benchmark then measured 125 KB a view, which makes 70.
 A codec that splits digits from text might match level 14 at the speed of level 3. We did not write one, since it would suit only this kind of value.
 
 The index is redb, and holds nothing that the segments lack, but for the ends of quiet spans and what expired views told the ledger. We tried no other store.
@@ -66,13 +66,30 @@ The index is redb, and holds nothing that the segments lack, but for the ends of
 ### A real hour
 
 Until then every figure came from views that a benchmark had made. 600 sites at the full rates fill a 32-core machine, so the hour had four voters and 596 light sites, each a process with its own key. Each wrote every 16th reading, which changes a slot as much between two views a second apart.
-It took 2.7 cores, beside other work that kept the load average above 200. All 2,667,353 updates were saved, of 2,700,000 that were due. [The manual](../docs/performance.md#the-archive) has the figures.
+It took 2.7 cores, beside other work that kept the load average above 200. All 2,667,353 updates were saved, of 2,700,000 that were due. It wrote 601 MB.
 
 - 14.4 GB a day is below the benchmark's 15.8, although sales added views. The gaps took 2% of the hour, and slow spells made some views share a second's changes.
 - A sale's extra view was cheap, since few slots change in a round at this rate. So this run says nothing of the 58 GB above.
 - We had expected most sales to have their very view, and 37% did. A grant's view can be later than the one in which its claim first showed, and a starved observer skips views. We did not tell the two apart.
 
 With views a second apart, the benchmark's median answer took 17 to 22 ms among 3,600 views, and 17 to 20 among 7.4 times as many.
+
+### A second hour
+
+In the first, two views a second apart differed by 16 or 32 readings, and not by 20. Now each site writes every 20th, early in each second of the clock, and a voter sold every 10 s. The load average was again above 200.
+
+| | First hour | Second |
+|---|---|---|
+| Views, and MB with the index | 4,425, 601 | 4,286, 595 |
+| Gaps | 21 | 0 |
+| Sales with their very view | 445 of 1,219 | 356 of 358 |
+| A view with its proof: median and slowest, ms | 38, 84 | 32, 62 |
+
+That makes 14.3 GB a day, which is **too low for the full rates**. We counted the kept values of 60 slots, and they had 3,048 on average, and not 3,600: on the crowded machine a write often slipped into the next second. The first hour was not checked for that.
+In proportion, 3,600 values make 16.9 GB. That errs high, since values that are further apart differ more. The benchmark, whose views differ by exactly 20 readings, gives 15.8.
+A sale added two views. At the full rates those would differ in every slot, and be packed quickly like the next, so we reckon 320 KB a sale, or 3 GB a day at this pace.
+
+Filling 43,200 views at level 14 did not end in 16 minutes on 32 cores, with its build. So the larger archives of the manual's timings are packed at level 3, which reads more slowly and takes half as much room again.
 
 ## Large rosters
 

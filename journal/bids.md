@@ -99,6 +99,17 @@ Three more runs, with thin LTO and the lists that say what they have forgotten:
 
 Over all six, the median ratio is 1.02 for acknowledgments and 1.10 for scans. The slower half of a run also sent less, whichever it was, which points to the machine. That does not prove the aim of 1.1 for scans.
 
+So the script now runs none, held, held, none. Three runs of that, with thin LTO, gave six pairs of neighbours:
+
+| None, held | 1 | 2 | 3 | 4 | 5 | 6 | Ratio of medians |
+|---|---|---|---|---|---|---|---|
+| Scan p99, ms | 16.0, 15.6 | 16.7, 17.5 | 19.6, 18.4 | 15.7, 17.6 | 17.5, 18.6 | 16.7, 18.0 | 1.07 |
+| Acknowledgment p99, ms | 139, 137 | 136, 139 | 150, 143 | 138, 139 | 142, 143 | 140, 141 | 1.01 |
+| Sent by a node, Mbit/s | 22.5, 22.7 | 22.6, 22.8 | 22.4, 22.7 | 22.5, 22.8 | 22.5, 22.7 | 22.5, 22.8 | 1.01 |
+| Its disk writes, KB/s | 275, 273 | 275, 274 | 273, 273 | 275, 275 | 276, 275 | 273, 274 | 1.00 |
+
+No call failed. The scans' ratio is 0.94 to 1.12 in single pairs, and 1.03 by the means. So the aim holds at the median, and one pair of six is past it.
+
 On 0.4.1 a day took 192 calls and 19.5 MB of receipts. Its one receipt is now 253 KB, nearly all of it the other sites' lists.
 
 ### Three days by the manual
