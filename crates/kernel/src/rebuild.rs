@@ -146,6 +146,10 @@ impl Rebuild {
         Some(true)
     }
 
+    pub fn value(&self, entry: &Entry) -> Option<&Bytes> {
+        self.values.get(entry)
+    }
+
     fn find(&self, held: &Snapshot, entry: &Entry) -> Option<Bytes> {
         self.values.get(&entry.in_cell()).or_else(|| held.view.value(&held.values, entry)).cloned()
     }

@@ -14,7 +14,7 @@ use stillframe_core::{Message, NodeId, Roster};
 use stillframe_liars::guests::GatewayLie;
 use stillframe_sim::chaos::TIMEOUT;
 use stillframe_sim::guests::{Crowd, Wish};
-use stillframe_sim::load::Load;
+use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::process::Parcel;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -75,6 +75,29 @@ fn a_voter_that_has_missed_rounds_fetches_only_what_has_changed() {
     let all: usize = bytes.borrow().iter().sum();
     // A whole view has 1,200,000.
     assert!(all < 100_000, "{all} bytes");
+}
+
+#[test]
+fn a_voter_that_rebuilds_fetches_no_value_that_its_records_have() {
+    let mut world = fleet(16, 3000);
+    let load =
+        Load { updates_per_second: 4.0, values: ValueKind::Random(16_000), ..Load::default() };
+    world.clients.loads.fill(load);
+    world.run_for(ms(2000)).unwrap();
+    // The others' values rest, and are then stored whole.
+    world.clients.loads[4..].fill(Load::default());
+    world.run_for(ms(8000)).unwrap();
+    world.crash(15);
+    world.run_for(ms(500)).unwrap();
+    let is_values = |it: &Message| {
+        matches!(it, Message::Supply { goods: Goods::Entries(all), .. }
+            if all.iter().any(|it| (4..16).contains(&it.slot)))
+    };
+    let bytes = meter(&mut world, is_values, |_, _| Verdict::Pass);
+    world.start(15);
+    world.run_for(ms(3000)).unwrap();
+    assert_eq!(bytes.borrow()[15], 0);
+    world.serve(&[15]).unwrap();
 }
 
 #[test]
