@@ -76,6 +76,22 @@ Another model read those three cures, and gave each a test that fails without it
 First scans then took 16.6 to 19.4 s in four runs, on a busy machine. In one traced run the voter left 2.3 s after its link shrank. The datagrams of those seconds took until 17 s to pass, and left each new connection a sixteenth of the link meanwhile.
 So the handshake took 6 s, and a view of 2 s took 3 more. **That backlog is the cause, and it stays.** Only leaving sooner would shorten it, which would also take out voters that have merely paused. That was not tried.
 
+### And still in one run of twenty
+
+With the log of every frame again, all three failures that we read had lost their first tunnel, and the next came 11 to 16 s later. The stale traffic is worse than we had thought: the voter's own word that it is away waits in its uplink's queues for 1 to 8 s, or more, and peers go on sending meanwhile.
+
+| What the logs showed | Cure |
+|---|---|
+| The upstream's connection ended about 4 s after it had begun a view, and none of that view arrived. Its share of the link was too small to open the window in that time, so the kernel gave up | A connection with an end that is away has 12 s. Its tunnel has pings of its own |
+| Every old datagram made the voter reset its connection to that sender, once a second, unless a tunnel had been accepted. A handshake takes 4 s there, so requests in the stream seldom got through | It spares the voters that it has asked in the stream |
+
+| 40 runs each, side by side on a busy machine | Failed | Median first scan | Longest that passed |
+|---|---|---|---|
+| Before | 2 | 18.6 s | 23.4 s |
+| Both cures | 0 | 20.2 s | 23.3 s |
+
+So they do not shorten the usual wait, which is one or two views at a third of the link. Four runs with only the second took 16 to 24 s, and the first was not run alone. The counts are too small to prove a gain by themselves.
+
 ## The first calls of a load
 
 Each row adds one change to the last. These are the 30 thin voters of the 600 [below](#in-the-simulator), with `--warm-up 0s --span 2s`, one run each. A call times out at 4,750.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use stillframe_core::handover::{Note, Tidings};
 use stillframe_core::io::Standing;
 use stillframe_core::lattice::Round;
+use stillframe_core::members::Members;
 use stillframe_core::message::Lane;
 use stillframe_core::{Machine, Message, NodeId, Output, Reader, RequestId, Roster, Status, Time};
 
@@ -64,6 +65,8 @@ pub struct Process {
     pub(crate) shared_in: Round,
     /// Whether its last word was that it has left the rounds.
     pub(crate) is_away: bool,
+    /// The peers whose connections it has reset. The simulator has no connections, so that is only noted.
+    pub reset: Members,
     pub clock: Clock,
     pub disk: Disk,
     pub uplink: Pipe,
@@ -117,6 +120,7 @@ impl Process {
             rejoined_in: None,
             shared_in: 0,
             is_away: false,
+            reset: Members::default(),
             outputs_left: None,
             machine: None,
             reader: None,

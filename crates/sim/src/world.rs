@@ -392,6 +392,9 @@ impl World {
     pub(crate) fn carry_out(&mut self, pid: Pid, output: Output) {
         let id = self.processes[pid].id;
         self.watch.roster = self.processes[pid].roster.clone();
+        if let Output::Away { new, .. } = &output {
+            self.processes[pid].reset.extend(new.iter());
+        }
         match output {
             Output::Send { to, message } => self.send(pid, &to, message),
             // The node finds the result at its next turn. Some never come, as on a busy machine.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rayon::prelude::*;
 use stillframe_core::message::feed::Up;
-use stillframe_core::message::{Frame, Lane, Lifeline, Tunnel};
+use stillframe_core::message::{Frame, Lane, Lifeline, Tunnel, Way};
 use stillframe_core::{Message, NodeId};
 use stillframe_sim::load::Load;
 use stillframe_sim::process::Parcel;
@@ -223,6 +223,23 @@ fn run_while_queues_drain(world: &mut World, for_ms: u64) {
         world.send(0, &[THIN as NodeId], Message::Pass(1));
         world.run_for(ms(100)).unwrap();
     }
+}
+
+#[test]
+fn old_datagrams_make_it_reset_no_connection_on_which_it_asks_for_a_tunnel() {
+    let mut world = settled(0);
+    close_tunnels(&mut world);
+    world.transport.lost =
+        Some(Box::new(|it| matches!(frame(&it.message), Some(Frame::Accept(_)))));
+    let asks = |it: &Message| matches!(frame(it), Some(Frame::Open(Way::Stream)));
+    let voter = next(&mut world, 3000, asks).unwrap();
+    world.processes[THIN].reset = Default::default();
+    let other = (0..13).find(|id| ![voter, THIN as NodeId].contains(id)).unwrap();
+    for from in [voter, other] {
+        world.send(from as usize, &[THIN as NodeId], Message::Pass(1));
+    }
+    world.run_for(ms(1500)).unwrap();
+    assert_eq!(Vec::from_iter(world.processes[THIN].reset.iter()), [other]);
 }
 
 #[test]

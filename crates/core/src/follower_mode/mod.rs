@@ -344,7 +344,7 @@ impl Away {
             return;
         }
         let unaware = std::mem::take(&mut self.unaware);
-        let used = self.session.as_ref().map(Session::voters).unwrap_or_default();
+        let used = self.session.as_ref().map(Session::connected).unwrap_or_default();
         announce(&mut base.cx, board, unaware.iter().filter(|id| !used.contains(*id)).collect());
         base.cx.send_all(unaware.iter().collect(), Message::Away(true));
         self.reminded_at = base.cx.now;

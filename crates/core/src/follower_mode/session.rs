@@ -126,6 +126,13 @@ impl Session {
         self.accepted().map(|(_, it)| it.voter).chain(self.sponsored.sponsor()).collect()
     }
 
+    /// Those, and the ones whose handshakes may be under way.
+    pub fn connected(&self) -> Members {
+        let is_dialled = |it: &&Link| it.stream_tries > 0 || self.redialled.contains(it.voter);
+        let dialled = self.links.values().filter(is_dialled).map(|it| it.voter);
+        dialled.chain(self.voters().iter()).collect()
+    }
+
     fn accepted(&self) -> impl Iterator<Item = (LinkId, &Link)> {
         self.links.iter().filter(|(_, it)| it.waiting.is_none()).map(|(id, it)| (*id, it))
     }

@@ -232,6 +232,24 @@ fn a_node_that_goes_away_gets_none_of_the_old_bulk_and_loses_no_later_message() 
 }
 
 #[test]
+fn a_peer_has_longer_to_acknowledge_just_while_it_is_away() {
+    let seconds = |end: &End| {
+        let (_, connection) = end.transport.connections.iter().next().unwrap();
+        let socket = socket2::SockRef::from(&connection.stream.socket);
+        socket.tcp_user_timeout().unwrap().unwrap().as_secs()
+    };
+    let (mut ends, gone) = (connected(2, Bulk), stillframe_core::members::Members::from_iter([0]));
+    assert_eq!(seconds(&ends[1]), 4);
+    ends[1].transport.set_away(gone.clone(), &gone);
+    run_until(&mut ends, |ends| ends[0].transport.connections.is_empty());
+    ends[0].send(1, Bulk, b"want");
+    run_until(&mut ends, |ends| ends[1].has(0, b"want"));
+    assert_eq!(seconds(&ends[1]), 12);
+    ends[1].transport.set_away(Default::default(), &Default::default());
+    assert_eq!(seconds(&ends[1]), 4);
+}
+
+#[test]
 fn a_node_that_has_left_an_address_replaces_its_connections_at_once_and_no_others() {
     let mut ends = connected(2, Bulk);
     ends[0].transport.note_moved(1, [192, 0, 2, 1].into());
