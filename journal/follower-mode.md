@@ -82,7 +82,7 @@ With the log of every frame again, all three failures that we read had lost thei
 
 | What the logs showed | Cure |
 |---|---|
-| The upstream's connection ended about 4 s after it had begun a view, and none of that view arrived. Its share of the link was too small to open the window in that time, so the kernel gave up | A connection with an end that is away has 12 s. Its tunnel has pings of its own |
+| In two, the upstream's connection ended a few seconds after it had begun a view, and none of that view arrived. Its share of the link was too small to open the window in that time, so the kernel gave up | A connection with an end that is away has 12 s. Its tunnel has pings of its own |
 | Every old datagram made the voter reset its connection to that sender, once a second, unless a tunnel had been accepted. A handshake takes 4 s there, so requests in the stream seldom got through | It spares the voters that it has asked in the stream |
 
 | 40 runs each, side by side on a busy machine | Failed | Median first scan | Longest that passed |
