@@ -39,6 +39,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [changing-roles](changing-roles.md) | A promoted or demoted site keeps its key, and starts again by itself | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [homes](homes.md) | 100,000 light sites: their load generator, their budgets, and how a crowd collapsed | Stands, with most aims missed on real links |
+| [homes-at-the-limit](homes-at-the-limit.md) | Views as differences, large changes as stubs, and what a crowd does when it is late | Stands. 100,000 beside the 600 are still not served |
 | [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
 | [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Replaced by [follower-mode](follower-mode.md) |
 | [follower-mode](follower-mode.md) | A voter that cannot keep up runs a follower with its own kernel | Stands |

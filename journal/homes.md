@@ -91,8 +91,19 @@ On one machine the homes, their 31 voters and one disk share everything, and the
 Can 100,000 homes that each make every check be served beside 600 sites on real links, and do they return after an outage? How long does a change of a megabyte hold updates up when each voter has a disk of its own?
 
 The mixed fleet ran with 121 voters and 479 followers, and ten machines of 8 cores ran the homes, for 11 minutes in all. The build had a fault in followers' polls, since mended, so their scans' p99 is high without homes too.
-One run had the admission. The next had 50 s of starts, a minute of warm-up, 30 calm seconds, a region hung for 20, and 15 s later all voters killed for 3. [Performance](../docs/performance.md#homes) has the table.
+One run had the admission. The next had 50 s of starts, a minute of warm-up, 30 calm seconds, a region hung for 20, and 15 s later all voters killed for 3.
 The checker would need tens of gigabytes for all of the second run, so it had all homes and 30 of the 150 machines: 2 million operations. It had all of the first.
+
+| | Medians | p99s | Failed calls |
+|---|---|---|---|
+| Sites on fibre, before the homes | 36 / 222 | 223 / 364 | None |
+| The same, beside them | 46 / 370 | 446 / 1,168 | **463 of 64,000,** and 4,898 in the minute of warm-up |
+| Homes | 76 / 569 | 1,166 / 1,336 | **5 of 145,000,** and 4,547 in the warm-up |
+| Homes, while a region hangs | 105 / 1,404 | 1,998 / 4,597 | **429 of 103,000** |
+| Homes, two minutes after all voters were restarted | | | **Over nine in ten** |
+| All 600 sites, in the 33 s of the homes' admission and 10 more | 75 / 401 | | **A sixth** |
+
+A total took 54 ms at the median, and a scan of one slot 40. Their p99s were 117 and 80. The median voter took 0.61 of a core and 296 MiB, and wrote 70 GB a day. The highest peak was 474 MiB, and 645 after the restart.
 
 | Aim | Outcome |
 |---|---|
@@ -105,7 +116,7 @@ The checker would need tens of gigabytes for all of the second run, so it had al
 | All homes back two minutes after an outage | **Missed** |
 | A total within 20 ms of a scan | Met on one machine, and at the median here. The p99s were 37 ms apart |
 
-**None of these was traced.** What we saw:
+[Some of these were traced later](homes-at-the-limit.md). What we saw then:
 
 - Voters logged 189 times that they could not keep up, and 168 times that a peer's unfinished message held too much memory. Those are only each machine's last 40 lines. Both fit whole views of 8 MB, so a view as a difference comes first.
 - `submit` sends each large change as soon as the last is in force. Failures grew with each, and nearly ended 3 s after the last. So sites probably never caught up in between, and `submit` should wait for them. Nearly all calls on thin links failed.
