@@ -3,6 +3,8 @@
 **Question.** Do 100,000 seeds with followers, liars, changes of the roster and blackouts pass? Only 716 had been run, and about one seed in 500 of the other kinds was known to be late.
 Each takes 2 s of a core, so all take 55 core-hours, which one busy machine of 32 cores cannot give. We therefore borrow machines twice: for a part of them, to find failures while they can be fixed, and for all on the final code.
 
+**Answer.** No: 99,972 pass, and [28 stall](#all-of-them). None gave a wrong answer or lost an update.
+
 ## The first sweep
 
 The code of 5edd57a4 ran in the dev profile on 40 machines of 8 cores, for seven minutes. Each kind began at seed 0, under wire version 9 unless it switches. The slower machines left out some of their last seeds.
@@ -36,6 +38,23 @@ The code of 5edd57a4 ran in the dev profile on 40 machines of 8 cores, for seven
 **A wrong guess.** For 14148 we first blamed a gateway's cap on the heights that voters have stated. A poll that is repeated while rounds go on can fill it with two voters' old heights, and no third then counts.
 That is so, and it is fixed, but the seed failed as before.
 
+## All of them
+
+`stillframe-sim run 0 100000 --followers --feed-lies` ran at 83b679ef, in the dev profile and in parts, on 90 machines of 8 cores. The last eight seeds ran on one core here. It took 100 core-hours, since those machines were slower than the first.
+Each of the 28 failures is a call that had not finished 60 s after the healing. The code was frozen by then, so none is fixed, and none has an expected failure.
+
+| Cause | Seeds | How we know |
+|---|---|---|
+| **The whole fleet stops.** After a blackout, two liars alone hold the best certificate, and withhold its view. A needed voter asks only those two for a view, though five correct ones have the round before. `Job::pick` turns to others once all holders are tried, but only on an even try. With an even number of holders, that moment then always falls on an odd one. Only fleets with no relays are open to this | 44851 | It asked the two 53 times in 52 s, and three others once each |
+| A follower's two voters both drop its entries and its calls for a round, but answer its polls, and no other site writes. No view comes, so no entry counts as passed over. Each repeat strikes the gateway out, but we think that the answer to the repeat's poll takes a strike back before the follower looks | 56845 | It kept both liars, and dialled no one |
+| A flooding follower crowds out other guests' questions, as above | 10584, 41139, 66052 | In 66052, 3,366 of the polls in 6 s of questions were one follower's. All three have such a follower, and delays of up to 1 s |
+| The least caps and those delays, as above | 8497, 11901, 12373, 13185, 16961, 17197, 23097, 33073, 33877, 35601, 39257, 45141, 49149, 51073, 57309, 66449, 70493, 71753, 72081, 80985, 94653, 97053, 98773 | Only by their plans. 71753 and 72081 have 10 and 11 voters, and a flooding follower too |
+
+So five do not rest on the least caps: the first five, although 56845 has them.
+For the first, a draw in place of the even try should do. For the second, failed repeats should count with the entries that were passed over, which no poll makes up for. Neither has been tried.
+
+On the same code, all of 3,260 `--changes` seeds pass. Of 3,510 `--mixed` seeds, 7, 271, 673, 1389, 1806, 3255 and 3385 [are late](bugs/late-mixed-seeds.md#under-wire-version-9). We did not read 271 and 1806.
+
 ## Older seeds
 
 Three late seeds had been left untraced, and passed on later code. We built the commits that had recorded them, c90e1999 and cafb2dbb, and replayed them there.
@@ -48,3 +67,9 @@ Three late seeds had been left untraced, and passed on later code. We built the 
 
 So all three are [the misnamed take](bugs/cut-misnames-a-light-take.md), which a6608802 fixed. Each stand-in cut the same take again, and rounds took 2.6 to 4.5 s.
 We had blamed the least caps, which two of them had by chance. No seed of these kinds was late in the first sweep.
+
+## Weakened rules
+
+`scripts/weaken` last ran whole at d05d5ef3. At 5edd57a4, 125 of its 354 lines were new or changed, or lay in a function that had changed since. We ran 112 of those, and the tests caught each.
+We skipped the script's first pass, which sees each test pass unweakened, since the suite runs those tests.
+The other 13 need real processes or the simulator's larger scripts, and did not run: `believe-a-first-log-twice`, `hide-a-copy`, `unsaved-mark-shows`, `believe-an-earlier-rosters-log`, `empty-half-of-a-pair`, `move-beside-a-stranded-site`, `join-only-on-a-certificate`, `trust-a-small-view`, `needed-voter-keeps-quiet`, `repeats-fill-a-thin-link`, `restart-frees-a-sale`, `promoted-site-trusts-its-first-log`, `giving-way-costs-a-turn`.
