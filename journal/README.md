@@ -129,6 +129,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |
 | [fixes-left-to-try](fixes-left-to-try.md) | Which losses and wrong answers no fix can cure, and what is left to try for the rest |
 | [counting-durations](counting-durations.md) | How the durations in the core and the node are counted, and which were merged or deleted |
+| [one-machine-in-0.5](one-machine-in-0.5.md) | 100 voters in turn with 0.4.1, and 600 sites with followers in turn with etcd |
 | [mixed-seeds](mixed-seeds.md) | Seeds that see a voter stay out |
 | [hundred-thousand-seeds](hundred-thousand-seeds.md) | Large sweeps under wire version 9, and what they found |
 | [fixes-after-0.4](fixes-after-0.4.md) | What the fixes after 0.4.0 cost, and what has yet to be checked |

@@ -153,6 +153,25 @@ These fleets ran side by side on a machine with 5 to 15 runnable threads a core,
 The starved voter's client thread took 5.6 to 6.6 of its 20 ms in every variant. We had guessed that a refusal costs a third of an answer, but the time goes on waking, system calls and cold memory.
 Refusing scans at once did gain, and we did not trace how. It stays out: it is far from 1%, and it refused scans at nodes that would have served them, as it would at any node on half of what it uses.
 
+## The release in turn with 0.4.1
+
+These are 83b679ef and 0.4.1, both with link-time optimization, on an idle 32-core machine. The three cases ran side by side, three times for each build. Figures are percentages that failed. All histories passed.
+
+| Case | | 0.4.1 | This release |
+|---|---|---|---|
+| All on 7%, half of what they use | All calls | 0, 0, 0 | 0, 0, 0 |
+| f dead, and two on 2% | All calls | 35.5, 13.5, 13.2 | **6.4, 1.5, 9.4** |
+| | Updates at healthy sites | 44, 16, 16 | 7.9, 1.8, 12.1 |
+| | The longest call at a starved one, s | 6.2, 5.7, 5.7 | 5.6, 6.8, 5.6 |
+| All on 2% | All calls | 15, 22, 29 | 13, 25, 25 |
+| | Scans | 4, 5, 5 | **9, 21, 24** |
+| | The longest call, s | 11.3, 11.8, 10.9 | **11.1, 12.0, 11.1** |
+
+**The aim of 1% is missed in the second case.** In two runs, all failures at healthy sites began in the limit's first 4 s. A starved voter gave 5.6 ms a second to its clients, 4.8 to polls and 9 to the rounds, as in [the roofline](#on-real-processes).
+
+**Counting the unread time did not end the late answers.** With all on 2%, it turned 700 to 2,800 calls a run into clear refusals, but as many calls failed in all, and more of them were scans. The client gives up at 12 s, so the latest may be later still.
+We did not trace where those calls wait. A call that has timed out must queue for its connection's turn again, once to ask for its reason and once to send it, and that is our guess.
+
 ## What is left
 
 - The client thread has no share of the processor. A call that has timed out still waits for its connection's turn, and for up to 200 ms for its reason, so a starved node answers late.
