@@ -51,7 +51,8 @@ A first update takes four errands after its poll. A gateway that delays each ans
 | An errand goes on with the last one's race, if its winner was late | 3.9 to 7.3 |
 | Also from the take on, and it dials one more at once | 2.7 to 4.1 |
 
-It costs up to three more handshakes and three copies of an entry for each home, just when a whole fleet is slow. See [below](#beside-the-600).
+The run of 10,000 real homes among liars was not repeated, so its limit stays listed.
+The race costs up to three more handshakes and three copies of an entry for each home, just when a whole fleet is slow. See [below](#beside-the-600).
 
 ## A crowd's polls
 
@@ -82,7 +83,7 @@ Sites' scans took 130 ms while half of the homes' timed out, so those waited at 
 
 - The calm seconds lay within the first minute, in which each home takes its slot. But the earlier run failed only 4,547 of the homes' calls in that minute, and its rounds stayed quick.
 - The machines were slower. With no homes, an acknowledgment took 265 at the median, where it had taken 222.
-- Two of our changes add work when rounds are slow: the race that a first update carries on, and the gateway's larger share. Neither was tried on full processors before this run.
+- Two of our changes add work when rounds are slow: the race that a first update carries on, and the gateway's larger share. Neither was tried on full processors before this run, and we have not compared builds with and without them since. That comes first: 13 voters on two cores with 15,000 homes should show it.
 
 The fleet has no way to shed homes' load. A late round makes each home ask three gateways, which takes the processor from the rounds. A gateway that can say "busy" is still the thing to try.
 
