@@ -28,6 +28,13 @@ fn the_seeds_pass_with_lying_feeds() {
     });
 }
 
+/// Two liars alone hold the best certificate, and a bare quorum needs a voter that is fetching its view.
+#[test]
+fn a_fetch_gets_past_an_even_number_of_lying_holders() {
+    let ending = Plan::with_lying_feeds(44_851).run(None);
+    ending.map(drop).unwrap_or_else(|violation| panic!("seed 44851: {violation}"));
+}
+
 /// Voters and followers under load in two regions 20 ms apart, three seconds after their start.
 fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
     started(unstarted(voters, crowd, feed_bytes_per_second))
