@@ -41,7 +41,7 @@ That is so, and it is fixed, but the seed failed as before.
 ## All of them
 
 `stillframe-sim run 0 100000 --followers --feed-lies` ran at 83b679ef, in the dev profile and in parts, on 90 machines of 8 cores. The last eight seeds ran on one core here. It took 100 core-hours, since those machines were slower than the first.
-Each of the 28 failures is a call that had not finished 60 s after the healing. The code was frozen by then, so none is fixed, and none has an expected failure.
+Each of the 28 failures is a call that had not finished 60 s after the healing. Only the first was fixed afterwards, and the sweep was not repeated. 56845 and 66052 are expected failures.
 
 | Cause | Seeds | How we know |
 |---|---|---|
@@ -51,7 +51,8 @@ Each of the 28 failures is a call that had not finished 60 s after the healing. 
 | The least caps and those delays, as above | 8497, 11901, 12373, 13185, 16961, 17197, 23097, 33073, 33877, 35601, 39257, 45141, 49149, 51073, 57309, 66449, 70493, 71753, 72081, 80985, 94653, 97053, 98773 | Only by their plans. 71753 and 72081 have 10 and 11 voters, and a flooding follower too |
 
 So five do not rest on the least caps: the first five, although 56845 has them.
-For the first, a draw in place of the even try should do. For the second, failed repeats should count with the entries that were passed over, which no poll makes up for. Neither has been tried.
+For the first, a fetch now asks someone else at the latest when it comes to the end of the holders for the third time: `a_fetch_gets_past_an_even_number_of_lying_holders`. A draw would have changed the course of every long fetch, and promised no bound.
+For the second, failed repeats should count with the entries that were passed over, which no poll makes up for. That has not been tried.
 
 On the same code, all of 3,260 `--changes` seeds pass. Of 3,510 `--mixed` seeds, 7, 271, 673, 1389, 1806, 3255 and 3385 [are late](bugs/late-mixed-seeds.md#under-wire-version-9). We did not read 271 and 1806.
 

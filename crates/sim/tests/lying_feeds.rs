@@ -20,19 +20,32 @@ const LOAD: Load = Load {
     impatience: 0.0,
 };
 
+fn passes(seed: u64) {
+    let ending = Plan::with_lying_feeds(seed).run(None);
+    ending.map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+}
+
 #[test]
 fn the_seeds_pass_with_lying_feeds() {
-    (0..16).into_par_iter().for_each(|seed| {
-        let ending = Plan::with_lying_feeds(seed).run(None);
-        ending.map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    });
+    (0..16).into_par_iter().for_each(passes);
 }
 
 /// Two liars alone hold the best certificate, and a bare quorum needs a voter that is fetching its view.
 #[test]
 fn a_fetch_gets_past_an_even_number_of_lying_holders() {
-    let ending = Plan::with_lying_feeds(44_851).run(None);
-    ending.map(drop).unwrap_or_else(|violation| panic!("seed 44851: {violation}"));
+    passes(44_851);
+}
+
+#[test]
+#[should_panic(expected = "has not finished Request { wish: Update")]
+fn known_issue_a_follower_keeps_two_voters_that_drop_its_entries() {
+    passes(56_845);
+}
+
+#[test]
+#[should_panic(expected = "has not finished Request { wish: Scan")]
+fn known_issue_a_flooding_follower_crowds_out_another_guests_polls() {
+    passes(66_052);
 }
 
 /// Voters and followers under load in two regions 20 ms apart, three seconds after their start.
