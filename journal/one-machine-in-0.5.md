@@ -27,4 +27,18 @@ The medians' ratios are **1.01 / 0.98,** and the worst pair's 1.13 / 1.00. A nod
 | At the voters | 146 / 844, 144 / 807, 121 / 926 | 251 / 1,188, 404 / 1,737, 278 / 1,152 |
 | etcd | 3,953 / 2,274 with some failures, 157 / 89, 167 / 99 | Failed three times |
 
-No measured call failed. A follower used 0.03 of a core, and a voter 0.21 to 0.25.
+No measured call failed. A follower used 0.03 of a core, and a voter 0.21 to 0.25. We kept neither the warm-ups' failures nor the histories' verdicts, so 600 sites ran three times more, on a fresh machine.
+
+### One run collapsed
+
+| Run | At the followers | Failed, with the warm-up | The load generator |
+|---|---|---|---|
+| 1 | | **219,214 of 270,330** | 7.3 cores, and 428 ms late at p99 |
+| 2 | 270 / 1,444 | None | 4.1 cores, 47 ms |
+| 3 | 326 / 1,679 | None | 4.3 cores, 61 ms |
+
+So **the aim that no call fails is missed, in one run of six.** The first errors were the clients' own timeouts, and no update finished in the first 5 measured seconds. The checker named only failed calls. The other two histories passed.
+
+The cause was not traced, and the run's files are gone. It was the first run on that machine, whose memory had never been touched, and that is our guess. In the first series, each run of 600 followed others.
+The machine has no time to spare, so a bad start may keep itself going, as [an overload can](bugs/overload-outlasts-its-load.md). We cannot say whether the new [refusals](backing-off.md#calls-that-lie-unread) had a part.
+The earlier work on this stage is in [quicker-followers](quicker-followers.md#a-full-machine) and [followers-on-600-sites](followers-on-600-sites.md).
