@@ -123,6 +123,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
 | [mark-waits-for-a-steady-roster](mark-waits-for-a-steady-roster.md) | A grant is not marked while the roster keeps changing |
+| [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back is granted again, 200 periods later |
 | [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
