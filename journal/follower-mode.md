@@ -183,6 +183,8 @@ In a run of 100 s they returned every 35 to 75 s, at all seven machines, and 1,9
 | Over half of the last 32 gaps between pieces are slow, in any views of four pieces or more | **No gain** in a run of 70 s: 1,457 thin calls failed. Its log showed that pieces are read in pairs, so that a thin link has only 42% of slow gaps |
 | A third are slow, and that holds for 10 s, or until hardly any is | Replayed on that log's 6,314 verdicts, no thin voter would ever have been free to probe. The starved ones on good links would |
 
+That held [on 600 sites for 80 s](results-of-0.5.md#every-run-on-the-mixed-fleet).
+
 **The second rule has not run on real links itself.**
 
 A voter in follower mode also saved each view that it was fed, since the check of its disk took it for idle. That was 3.3 MB a second among 600, and is now 22 KB.

@@ -169,4 +169,4 @@ Rates are the easy direction, since polls and waves are shared. **Bytes are the 
 Fibre sites had 120 / 721 and cellular ones 190 / 969, and none of their calls failed. So bundles as datagrams hold, past the minute after which idle connections close.
 
 **The thin voters did not hold.** 26 of the 28 went back to the rounds, 25 s or more after they had left. For some seconds after each return, calls failed at that machine. So 1,938 of their 70,000 calls failed after the warm-up, and 1,227 in it.
-In everyone's scans the oldest slot's age was 3.7 s at the median and 9.1 at p99. And **a voter that follows wrote 3.3 MB a second to disk,** where one that votes writes 0.25.
+In everyone's scans the oldest slot's age was 3.7 s at the median and 9.1 at p99. And **a voter that follows wrote 3.3 MB a second to disk,** where one that votes writes 0.25. Both [were fixed](results-of-0.5.md#every-run-on-the-mixed-fleet) for the release.
