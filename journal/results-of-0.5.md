@@ -1,6 +1,6 @@
 # The aims of 0.5.0, and its results
 
-**Most aims for speed and scale were missed, and those for selling and history were met.** No run gave a wrong answer. Every class of site waits less than with 0.4.1, and thin sites fail far fewer calls.
+**Most aims for speed and scale were missed, and those for selling and history were met.** No run gave a wrong answer. In the calm mixed fleet, every class of site waits less than with 0.4.1, and thin sites fail far fewer calls.
 
 Pairs are scan / acknowledgment p99 in ms, by the median of three runs in turn with 0.4.1. "Fibre" leaves out the tenth of the machines that lost most time to other tenants. [The method](../docs/performance.md#method) has the fleets.
 The build is 83b679ef unless another is named. The release adds later fixes, such as those to thin voters' connections and to the fetcher, which did not run on 600 sites.
@@ -19,7 +19,7 @@ One machine cannot run 600 sites at the full rates, so these take 150 machines, 
 | Thin | No call fails from the load's first second. 1,200 / 2,000 | 316 to 736 fail in the warm-up, and none after it, in 80 s either. 1,235 / 2,337 | Missed |
 | The oldest slot in a scan | 2.5 s | 1.9 s, but 8.9 in the run with failures, and 3.0 over 80 s | Met twice in three |
 | A region hangs | No call fails. Fibre, pooled: 0.45 / 0.7 | None fails once it hangs. 179 / 973 for 446 / 1,161, which is 0.40 / 0.84 | Missed by acknowledgments |
-| The even fleet, calm and among 199 liars | 1.05 of 0.4.1's | A draft had 1.02 / 1.15 and 1.04 / 0.98 | Missed | |
+| The even fleet, calm and among 199 liars | 1.05 of 0.4.1's | Calm, 0.85 / 0.98, or 0.80 / 0.97 pooled. Among liars, **1.19** / 0.95, or 1.00 / 1.04 pooled. Runs differ by far more than 5%. A calm voter takes 11% more processor time | Met, but for scans among liars | |
 | 100 voters on one machine | The same | 1.01 / 0.98 | Met |
 | **121 vote:** fibre | 0.4 / 0.35 of 0.4.1's 600 voters | 79 / 405, which is 0.63 / 0.58. Pooled, 109 / 446. The worst run had 110 / 499 | Missed |
 | Cellular | 160 / 550 | 250 / 636. The best run had 152 / 514 | Missed |
@@ -74,6 +74,25 @@ They are in their order, and each has 10 s after 8 of warm-up. "Steal" is the me
 | 600 vote for 80 s | 4% | 53 / 383 | 97 / 612 | 125 / 679 | 212 / 879 | 1,441 / 2,399 | 2,951 | 0, 0, 0 | 0, 0, 440 |
 
 - **These machines were busier** than those of [the followers' earlier runs](quicker-followers.md#in-turn-with-041), which had 0.46 / 0.47. Followers' tails follow the steal: 66, 79 and 110 at 2, 5 and 5%.
-- **The run of 600 voters that failed calls on fibre** failed them all at one machine. We did not trace it. In another warm-up, before a hang, 78 failed on cellular links.
+- **The run of 600 voters that failed calls on fibre** failed them all at one machine, which lost 80% of its time. We did not trace it. In another warm-up, before a hang, 78 failed on cellular links.
 - **Thin voters stay away now.** In 80 s each of the 28 left the rounds once and did not return, and wrote 0.02 MB a second.
 - **Among liars** the median machine lost 8 to 12%, since the floods fill them. [The shares of followers](followers-shares.md#on-600-sites) has the stages.
+
+## Every run on the even fleet
+
+This is another set of machines, whose worst lost 56 to 61% of its time in every run. Each pair among liars has its own seed. Every history passed.
+
+| Run | Steal | Medians | Without the tenth | Pooled | Oldest slot | Failed | In the warm-up |
+|---|---|---|---|---|---|---|---|
+| Calm: 0.4.1 | 4% | 49 / 404 | 144 / 683 | 574 / 1,048 | 2,309 | 0 | 0 |
+| 0.5.0 | 9% | 56 / 455 | 128 / 743 | 516 / 1,205 | 2,802 | 22 | 0 |
+| Calm: 0.4.1 | 8% | 54 / 443 | 146 / 734 | 534 / 1,033 | 5,597 | 0 | 191 |
+| 0.5.0 | 3% | 48 / 375 | 90 / 556 | 375 / 886 | 8,580 | 0 | 267 |
+| Calm: 0.4.1 | 10% | 57 / 438 | 152 / 759 | 494 / 1,008 | 2,594 | 0 | 0 |
+| 0.5.0 | 6% | 51 / 433 | 124 / 717 | 427 / 1,001 | 1,842 | 0 | 0 |
+| 199 liars: 0.4.1 | 5% | 56 / 703 | 144 / 1,249 | 513 / 1,505 | 2,647 | 0 | 0 |
+| 0.5.0 | 11% | 72 / 827 | 171 / 1,555 | 527 / 1,790 | 3,572 | 0 | 0 |
+| 199 liars: 0.4.1 | 6% | 59 / 608 | 132 / 1,284 | 807 / 1,723 | 2,808 | 0 | 26 |
+| 0.5.0 | 5% | 57 / 660 | 122 / 1,207 | 704 / 1,871 | 4,873 | 105 | 48 |
+| 199 liars: 0.4.1 | 9% | 64 / 783 | 284 / 1,699 | 526 / 1,852 | 4,836 | 82 | 3 |
+| 0.5.0 | 6% | 59 / 678 | 276 / 1,225 | 519 / 1,538 | 2,379 | 0 | 37 |
