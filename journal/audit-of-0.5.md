@@ -98,3 +98,25 @@ So did 1,500 homes of `bench --homes` beside two lying gateways of seven, while 
 A first try at a hand-over's lies moved a voter while f liars were silent. `submit` kept failing, as it must with f+1 voters absent, so those scenarios have one liar fewer.
 
 `python3 -m audit full --previous` had not run on this release. On the release build of 5edd57a4, 236 of its 244 scenarios passed, and the other eight are the two faults above.
+
+## The final record
+
+It ran twice, with seed 0: on the release build of 83b679ef, and on a development build of 1e34c3d7, which has two later fixes. **No run lost an update, showed a stale, mixed or forged view, or oversold.** But three did not pass.
+
+The machine was not quiet. The first pass ran beside the simulator's tests at the lowest priority, with up to 20 runnable threads a core. The second ran beside other scenarios, and we let it fill all cores by mistake.
+
+| Runs | 83b679ef | 1e34c3d7 |
+|---|---|---|
+| The 54 runs and scripted cases of `audit.mixed`, with **rolling** from 0.4.1, **upgrade**, **wide** and all runs of followers | 53 held | All held |
+| **history** with 16 voters, 8 followers, 3 light sites and an observer, of which four lie | `stall` | `stall` |
+| `audit full --previous --same-wire` | 43 of the 44 that fitted in the time passed, of 244 | Not run |
+
+**hour** was not run. The second pass checked 570,000 answers.
+
+| Failure | What the record shows |
+|---|---|
+| **relays** on 83b679ef: `holder` | A claim was refused at the very end of its timeout, and counted for at least 0.8 s more. That is [a known issue](bugs/contested-claim-still-counts.md), and oversells nothing |
+| **history** among liars: `stall`, in both passes | Claims timed out at two sites in a calm. The median update took 1.5 and 2 s there, and a node said that it had stood still for 28% of the time. A third run, begun on an idle machine to tell load from liars, held |
+| 16 nodes with slow links, in `full`: `shape` | One sound update got 409 `stale_ticket`. That node's log shows that it had voided its early tickets after starts on an empty or old disk, as the manual says that it may. The audit does not allow for that. We did not match the times |
+
+[The old finds](old-finds-on-0.5.md#the-final-pass) also showed one regression, which is open: [a reservation that was given back can be granted again](bugs/given-back-id-is-forgotten.md), 200 periods later.

@@ -33,3 +33,25 @@ All ran again on 642d17a9, after wide ids, homes and follower mode had landed, w
 | `guests_never_return_after_outage` | 1 | Its 2,400 light sites failed calls before the fault | **Not run again** |
 
 No script reported a wrong answer. Those that held only in a later run need a quiet machine to count.
+
+## The two that were left
+
+Both had failed for want of processors: one logged no idle core, and in the other a node had stood still for 42% of the time. With idle cores, both held on 7921356a, and again in the final pass.
+
+## The final pass
+
+All 269 ran once, unchanged, on the release build of 83b679ef, with up to 20 runnable threads a core. **231 held.** So did all 29 copies and new scripts, which follow the deliberate changes.
+
+| Scripts | Count | Why they did not hold | Then |
+|---|---|---|---|
+| The eleven of MQTT in the first table | 11 | The value's new shape | Their copies hold |
+| `changes_under_load`, `faults_under_load` | 2 | A take changes the id | Their copies hold |
+| `rival_blocks_both_lose`, `yesterdays_total_is_wrong` | 2 | They use neither bids nor the archive | Their copies hold |
+| `doubt_hides_listed_claims`, `settle_raises_limit_early`, `retirements_slow_reservations`, `thief_closes_future_periods`, `thief_leaves_no_room_for_claims`, `thiefs_claims_crash_new_key`, `guests_under_faults`, `storms`, `everything_under_faults` | 9 | Their `--free-from` is refused | They hold with `--trust-free-from` |
+| `refused_version_stops_fleet_later` | 1 | It takes version 9 for the next | It holds with 10 |
+| `twin_stops_original`, `restarted_standby_stops_original` | 2 | A copy that writes stops its original, on purpose | |
+| The eight with no verdict in the first table, and `second_copy_erases_grant` | 9 | They do not reach their case | |
+| `many_thin_voters` | 1 | **Only 23 of 39 thin voters served** | 28 on 1e34c3d7, under a like load. With less load all 39 did, and so did 0.4.1's beside them |
+| `thin_voter_times_out` | 1 | **A call at a thin voter timed out, and [a claim that was given back was granted again](bugs/given-back-id-is-forgotten.md)** | The second is an open regression, which a short script shows every time. The timeout came again on 1e34c3d7 under load. On a quiet machine the script held, as on 0.4.1 |
+
+We did not run 0.4.1 under the heavy load. So we cannot say whether thin voters on starved machines fare worse than they did.
