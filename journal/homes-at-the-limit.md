@@ -83,9 +83,24 @@ Sites' scans took 130 ms while half of the homes' timed out, so those waited at 
 
 - The calm seconds lay within the first minute, in which each home takes its slot. But the earlier run failed only 4,547 of the homes' calls in that minute, and its rounds stayed quick.
 - The machines were slower. With no homes, an acknowledgment took 265 at the median, where it had taken 222.
-- Two of our changes add work when rounds are slow: the race that a first update carries on, and the gateway's larger share. Neither was tried on full processors before this run, and we have not compared builds with and without them since. That comes first: 13 voters on two cores with 15,000 homes should show it.
+- Two of our changes add work when rounds are slow: the race that a first update carries on, and the gateway's larger share. Neither was tried on full processors before this run. [A later comparison](#the-two-suspects) showed no effect of either.
 
 The fleet has no way to shed homes' load. A late round makes each home ask three gateways, which takes the processor from the rounds. A gateway that can say "busy" is still the thing to try.
+
+### The two suspects
+
+`taskset -c CORES scripts/bench/homes PROGRAM 13 12000 --warmup 15 --duration 20 --allow-failures` ran on an otherwise idle machine, six fleets at a time on cores of their own, with the old and the new code in turn. The builds had no link-time optimization.
+The homes share those four cores with the voters, so this is a heavy overload.
+
+| Build | Runs | Homes' failed scans | Their failed updates | Voters' acknowledgment p99 |
+|---|---|---|---|---|
+| 5edd57a4, before these changes | 9 | 47 to 72% | 75 to 100% | 657 to 1,298 |
+| With them | 3 | 47 to 52% | 93 to 96% | 834 to 926 |
+| Without the larger share | 3 | 44 to 62% | 82 to 100% | 853 to 1,558 |
+| Without that and the race | 3 | 47 to 60% | 89 to 96% | 1,031 to 1,338 |
+
+On two cores, over 98% of the homes' calls failed with every build. No voter's call failed in any run, and every history passed.
+So the old code collapses on full processors too, and both changes stay. A milder overload could still tell the builds apart, and was not run.
 
 ### The restart
 

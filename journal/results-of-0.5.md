@@ -19,7 +19,7 @@ One machine cannot run 600 sites at the full rates, so these take 150 machines, 
 | Thin | No call fails from the load's first second. 1,200 / 2,000 | 316 to 736 fail in the warm-up, and none after it, in 80 s either. 1,235 / 2,337 | Missed |
 | The oldest slot in a scan | 2.5 s | 1.9 s, but 8.9 in the run with failures, and 3.0 over 80 s | Met twice in three |
 | A region hangs | No call fails. Fibre, pooled: 0.45 / 0.7 | None fails once it hangs. 179 / 973 for 446 / 1,161, which is 0.40 / 0.84 | Missed by acknowledgments |
-| The even fleet, calm and among 199 liars | 1.05 of 0.4.1's | Calm, 0.85 / 0.98, or 0.80 / 0.97 pooled. Among liars, **1.19** / 0.95, or 1.00 / 1.04 pooled. Runs differ by far more than 5%. A calm voter takes 11% more processor time | Met, but for scans among liars | |
+| The even fleet, calm and among 199 liars | 1.05 of 0.4.1's | Calm, 0.85 / 0.98, or 0.80 / 0.97 pooled. Among liars, **1.19** / 0.95, or 1.00 / 1.04 pooled. Runs differ by far more than 5%. A calm voter takes 11% more processor time | Met, but for scans among liars |
 | 100 voters on one machine | The same | 1.01 / 0.98 | Met |
 | **121 vote:** fibre | 0.4 / 0.35 of 0.4.1's 600 voters | 79 / 405, which is 0.63 / 0.58. Pooled, 109 / 446. The worst run had 110 / 499 | Missed |
 | Cellular | 160 / 550 | 250 / 636. The best run had 152 / 514 | Missed |

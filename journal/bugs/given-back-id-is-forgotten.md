@@ -6,4 +6,4 @@
 
 **Cause.** In a pool with no calendar, a grant drops the site's reservations in all but its last 200 periods, or as many as `--periods` says. `drop_places` marks a period as dropped only if the site held something there. So the ids go, and nothing says that they were there.
 
-**Fix.** None: this is open, and has no expected failure yet. The repeat is checked and counted like any new claim, so nothing is oversold. It can keep power unsold, in a period that is usually over.
+**Fix.** None: this is open, as `given_back_id_is_forgotten`. The repeat is checked and counted like any new claim, so nothing is oversold. It can keep power unsold, in a period that is usually over.
