@@ -82,13 +82,17 @@ impl Stage {
 pub struct Bid {
     /// A reservation may have only its tag.
     pub id: Option<Arc<str>>,
-    /// What it holds.
+    /// What it counts for. A 0 may stand for a period that was dropped: see `held`.
     pub legs: Legs,
     pub stage: Stage,
     /// What it held before it was given back, in the same ranges. Only ledgers need it.
     pub(crate) first: Option<Legs>,
     /// It was given back while it was unsure, so what stays may never have been granted.
     pub(crate) is_unproven: bool,
+    /// Periods that were no longer known may have been taken out of its legs.
+    pub(crate) is_cut: bool,
+    /// A give-back came after some of its periods were dropped, and no calendar said that those were over.
+    pub(crate) has_late_give_back: bool,
     /// Its caller gave the id, and so may repeat the call.
     pub(crate) is_repeatable: bool,
     pub(crate) is_of_earlier_key: bool,
@@ -104,10 +108,22 @@ impl Bid {
             stage,
             first: None,
             is_unproven: false,
+            is_cut: false,
+            has_late_give_back: false,
             is_repeatable: true,
             is_of_earlier_key: false,
             turn: 0,
         }
+    }
+
+    /// Whether it stands for a give-back that found nothing with its id.
+    pub(crate) fn is_cancellation(&self) -> bool {
+        self.stage == Stage::GivenBack && self.legs.iter().next().is_none()
+    }
+
+    /// Whether a place that it does not name may have been cut from it. The lowest periods go first.
+    pub(crate) fn may_have_lost(&self, (pool, period): Place) -> bool {
+        self.is_cut && self.legs.iter().all(|leg| leg.pool != pool || period < leg.from)
     }
 
     /// Whether all of it has been given back, so that it only keeps its id from being used again.

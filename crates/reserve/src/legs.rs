@@ -125,6 +125,24 @@ impl Legs {
         self.changed(|place, amount| amount.min(keep.at(place)))
     }
 
+    /// The parts of its legs that have only places which `stay`.
+    pub(crate) fn cut(&self, stay: impl Fn(Place) -> bool) -> Vec<Leg> {
+        let mut parts = Vec::<Leg>::new();
+        for leg in self.iter() {
+            let mut follows = false;
+            for ((pool, from), amount) in leg.places() {
+                let stays = stay((pool, from));
+                match parts.last_mut().filter(|_| follows) {
+                    _ if !stays => {}
+                    Some(part) => part.amounts.push(amount),
+                    None => parts.push(Leg { pool, from, amounts: vec![amount] }),
+                }
+                follows = stays;
+            }
+        }
+        parts
+    }
+
     /// The same ranges, with other amounts.
     pub(crate) fn changed(&self, change: impl Fn(Place, Amount) -> Amount) -> Self {
         let amounts = |leg: &Leg| leg.places().map(|(place, it)| change(place, it)).collect();

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `legs`, `bid` | One claim, over ranges of periods | |
 //! | `claims`, `dropped`, `forgotten` | What one site lists, and its two encodings | C4 |
+//! | `held` | What that list still knows of a bid | C6 |
 //! | `room`, `shelf` | What is given up to keep that list small | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
@@ -27,6 +28,7 @@ mod claims;
 mod desk;
 mod dropped;
 mod forgotten;
+mod held;
 pub mod ledger;
 mod legs;
 mod oversold;

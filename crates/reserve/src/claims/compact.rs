@@ -36,6 +36,10 @@ const HAS_FIRST: u8 = 1 << 5;
 const HAS_SAME_ID: u8 = 1 << 6;
 /// Of a reservation: it is for the next period of the same pool.
 const IS_NEXT: u8 = 1 << 7;
+/// Of a bid that was given back. Release 0.5.0 ignores this flag and the next, and writes neither.
+const HAS_LATE_GIVE_BACK: u8 = 1 << 6;
+/// Of any bid.
+const IS_CUT: u8 = 1 << 7;
 
 /// Among amounts, each of which is written as one more than it is: the last comes so many times again.
 const REPEAT: u64 = 0;
@@ -149,7 +153,8 @@ impl Writer {
     }
 
     fn bid(&mut self, bid: &Bid) {
-        self.flags(bid, 0);
+        let is_late = bid.stage == Stage::GivenBack && bid.has_late_give_back;
+        self.flags(bid, (u8::from(is_late) * HAS_LATE_GIVE_BACK) | (u8::from(bid.is_cut) * IS_CUT));
         self.put((bid.id.as_deref().unwrap_or_default(), bid.legs.iter().count()));
         for leg in bid.legs.iter() {
             self.put((leg.pool, leg.from, leg.amounts.len()));
@@ -227,6 +232,8 @@ impl<'a> Reader<'a> {
 
     fn bid(&mut self, slot: NodeId) -> Option<(Name, Bid)> {
         let (flags, mut bid) = self.flags()?;
+        bid.has_late_give_back = bid.stage == Stage::GivenBack && flags & HAS_LATE_GIVE_BACK != 0;
+        bid.is_cut = flags & IS_CUT != 0;
         let (id, count): (&str, usize) = self.take()?;
         let legs = (0..count).map(|_| {
             let (pool, from, periods) = self.take()?;
