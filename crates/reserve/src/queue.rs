@@ -11,7 +11,6 @@ use stillframe_kernel::lattice::Round;
 use stillframe_kernel::roster::first_round_at;
 
 use crate::bid::Tag;
-use crate::legs::sum;
 use crate::tally::Share;
 use crate::{Amount, Haste, Tallies};
 
@@ -52,7 +51,7 @@ fn plan(tallies: &Tallies, me: NodeId, round: Round, is_patient: bool) -> BTreeS
             }
             own_rooms.push(site.rating.saturating_sub(site.amount_of(is_taken)));
         }
-        let taken = sum(tally.counts.iter().map(|site| site.amount_of(is_taken)));
+        let taken = tally.taken_by(|_, share| is_taken(share));
         rooms.push(tally.limit.saturating_sub(taken));
     }
     let mut ahead = BTreeSet::new();

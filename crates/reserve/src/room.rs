@@ -14,11 +14,12 @@ use stillframe_kernel::roster::pools::{Calendar, Pools, Terms};
 
 use self::extent::Extent;
 pub(crate) use self::market::Market;
+use self::market::Trail;
 use crate::bid::{Bid, Name, Stage};
 use crate::claims::{CLAIMS_A_PERIOD_MAX, Claims, Encoding};
 use crate::{Period, Place};
 
-/// Each step encodes the list again, and a period takes only a few bytes of it.
+/// Each try encodes the list again, and a period takes only a few bytes of it.
 const PLACES_AT_ONCE: usize = 32;
 
 /// The bytes that a site has for its claims.
@@ -47,6 +48,14 @@ pub(crate) enum Need {
 /// By pool, the first and the last period that are taken to be open.
 type Fronts = BTreeMap<u16, (Period, Period)>;
 
+/// What a list shows of where its pools' markets are, before it gives anything up.
+struct Bearings {
+    fronts: Fronts,
+    /// Its highest grants.
+    sold: Fronts,
+    own: Trail,
+}
+
 impl Room<'_> {
     pub fn holds(&self, claims: &Claims) -> bool {
         claims.fits(self.encoding, self.bytes)
@@ -54,10 +63,14 @@ impl Room<'_> {
 
     /// Makes the claims fit, and says whether it could. If not, they have lost much for nothing.
     pub fn squeeze(&self, claims: &mut Claims, need: Need) -> bool {
-        let mut fronts = None;
+        let mut bearings = None;
         while !self.holds(claims) {
-            let fronts = fronts.get_or_insert_with(|| self::fronts(claims, need));
-            if !self.shrink(claims, fronts, need) {
+            let bearings = bearings.get_or_insert_with(|| Bearings {
+                fronts: fronts(claims, need),
+                sold: highest_grants(claims),
+                own: Trail::of(grants(claims)),
+            });
+            if !self.shrink(claims, bearings, need) {
                 return false;
             }
         }
@@ -102,16 +115,16 @@ impl Room<'_> {
 
     /// Gives up the next thing, and says whether there was any. Up to `merge_nameless`, every claim on
     /// an open period stays exact and can be given back.
-    fn shrink(&self, claims: &mut Claims, fronts: &Fronts, need: Need) -> bool {
+    fn shrink(&self, claims: &mut Claims, bearings: &Bearings, need: Need) -> bool {
         let is_for_bid = matches!(need, Need::Bid(_));
-        let (sold, own) = (&highest_grants(claims), grants(claims));
+        let Bearings { fronts, sold, own } = bearings;
         let is_over = |place: Place, step| match self.calendar(place.0) {
             // The last period stays, in case the clock is a little fast.
             Some(calendar) => place.1.saturating_add(1) < *calendar.on_sale(self.now).start(),
             None => {
                 [fronts, sold].iter().all(|it| self.is_behind(it, place, step)) && {
                     let window = self.periods(place.0).saturating_mul(step);
-                    self.market.has_passed(place, window, fronts[&place.0].1, &own)
+                    self.market.has_passed(place, window, fronts[&place.0].1, own)
                 }
             }
         };
@@ -204,7 +217,8 @@ impl Room<'_> {
         spent.map(|(name, _)| **name).and_then(|name| claims.forget(name)).is_some()
     }
 
-    /// Drops the lowest few places that bids hold and that `may_go`. A bid leaves with its last.
+    /// Drops the lowest places that bids hold and that `may_go`, as few as make the claims fit. A bid
+    /// leaves with its last.
     fn drop_from_bids(&self, claims: &mut Claims, may_go: impl Fn(Place) -> bool) -> bool {
         let is_awaited = |place| {
             claims.at(place).any(|(name, _, held)| {
@@ -215,10 +229,22 @@ impl Room<'_> {
         let past = held.map(|(place, _)| place).filter(|it| may_go(*it));
         let lowest = BTreeSet::from_iter(past.map(|(pool, period)| (period, pool))).into_iter();
         let places = lowest.map(|(period, pool)| (pool, period)).filter(|it| !is_awaited(*it));
-        let places = BTreeSet::from_iter(places.take(PLACES_AT_ONCE));
-        claims.merge_bids_in(&places);
-        claims.drop_places(places.iter().copied());
-        !places.is_empty()
+        let places = Vec::from_iter(places);
+        if places.is_empty() {
+            return false;
+        }
+        let without = |count: usize| {
+            let places = BTreeSet::from_iter(places.iter().take(count).copied());
+            let mut fewer = claims.clone();
+            fewer.merge_bids_in(&places);
+            fewer.drop_places(places);
+            fewer
+        };
+        // One bid can need thousands to go, so their number is found by halving.
+        let counts = Vec::from_iter((PLACES_AT_ONCE..places.len()).step_by(PLACES_AT_ONCE));
+        let enough = counts.partition_point(|count| !self.holds(&without(*count)));
+        *claims = without(counts.get(enough).copied().unwrap_or(places.len()));
+        true
     }
 
     /// Merges a short bid that holds only places which `may_go`. It still counts for just what it holds.

@@ -3,7 +3,6 @@
 use stillframe_kernel::NodeId;
 use stillframe_kernel::roster::pools::Pool;
 
-use crate::legs::sum;
 use crate::tally::{Count, Share};
 use crate::{Amount, Basis, Legs, Name, Period, Place, Refusal, Tallies, Tally};
 
@@ -27,7 +26,7 @@ impl Tally {
     /// What is left for a site of the pool's limit and of its rating, if of the undecided bids only
     /// those count that are chosen. `None` where it is exceeded.
     fn left(&self, me: NodeId, counts: impl Fn(&Count, &Share) -> bool) -> [Option<Amount>; 2] {
-        let taken = sum(self.counts.iter().map(|site| site.amount_of(|it| counts(site, it))));
+        let taken = self.taken_by(&counts);
         let own = |own: &Count| own.rating.checked_sub(own.unbounded(|it| counts(own, it)));
         [self.limit.checked_sub(taken), self.count(me).and_then(own)]
     }

@@ -1,11 +1,13 @@
 //! What each site counts for in one period of one pool.
 
-use std::collections::BTreeSet;
+mod baseline;
+
 use std::sync::Arc;
 
 use stillframe_kernel::NodeId;
-use stillframe_kernel::roster::pools::{Cause, Pool};
+use stillframe_kernel::roster::pools::Pool;
 
+use self::baseline::Baseline;
 use crate::bid::{Bid, Stage, Tag};
 use crate::claims::Claims;
 use crate::legs::sum;
@@ -64,6 +66,18 @@ pub struct Count {
 }
 
 impl Count {
+    /// That of a site which is believed, and lists nothing.
+    fn blank(pool: &Pool, slot: NodeId) -> Self {
+        let (rating, basis) = (pool.terms.rating_of(slot), Basis::Listed);
+        let ceiling = pool.highest_rating(slot);
+        Self { slot, basis, rating, ceiling, decided: 0, undecided: Vec::new() }
+    }
+
+    /// Whether it counts for anything on that basis.
+    fn blocks(&self, basis: Basis) -> bool {
+        self.basis == basis && self.amount() > 0
+    }
+
     /// At least all that the site has been granted and has not given back, if it is correct.
     pub fn amount(&self) -> Amount {
         self.amount_of(Share::counts)
@@ -78,14 +92,8 @@ impl Count {
         sum(self.undecided.iter().filter(|it| counts(it)).map(|it| it.amount).chain([self.decided]))
     }
 
-    /// Whether the site counts for nothing, on its own word.
-    fn is_blank(&self) -> bool {
-        self.basis == Basis::Listed && self.decided == 0 && self.undecided.is_empty()
-    }
-
     fn add(&mut self, name: &Name, bid: &Bid, amount: Amount) {
         match bid.stage.since() {
-            Some(_) if amount == 0 => {}
             Some(_) => self.undecided.push(Share { tag: name.tag, stage: bid.stage, amount }),
             None => self.decided = sum([self.decided, amount]),
         }
@@ -100,10 +108,11 @@ pub struct Tally {
     pub is_lost: bool,
     /// It is within the pool's horizon (C5).
     pub is_open: bool,
-    /// The sites whose counts are not blank, in order. Most of a large pool's are, in most periods.
+    /// The sites that list or have dropped anything in the period, in order. Few of a large pool's do.
     pub counts: Vec<Count>,
-    /// A blank count for each site that is in the pool or may have been, in order.
-    blanks: Arc<[Count]>,
+    /// What the others count for, each and together.
+    baseline: Arc<Baseline>,
+    others: Amount,
 }
 
 impl Tally {
@@ -123,70 +132,76 @@ impl Tally {
         pool: &Pool,
         periods: &[Period],
     ) -> Vec<Self> {
-        let doubts = Vec::from_iter(periods.iter().map(|it| Vec::from_iter(pool.doubts_on(*it))));
-        let blank = |slot| {
-            let (rating, basis) = (pool.terms.rating_of(slot), Basis::Listed);
-            let ceiling = pool.highest_rating(slot);
-            Count { slot, basis, rating, ceiling, decided: 0, undecided: Vec::new() }
-        };
-        let blanks = Arc::from_iter(pool.sites(seen.roster.slots()).map(blank));
-        let doubted = BTreeSet::from_iter(pool.doubts.iter().filter_map(|it| match it.cause {
-            Cause::Key(slot) => Some(slot),
-            _ => None,
-        }));
+        let sites = Vec::from_iter(pool.sites(seen.roster.slots()).map(|it| (it, claims_of(it))));
+        let baselines = Baseline::over(pool, &sites, periods);
         let mut tallies =
-            Vec::from_iter(periods.iter().zip(&doubts).map(|(period, doubts)| Self {
+            Vec::from_iter(periods.iter().zip(baselines).map(|(period, baseline)| Self {
                 place: (pool.number, *period),
                 limit: pool.limit_in(*period),
-                is_lost: doubts.contains(&&Cause::Disaster),
+                is_lost: baseline.is_lost,
                 is_open: pool.open_until.is_none_or(|until| *period <= until),
                 counts: Vec::new(),
-                blanks: blanks.clone(),
+                baseline,
+                others: 0,
             }));
-        let no_claims = Claims::default();
-        for blank in blanks.iter() {
-            let (slot, rating, claims) = (blank.slot, blank.rating, claims_of(blank.slot));
-            if claims == Some(&no_claims) && !doubted.contains(&slot) {
-                continue;
-            }
-            let mut counts = vec![blank.clone(); periods.len()];
+        for (slot, claims) in sites {
             // Listed claims count even if the operator has said that there are none.
             if let Some(listed) = claims.or(seen.listed(slot)) {
-                add_up(listed, pool.number, periods, &mut counts);
-            }
-            for ((tally, doubts), mut count) in tallies.iter_mut().zip(&doubts).zip(counts) {
-                count.basis = match claims {
-                    _ if doubts.contains(&&Cause::Key(slot)) => Basis::InDoubt,
-                    None => Basis::Lying,
-                    Some(claims) if claims.has_dropped(tally.place) => Basis::Dropped,
-                    Some(_) => Basis::Listed,
-                };
-                if count.basis != Basis::Listed {
-                    let earlier = doubts.iter().filter_map(|cause| match cause {
-                        Cause::Ratings(earlier) => Some(earlier.rating_of(slot)),
-                        _ => None,
-                    });
-                    let full = earlier.fold(rating, Amount::max);
-                    let listed = if seen.takes_operators_word { 0 } else { count.amount() };
-                    (count.decided, count.undecided) = (full.max(listed), Vec::new());
-                }
-                if !count.is_blank() {
-                    tally.counts.push(count);
-                }
+                add_up(listed, &Count::blank(pool, slot), pool.number, &mut tallies);
             }
         }
+        tallies.iter_mut().for_each(|it| it.settle_upward(seen.takes_operators_word));
         tallies
     }
 
+    /// The row of the site that is being added up. Sites come in order, so that is the last.
+    fn row(&mut self, blank: &Count) -> &mut Count {
+        if self.counts.last().is_none_or(|it| it.slot != blank.slot) {
+            self.counts.push(blank.clone());
+        }
+        self.counts.last_mut().expect("it has a row")
+    }
+
+    /// Raises each site whose list is not the whole truth to its full rating.
+    fn settle_upward(&mut self, takes_operators_word: bool) {
+        let mut others = self.baseline.total;
+        for count in &mut self.counts {
+            if let Some(unlisted) = self.baseline.count(count.slot) {
+                count.basis =
+                    if unlisted.basis == Basis::Listed { count.basis } else { unlisted.basis };
+                others -= u128::from(unlisted.amount());
+            }
+            if count.basis != Basis::Listed {
+                let full = self.baseline.full_rating(count);
+                let listed = if takes_operators_word { 0 } else { count.amount() };
+                (count.decided, count.undecided) = (full.max(listed), Vec::new());
+            }
+        }
+        self.others = others.try_into().unwrap_or(Amount::MAX);
+    }
+
     pub fn count(&self, slot: NodeId) -> Option<&Count> {
-        [&self.counts[..], &self.blanks].into_iter().find_map(|counts| {
-            counts.binary_search_by_key(&slot, |it| it.slot).ok().map(|at| &counts[at])
-        })
+        find(&self.counts, slot).or_else(|| self.baseline.count(slot))
+    }
+
+    /// Each site that counts for anything, in order.
+    pub fn holders(&self) -> Vec<&Count> {
+        let others =
+            self.baseline.unbelieved.iter().filter(|it| find(&self.counts, it.slot).is_none());
+        let mut all = Vec::from_iter(self.counts.iter().chain(others).filter(|it| it.amount() > 0));
+        all.sort_by_key(|it| it.slot);
+        all
     }
 
     /// What all sites count for together. While rivals ask, it can be over the limit.
     pub fn taken(&self) -> Amount {
-        sum(self.counts.iter().map(Count::amount))
+        self.taken_by(|_, share| share.counts())
+    }
+
+    /// The same, if only some of the undecided bids counted.
+    pub(crate) fn taken_by(&self, counts: impl Fn(&Count, &Share) -> bool) -> Amount {
+        let listed = self.counts.iter().map(|site| site.amount_of(|it| counts(site, it)));
+        sum(listed.chain([self.others]))
     }
 
     pub fn free(&self) -> Amount {
@@ -195,8 +210,9 @@ impl Tally {
 
     /// The worst reason for which a site counts for more than its claims.
     pub fn worst_basis(&self) -> Basis {
-        let has =
-            |basis: &Basis| self.counts.iter().any(|it| it.basis == *basis && it.amount() > 0);
+        let has = |basis: &Basis| {
+            self.baseline.bases.contains(basis) || self.counts.iter().any(|it| it.blocks(*basis))
+        };
         [Basis::Dropped, Basis::InDoubt, Basis::Lying]
             .into_iter()
             .find(has)
@@ -213,14 +229,14 @@ impl Tally {
     }
 
     /// Whether the period is open, no disaster may have lost claims, and the site counts for what it lists.
-    fn believes(&self, slot: NodeId) -> bool {
+    pub(crate) fn believes(&self, slot: NodeId) -> bool {
         self.is_open
             && !self.is_lost
             && self.count(slot).is_some_and(|own| own.basis == Basis::Listed)
     }
 
     /// C2: whether every claim that counts at the site may be granted on this view.
-    fn has_room_at(&self, slot: NodeId) -> bool {
+    pub(crate) fn has_room_at(&self, slot: NodeId) -> bool {
         let is_within_rating = |own: &Count| own.unbounded(Share::counts) <= own.rating;
         self.believes(slot)
             && self.taken() <= self.limit
@@ -228,21 +244,43 @@ impl Tally {
     }
 }
 
-/// Adds a site's claims to its `counts`, of which each of the rising `periods` has one.
-fn add_up(claims: &Claims, pool: u16, periods: &[Period], counts: &mut [Count]) {
-    let Some((&first, &last)) = periods.first().zip(periods.last()) else { return };
-    for (name, bid) in claims.named().chain(claims.reserved((pool, first), (pool, last))) {
+/// `counts` are in the order of their slots.
+fn find(counts: &[Count], slot: NodeId) -> Option<&Count> {
+    counts.binary_search_by_key(&slot, |it| it.slot).ok().map(|at| &counts[at])
+}
+
+/// Adds one site's claims to the tallies, whose periods rise. It visits only those that the list names.
+fn add_up(claims: &Claims, blank: &Count, pool: u16, tallies: &mut [Tally]) {
+    let Some((first, last)) = tallies.first().zip(tallies.last()).map(|(a, b)| (a.place, b.place))
+    else {
+        return;
+    };
+    for (name, bid) in claims.named().chain(claims.reserved(first, last)) {
         for leg in bid.legs.iter().filter(|leg| leg.pool == pool) {
-            let start = periods.partition_point(|it| *it < leg.from);
-            let amounts = periods[start..].iter().map_while(|it| leg.at((pool, *it)));
-            counts[start..].iter_mut().zip(amounts).for_each(|(to, it)| to.add(name, bid, it));
+            for tally in within(tallies, leg.from, leg.last()) {
+                if let Some(amount @ 1..) = leg.at(tally.place) {
+                    tally.row(blank).add(name, bid, amount);
+                }
+            }
         }
     }
-    for ((_, period), merged) in claims.merged.range((pool, first)..=(pool, last)) {
-        if let Ok(at) = periods.binary_search(period) {
-            counts[at].decided = sum([counts[at].decided, merged.amount]);
+    for (&(_, period), merged) in claims.merged.range(first..=last).filter(|it| it.1.amount > 0) {
+        for tally in within(tallies, period, period) {
+            let row = tally.row(blank);
+            row.decided = sum([row.decided, merged.amount]);
         }
     }
+    for &(from, until) in claims.dropped.get(&pool).into_iter().flat_map(|spans| &spans.0) {
+        for tally in within(tallies, from, until).filter(|it| claims.has_dropped(it.place)) {
+            tally.row(blank).basis = Basis::Dropped;
+        }
+    }
+}
+
+/// The tallies from one period to another, both included.
+fn within(tallies: &mut [Tally], from: Period, until: Period) -> impl Iterator<Item = &mut Tally> {
+    let start = tallies.partition_point(|it| it.place.1 < from);
+    tallies[start..].iter_mut().take_while(move |it| it.place.1 <= until)
 }
 
 /// What a view says of a site's bid.

@@ -54,8 +54,7 @@ pub(crate) async fn free(
     let mut visit = Visit::admit(&app, demand, query.timeout_ms.0)?;
     let seen = visit.scan_pool(&query.pool).await?;
     let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
-    let holders = tally.counts.iter().filter(|it| it.amount() > 0);
-    let sites = holders.map(|it| Holder {
+    let sites = tally.holders().into_iter().map(|it| Holder {
         slot: it.slot,
         amount: it.amount(),
         basis: it.basis.code().into(),
