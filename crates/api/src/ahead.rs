@@ -40,10 +40,12 @@ const NAMING_BYTES: usize = 128;
 /// A view that would gain less goes in one write anyway.
 const GAIN_BYTES_MIN: usize = 48 << 10;
 
-/// Whether a scan of such a view is quicker with its values handed over ahead.
-pub(crate) fn pays_for(shown: &Shown) -> bool {
-    let mut gain = 0;
-    values_of(shown.slots()).any(|(_, value)| {
+/// Whether a scan of the `chosen` slots is quicker with its values handed over ahead, to judge by those
+/// that the `newest` view has.
+pub(crate) fn pays_for(newest: &Shown, chosen: &Chosen) -> bool {
+    let (mut gain, some) = (0, newest.clone().only(chosen));
+    let rows = some.as_ref().unwrap_or(newest).slots().filter(|it| chosen::has(chosen, it.slot));
+    values_of(rows).any(|(_, value)| {
         gain += value.len().saturating_sub(NAMING_BYTES);
         gain >= GAIN_BYTES_MIN
     })
@@ -172,7 +174,10 @@ impl Taker {
             // Only a search of all the slots can end the scan.
             let (first, size) = (self.next_slot, self.account.slice_bytes());
             let detail = Detail { has_proof: self.has_proof && first == 0, ..Detail::default() };
-            let (preamble, shown) = describe(&self.app, &view.0, &self.chosen, detail);
+            let (preamble, shown) = match describe(&self.app, &view.0, &self.chosen, detail) {
+                Ok(described) => described,
+                Err(failure) => return Some((items::failure(failure), None)),
+            };
             let base = self.base_for(&shown);
             let rows = Held::changes_from(first, base.as_ref().map(|base| &base.held), &shown);
             let lacking = self.holding().take(values_of(rows), size);
@@ -198,7 +203,7 @@ impl Taker {
     /// Some of the values that the scan is likely to return, if the client lacks any.
     fn guess(&mut self, wait: &mut Wait) -> Option<Vec<u8>> {
         wait.turn.as_ref()?;
-        let newest = wait.newest.borrow_and_update().shown().only(&self.chosen);
+        let newest = wait.newest.borrow_and_update().shown().only(&self.chosen).ok()?;
         let base = self.base_for(&newest);
         // A scan can return a view before the node takes it for its newest.
         if base.as_ref().is_some_and(|base| base.height > newest.snapshot.height()) {
@@ -211,7 +216,7 @@ impl Taker {
             let expected = (expected.filter(|held| held.entry().slot >= first).map(|held| {
                 (*held.entry(), value_in(held.value(), held.entry().digest).unwrap_or_default())
             }))
-            .filter(|(entry, _)| chosen::has(&newest.chosen, entry.slot))
+            .filter(|(entry, _)| chosen::has(newest.chosen(), entry.slot))
             .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
             let changes = Held::changes_from(first, base.as_ref().map(|base| &base.held), &newest);
             let lacking = self.holding().take_guesses(values_of(changes).chain(expected), size);
@@ -241,7 +246,7 @@ impl Taker {
     /// The client's view, if `shown` can be sent as changes to it.
     fn base_for(&mut self, shown: &Shown) -> Option<Base> {
         self.holding();
-        self.base.clone().filter(|base| base.chosen == shown.chosen && base.held.fits(shown))
+        self.base.clone().filter(|base| base.chosen == self.chosen && base.held.fits(shown))
     }
 }
 

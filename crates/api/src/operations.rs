@@ -201,7 +201,7 @@ pub(crate) async fn scan(
         Some(_) => (chosen::none(), limit),
         None => chosen::read(&app.handle, query.slots.as_deref(), limit).await?,
     };
-    let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown().only(&chosen));
+    let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown(), &chosen);
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && !query.earlier_values
         && is_large()
@@ -216,7 +216,7 @@ pub(crate) async fn scan(
         (None, None) => app.prepared.during(&app.handle, reader.format, scan).await?,
         _ => scan.await?,
     };
-    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, &chosen, snapshot, None)))
+    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, &chosen, snapshot, None)?))
 }
 
 pub(crate) async fn fresh_view(
@@ -286,10 +286,15 @@ pub(crate) async fn update_then_scan(
     let _interest = app.handle.choose(Purpose::Updates, &chosen).await?;
     let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;
     let query = ScanQuery { timeout_ms, since, slots, proof, earlier_values };
-    Ok((
-        demand.naming(snapshot.round()),
-        answer(&app, reader, &query, &chosen, snapshot, Some(ack)),
-    ))
+    let naming = demand.naming(snapshot.round());
+    let shown = chosen::check_in(&snapshot, &chosen)
+        .and_then(|()| answer(&app, reader, &query, &chosen, snapshot, Some(ack)));
+    // Any other status would say that the update has had no effect.
+    let unshown = |_| {
+        let message = "the update was saved, in a view that lacks some of those slots: scan";
+        Failure::new(StatusCode::GATEWAY_TIMEOUT, "no_quorum", message)
+    };
+    Ok((naming, shown.map_err(unshown)?))
 }
 
 /// Follow the node's newest view, which is not a fresh scan
@@ -436,7 +441,7 @@ pub(crate) fn describe(
     snapshot: &Arc<Snapshot>,
     chosen: &Chosen,
     detail: Detail,
-) -> (Preamble, Shown) {
+) -> Result<(Preamble, Shown), Failure> {
     let evidence = app.handle.evidence_for(snapshot);
     describe_under(&app.handle.roster(), evidence, snapshot, chosen, detail)
 }
@@ -447,17 +452,17 @@ pub(crate) fn describe_under(
     snapshot: &Arc<Snapshot>,
     chosen: &Chosen,
     Detail { has_proof, earlier_values }: Detail,
-) -> (Preamble, Shown) {
+) -> Result<(Preamble, Shown), Failure> {
     evidence.retain(|proof| chosen::has(chosen, proof.0.entry.slot));
     let shown = Shown::new(snapshot.clone(), &evidence, roster);
-    let shown = shown.only(chosen).with_earlier_values(earlier_values);
+    let shown = shown.only(chosen)?.with_earlier_values(earlier_values);
     let mut preamble = Preamble::of(&shown, roster);
     preamble.proof = has_proof.then(|| {
         let path = chosen.as_ref().and_then(|chosen| Some(snapshot.tree()?.path(chosen)));
         let path = path.map(|path| BASE64.encode_to_string(encode(&path)));
         Proof { path, ..proof_of(&shown, &evidence) }
     });
-    (preamble, shown)
+    Ok((preamble, shown))
 }
 
 fn answer(
@@ -467,12 +472,12 @@ fn answer(
     chosen: &Chosen,
     snapshot: Arc<Snapshot>,
     update: Option<Ack>,
-) -> Response {
+) -> Result<Response, Failure> {
     let since = query.since.map(|id| id.0);
     let detail = Detail { has_proof: query.proof, earlier_values: query.earlier_values };
-    let (mut preamble, shown) = describe(app, &snapshot, chosen, detail);
+    let (mut preamble, shown) = describe(app, &snapshot, chosen, detail)?;
     let held = app.sent.exchange(&shown, since);
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;
-    reader.answer(&preamble, shown, held.as_ref(), &app.prepared)
+    Ok(reader.answer(&preamble, shown, held.as_ref(), &app.prepared))
 }

@@ -39,7 +39,7 @@ impl Held {
     /// Whether `shown` can be sent as changes to this view, which it cannot once slots were added.
     pub fn fits(&self, shown: &Shown) -> bool {
         self.versions.len()
-            == shown.chosen.as_ref().map_or(shown.snapshot.view.slots(), |it| it.len())
+            == shown.chosen().as_ref().map_or(shown.snapshot.view.slots(), |it| it.len())
     }
 
     /// The rows of `shown` that a client lacks, if it holds the view `held`, which must fit.

@@ -53,7 +53,7 @@ impl Viewer {
     ) -> Result<Response, Failure> {
         let chosen = slots.map(|choice| Arc::new(choice.iter().collect()));
         chosen::check_in(snapshot, &chosen)?;
-        let (preamble, shown) = describe_under(roster, evidence, snapshot, &chosen, detail);
+        let (preamble, shown) = describe_under(roster, evidence, snapshot, &chosen, detail)?;
         Ok(self.0.answer(&preamble, shown, None, &Prepared::default()))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use stillframe_core::crypto::Digest;
 use stillframe_core::lattice::{Body, CLAIMS_BYTES_MAX, Equivocation, Seq};
 use stillframe_core::members::Members;
@@ -9,8 +10,10 @@ use stillframe_core::roster::number_at;
 use stillframe_core::{NodeId, Roster, Snapshot};
 
 use crate::chosen::{self, Chosen};
+use crate::failure::Failure;
 
-/// A snapshot as clients get it.
+/// A snapshot as clients get it. Every answer reads its slots from here, and this lists only slots that
+/// the snapshot has. Those that a part of a view lacks would look unwritten (F2).
 #[derive(Clone)]
 pub(crate) struct Shown {
     pub snapshot: Arc<Snapshot>,
@@ -19,19 +22,18 @@ pub(crate) struct Shown {
     /// The slots whose newest value a restart has lost (H8), and whether their earlier values show.
     lost: Members,
     shows_earlier: bool,
-    pub chosen: Chosen,
+    chosen: Chosen,
 }
 
 pub(crate) type Name = (Digest, usize, [Members; 2], Chosen);
 
 impl Shown {
-    /// `roster` is the snapshot's, or a later one.
+    /// All the slots that the snapshot has. `roster` is its own, or a later one.
     pub fn new(snapshot: Arc<Snapshot>, evidence: &[Equivocation], roster: &Roster) -> Self {
-        let seq_of = |slot| Some(snapshot.view.version(slot).seq);
+        let chosen: Chosen = snapshot.part.as_ref().map(|part| part.slots.clone().into());
+        let seq_of = |slot| chosen::has(&chosen, slot).then(|| snapshot.view.version(slot).seq);
         let lost = roster.lost_by(number_at(snapshot.round()), seq_of).into_iter().collect();
         let equivocators = evidence.iter().map(|proof| proof.0.entry.slot).collect();
-        // So a part of a view can never pass for the whole.
-        let chosen = snapshot.part.as_ref().map(|part| part.slots.clone().into());
         Self { snapshot, equivocators, lost, shows_earlier: false, chosen }
     }
 
@@ -39,8 +41,18 @@ impl Shown {
         Self { shows_earlier, ..self }
     }
 
-    pub fn only(self, chosen: &Chosen) -> Self {
-        Self { chosen: chosen.clone().or(self.chosen), ..self }
+    /// Just the slots that a request has chosen. It fails if the snapshot is a part that lacks any.
+    pub fn only(self, chosen: &Chosen) -> Result<Self, Failure> {
+        if !self.snapshot.has(chosen.as_deref()) {
+            let message = "the node has yet to fetch some of those slots: try again";
+            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message));
+        }
+        Ok(Self { chosen: chosen.clone(), ..self })
+    }
+
+    /// The slots that it lists.
+    pub fn chosen(&self) -> &Chosen {
+        &self.chosen
     }
 
     /// Equal names mean equal slots.
@@ -69,7 +81,18 @@ impl Shown {
             && !self.snapshot.is_void(slot)
     }
 
+    /// The slot, if it is listed.
+    pub fn get(&self, slot: NodeId) -> Option<Row<'_>> {
+        self.lists(slot).then(|| self.slot(slot))
+    }
+
+    fn lists(&self, slot: NodeId) -> bool {
+        (slot as usize) < self.snapshot.view.slots() && chosen::has(&self.chosen, slot)
+    }
+
+    /// One of [`Shown::numbers`].
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
+        debug_assert!(self.lists(slot), "slot {slot} is not listed");
         let (seq, void) = (self.snapshot.view.version(slot).seq, self.snapshot.is_void(slot));
         let digest = self.snapshot.view.digest(slot);
         let has_value = seq > 0 && !void && !self.hides(slot);

@@ -187,7 +187,7 @@ async fn scan(
     question.max_age.inspect(|max_age| app.totaling.upkeep.ask(app, &chosen, *max_age));
     let began = since_boot();
     let snapshot = fresh_view(app, demand, limit, &chosen, false).await?;
-    Ok(Scan::new(&app.handle, snapshot, &chosen, began))
+    Scan::new(&app.handle, snapshot, &chosen, began)
 }
 
 fn line(totals: &Totals) -> Vec<u8> {

@@ -58,7 +58,7 @@ pub struct Sum {
     /// A restart after a disaster lost the slot's newest value.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub lost: u32,
-    /// The site has written no value yet.
+    /// The site's present key has written no value yet.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub unwritten: u32,
     /// The value is older than `max_age_ms`.

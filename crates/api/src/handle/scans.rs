@@ -59,14 +59,33 @@ impl Handle {
         Ok(snapshot)
     }
 
-    /// The view itself if it has a certificate, and otherwise the first with one that is as high (R18).
+    /// The view itself if it has a certificate, and otherwise the first with one that is as high (R18) and
+    /// has all its slots. A follower may still hold only a part of that very view (F2).
     pub(crate) async fn certified(&self, view: Arc<Snapshot>) -> Result<Arc<Snapshot>, Stopped> {
         if !view.is_confirmed_only() {
             return Ok(view);
         }
-        let (mut newest, height) = (self.newest(), view.height());
+        let (height, part) = (view.height(), view.part.clone());
         drop(view);
-        let reached = newest.wait_for(|newest| newest.snapshot.height() >= height);
+        let slots = part.as_ref().map(|part| &part.slots);
+        let has_slots = |snapshot: &Snapshot| snapshot.has(slots);
+        let high = self.first_certified(|it| it.height() >= height).await?;
+        if has_slots(&high) {
+            return Ok(high);
+        }
+        drop(high);
+        // The scan has ended, and nothing else may keep the follower fed with these slots.
+        let _interest = self.choose(Purpose::Watch, &slots.cloned().map(Arc::new)).await?;
+        self.first_certified(|it| it.height() >= height && has_slots(it)).await
+    }
+
+    /// Waits until the node's newest view passes `test`.
+    async fn first_certified(
+        &self,
+        test: impl Fn(&Snapshot) -> bool,
+    ) -> Result<Arc<Snapshot>, Stopped> {
+        let mut newest = self.newest();
+        let reached = newest.wait_for(|newest| test(&newest.snapshot));
         let reached = reached.map_ok(|newest| newest.snapshot.clone());
         self.while_member(reached.map_err(|_| self.0.stopped())).await
     }
@@ -80,9 +99,7 @@ impl Handle {
     /// Waits until the node's newest view is of `round` or later.
     pub(crate) async fn reach_round(&self, round: Round) -> Result<(), Stopped> {
         let _interest = self.choose(Purpose::Watch, &chosen::none()).await?;
-        let mut newest = self.newest();
-        let reached = newest.wait_for(|newest| newest.snapshot.round() >= round);
-        self.while_member(reached.map_ok(drop).map_err(|_| self.0.stopped())).await
+        self.first_certified(|it| it.round() >= round).await.map(drop)
     }
 
     /// The height of the highest view that a scan has returned.

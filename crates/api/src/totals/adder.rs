@@ -1,10 +1,11 @@
 //! Adds up a scan, and keeps the tallies of the formulas last asked for.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use axum::http::StatusCode;
 use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::Seq;
 use stillframe_core::members::Members;
 use stillframe_core::roster::labels::REGION;
 use stillframe_core::roster::number_at;
@@ -38,10 +39,15 @@ pub(super) struct Scan {
 }
 
 impl Scan {
-    pub fn new(handle: &Handle, snapshot: Arc<Snapshot>, chosen: &Chosen, began: Time) -> Self {
+    pub fn new(
+        handle: &Handle,
+        snapshot: Arc<Snapshot>,
+        chosen: &Chosen,
+        began: Time,
+    ) -> Result<Self, Failure> {
         let (evidence, roster) = (handle.evidence_for(&snapshot), handle.roster());
-        let shown = Shown::new(snapshot, &evidence, &roster).only(chosen);
-        Self { shown, began, newest: handle.newest(), roster }
+        let shown = Shown::new(snapshot, &evidence, &roster).only(chosen)?;
+        Ok(Self { shown, began, newest: handle.newest(), roster })
     }
 }
 
@@ -49,7 +55,31 @@ impl Scan {
 pub(super) struct Adder {
     /// The last used comes first. Each has the digest of the roster that gave it its labels.
     tallies: VecDeque<(Formula, Digest, Tally)>,
+    sites: Option<Arc<Sites>>,
     pub dates: Dates,
+}
+
+/// What one roster says of whose values count. To work it out takes a pass over its whole history.
+struct Sites {
+    roster: Digest,
+    retired: Members,
+    /// For each site whose key has been replaced, the least seq that its present key can have signed.
+    first_seqs: HashMap<NodeId, Seq>,
+}
+
+impl Sites {
+    fn of(roster: &Roster) -> Self {
+        Self {
+            roster: roster.digest(),
+            retired: roster.retired_by(roster.number()).into_iter().collect(),
+            first_seqs: roster.rekeyed().into_iter().collect(),
+        }
+    }
+
+    /// Such a value may be a thief's, and marks say nothing of it, since they belong to the present key.
+    fn is_of_earlier_key(&self, slot: NodeId, seq: Seq) -> bool {
+        self.first_seqs.get(&slot).is_some_and(|first| seq < *first)
+    }
 }
 
 impl Adder {
@@ -69,18 +99,25 @@ impl Adder {
     ) -> Result<Totals, Failure> {
         let round = shown.snapshot.round();
         // The roster may have changed since the scan.
-        let number = number_at(round);
-        let roster = roster.previous().filter(|it| it.number() >= number).unwrap_or(roster);
-        let retired = Members::from_iter(roster.retired_by(number));
+        let (number, mut replayed) = (number_at(round), None);
+        let roster = match roster.previous() {
+            _ if roster.number() <= number => roster,
+            Some(previous) if previous.number() == number => previous,
+            _ => replayed.insert(roster.earlier(number).ok_or_else(unknown_roster)?),
+        };
+        self.sites.take_if(|it| it.roster != roster.digest());
+        let sites = self.sites.get_or_insert_with(|| Sites::of(roster).into()).clone();
         let mut tally = self.take_tally(&question.formula, roster)?;
         let now = since_boot();
         let slot = |Row { slot, seq, digest, value, equivocated, void, lost }| {
             let excluded = match () {
-                () if retired.contains(slot) => Some(Exclusion::Retired),
+                () if sites.retired.contains(slot) => Some(Exclusion::Retired),
                 () if equivocated => Some(Exclusion::Equivocated),
                 () if void => Some(Exclusion::Void),
                 () if lost => Some(Exclusion::Lost),
-                () if value.is_none() => Some(Exclusion::Unwritten),
+                () if value.is_none() || sites.is_of_earlier_key(slot, seq) => {
+                    Some(Exclusion::Unwritten)
+                }
                 () => {
                     question.max_age.and_then(|max_age| self.dates.judge(slot, seq, now, max_age))
                 }
@@ -117,6 +154,11 @@ impl Adder {
     }
 }
 
+fn unknown_roster() -> Failure {
+    let message = "the view's roster has been replaced, and cannot be worked out: try again";
+    Failure::new(StatusCode::SERVICE_UNAVAILABLE, "no_quorum", message)
+}
+
 /// A misspelt label would otherwise pass for one that every site lacks.
 fn check_label(roster: &Roster, heading: &str) -> Result<(), Failure> {
     let slots = || 0..roster.slots() as NodeId;
@@ -140,7 +182,8 @@ mod tests {
     fn only_the_formulas_last_asked_for_are_kept() {
         let roster = Arc::new(Roster::stand_in(4, 1).0);
         let (handle, _inbox) = crate::channel(0, roster.clone(), String::new);
-        let scan = Scan::new(&handle, Snapshot::genesis(&roster).into(), &None, Time::ZERO);
+        let scan =
+            Scan::new(&handle, Snapshot::genesis(&roster).into(), &None, Time::ZERO).unwrap();
         let formula = |max: i64| Formula { max: Some(max.into()), ..Formula::default() };
         let mut adder = Adder::default();
         for max in (1..100).flat_map(|max| [0, max]) {

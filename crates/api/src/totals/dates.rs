@@ -114,7 +114,7 @@ mod tests {
         snapshot.view.set(1, stillframe_core::lattice::Version { seq, ..Default::default() });
         snapshot.values.set(1, Some(body.to_vec().into()));
         let handle = crate::channel(0, roster, String::new).0;
-        dates.note(&Scan::new(&handle, snapshot.into(), &None, began));
+        dates.note(&Scan::new(&handle, snapshot.into(), &None, began).unwrap());
     }
 
     #[test]

@@ -44,7 +44,7 @@ impl PastTotals {
         roster: &Roster,
         evidence: &[Equivocation],
     ) -> Result<Totals, Failure> {
-        let shown = Shown::new(snapshot, evidence, roster).only(&self.chosen);
+        let shown = Shown::new(snapshot, evidence, roster).only(&self.chosen)?;
         self.adder.add_up_view(&self.question, &shown, roster)
     }
 }

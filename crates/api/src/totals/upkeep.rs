@@ -65,8 +65,9 @@ async fn keep_scanning(app: Weak<App>, key: Key, chosen: Chosen) -> Option<()> {
             }
         }
         let began = since_boot();
-        if let Ok(Ok(snapshot)) = timeout(SCAN_WAIT, app.handle.scan_of(&chosen)).await {
-            let scan = Scan::new(&app.handle, snapshot, &chosen, began);
+        if let Ok(Ok(snapshot)) = timeout(SCAN_WAIT, app.handle.scan_of(&chosen)).await
+            && let Ok(scan) = Scan::new(&app.handle, snapshot, &chosen, began)
+        {
             let note = move |adder: &mut super::Adder| adder.dates.note(&scan);
             app.totaling.run(Instant::now() + SCAN_WAIT, note).await.ok();
         }
