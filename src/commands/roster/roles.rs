@@ -1,5 +1,6 @@
 //! The edits that add followers, and that give a site another role.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -48,7 +49,8 @@ impl Demote {
                 false => GuestEdit::Demote(slot, self.limits.applied_to(Limits::default())),
             }))
         };
-        ranges.collect::<Result<Vec<_>>>()?.into_iter().flatten().map(edit).collect()
+        let (slots, mut named) = (ranges.collect::<Result<Vec<_>>>()?, BTreeSet::new());
+        slots.into_iter().flatten().filter(|slot| named.insert(*slot)).map(edit).collect()
     }
 }
 

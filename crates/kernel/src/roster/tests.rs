@@ -189,3 +189,39 @@ fn a_full_roster_changes_as_often_as_a_small_one() {
     let more = last.propose(Vec::new()).sign(&operator);
     assert_eq!(last.follow(&[more]).unwrap_err(), RosterError::TooManyChanges);
 }
+
+#[test]
+fn f_comes_from_the_voters_that_a_change_leaves() {
+    let operator = SecretKeys::from_seed(&[0; 32]);
+    let after = |roster: &Roster, change: Change| roster.follow(&[change.sign(&operator)]).unwrap();
+    let demotion = |slot| Edit::Guests(GuestEdit::Locate(slot, Location::default()));
+    let edits = [vec![Edit::Version(9)], [4, 5, 5, 6].map(demotion).into()].concat();
+    let first = Roster::stand_in(7, 1).0;
+    let change = first.propose(edits);
+    assert_eq!(change.faults, 1);
+
+    // Release 0.5.0 signed this. It keeps its meaning, until the next change that has an edit.
+    let lowered = after(&first, Change { faults: 0, ..change });
+    assert_eq!((lowered.voters().len(), lowered.faults()), (4, 0));
+    assert_eq!(lowered.propose(Vec::new()).faults, 0);
+    assert_eq!(lowered.propose(vec![demotion(6)]).faults, 1);
+}
+
+#[test]
+fn an_f_that_the_first_roster_set_low_stays_while_the_voters_allow_more() {
+    let operator = SecretKeys::from_seed(&[0; 32]);
+    let member = |id: u8| Member {
+        keys: SecretKeys::from_seed(&[id + 1; 32]).public(),
+        address: format!("member-{id}:1"),
+        region: String::new(),
+    };
+    let members = (0..8).map(member).collect();
+    let listing = Listing { cluster: [0; 16], number: 0, faults: 1, members, guests: Vec::new() };
+    let mut roster = Roster::new(listing, Some(operator.public().signing)).unwrap();
+    let mut faults_after = |edit| {
+        roster = roster.follow(&[roster.propose(vec![edit]).sign(&operator)]).unwrap();
+        roster.faults()
+    };
+    let edits = [Edit::Retire(7), Edit::Retire(6), Edit::Add(member(8))];
+    assert_eq!(edits.map(&mut faults_after), [1, 1, 2]);
+}
