@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use stillframe_core::Snapshot;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
@@ -14,12 +13,13 @@ use crate::backlog::{Backlog, Wait};
 use crate::clock::since_boot;
 use crate::guard::Rights;
 use crate::ledger::{Item, Ledger, TENURE_MIN};
+use crate::outflow::Outflow;
 use crate::prepared::Encoded;
 
-/// How many views one connection is sent at a time, so that a burst of them stays under the caps.
-const ANSWERS_MAX: usize = 32;
-/// How many more of its scans are handed values ahead.
-const GUESSERS_MAX: usize = 4;
+/// How many totals one connection has in hand at a time, so that a burst of them stays under the caps.
+const TOTALS_MAX: usize = 32;
+/// A connection with more scans open is behind, and each would be sent its own copy of every guess.
+const GUESSERS_MAX: usize = 2;
 /// Chunks are small while memory is short.
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNK_BYTES_SHORT: usize = 8 << 10;
@@ -57,14 +57,13 @@ impl Accounts {
         loop {
             let id = self.ledger().admit(self.connections_max, source, &evicted);
             if let Some(id) = id {
-                let [answers, guessers] =
-                    [ANSWERS_MAX, GUESSERS_MAX].map(Semaphore::new).map(Arc::new);
                 return Account(Arc::new(Entry {
                     all: self.clone(),
                     id,
                     evicted,
-                    answers,
-                    guessers,
+                    outflow: Outflow::default(),
+                    totals: Arc::new(Semaphore::new(TOTALS_MAX)),
+                    open_scans: Arc::default(),
                     may_be_mid_request: true.into(),
                     unread_millis: 0.into(),
                 }));
@@ -81,8 +80,10 @@ struct Entry {
     all: Arc<Accounts>,
     id: u64,
     evicted: Arc<Notify>,
-    answers: Arc<Semaphore>,
-    guessers: Arc<Semaphore>,
+    outflow: Outflow,
+    totals: Arc<Semaphore>,
+    /// Each scan whose values come ahead holds a copy.
+    open_scans: Arc<()>,
     may_be_mid_request: AtomicBool,
     /// For at least so long, the bytes that were last read had waited for that.
     unread_millis: AtomicU32,
@@ -166,14 +167,23 @@ impl Account {
         self.0.all.backlog.note(since_boot(), Duration::from_millis(millis.into()))
     }
 
-    /// Waits until the connection can take one more view.
-    pub fn turn_to_answer(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
-        self.0.answers.clone().acquire_owned().map(Result::ok)
+    pub fn outflow(&self) -> Outflow {
+        self.0.outflow.clone()
     }
 
-    /// Lets one more scan be handed values ahead, unless enough are or memory is short.
-    pub fn turn_to_guess(&self) -> Option<OwnedSemaphorePermit> {
-        self.0.guessers.clone().try_acquire_owned().ok().filter(|_| !self.ledger().is_short())
+    /// Waits until the connection can take one more total.
+    pub async fn turn_to_add_up(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.totals.clone().acquire_owned().await.ok()
+    }
+
+    /// Counts a scan whose values come ahead as open, until this is dropped.
+    pub fn open_scan(&self) -> Arc<()> {
+        self.0.open_scans.clone()
+    }
+
+    /// Whether its open scans may be sent values that they may never return.
+    pub fn has_room_for_guesses(&self) -> bool {
+        Arc::strong_count(&self.0.open_scans) - 1 <= GUESSERS_MAX && !self.ledger().is_short()
     }
 
     /// How large the next slice of an encoded view, or the next item of values, should be.

@@ -15,10 +15,11 @@ use futures_util::{FutureExt, Stream, stream};
 use stillframe_client::wire::{HELD_HEADER, HOLDS_NOTHING};
 use stillframe_core::crypto::Digest;
 use stillframe_core::kernel::Filled;
-use stillframe_core::lattice::Entry;
+use stillframe_core::lattice::{Entry, Round};
 use stillframe_core::{NodeId, Snapshot};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub(crate) use self::holdings::Holdings;
 use self::holdings::{Base, Holding, Token};
@@ -29,6 +30,7 @@ use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Newest;
 use crate::operations::{Detail, describe};
+use crate::outflow::Place;
 use crate::request::ViewId;
 use crate::sent::Held;
 use crate::shown::{Row, Shown, value_in};
@@ -76,6 +78,14 @@ impl<S: Sync> OptionalFromRequestParts<S> for Wish {
     }
 }
 
+/// What the client has asked for.
+pub(crate) struct Terms {
+    pub wish: Wish,
+    pub chosen: Chosen,
+    pub has_proof: bool,
+    pub deadline: Instant,
+}
+
 /// A scan's view, which is charged for from the moment that it is known.
 type Outcome = Result<(Arc<Snapshot>, Charge), Failure>;
 
@@ -83,9 +93,7 @@ type Outcome = Result<(Arc<Snapshot>, Charge), Failure>;
 pub(crate) fn answer(
     app: Arc<App>,
     account: Account,
-    wish: Wish,
-    chosen: Chosen,
-    has_proof: bool,
+    Terms { wish, chosen, has_proof, deadline }: Terms,
     scan: impl Future<Output = Result<Arc<Snapshot>, Failure>> + Send + 'static,
 ) -> impl Stream<Item = Part> {
     let payer = account.clone();
@@ -97,14 +105,12 @@ pub(crate) fn answer(
     let mut task = JoinSet::new();
     task.spawn(async move { if let Some(outcome) = early { outcome } else { scan.await } });
 
-    let wait = Wait {
-        task,
-        turn: account.turn_to_guess(),
-        newest: app.handle.newest(),
-        expected: app.handle.expected(),
-    };
-    let taker =
-        Taker { app, account, wish, chosen, has_proof, holding: None, base: None, next_slot: 0 };
+    let (newest, expected) = (app.handle.newest(), app.handle.expected());
+    let guesses_until = Some(newest.borrow().snapshot.round() + 1);
+    let wait = Wait { task, deadline, guesses_until, newest, expected };
+    let _open = (account.open_scan(), app.holdings.claim(wish.token));
+    let (holding, base, next_slot) = Default::default();
+    let taker = Taker { app, account, wish, chosen, has_proof, holding, base, next_slot, _open };
     stream::unfold(Some((taker, Stage::Waiting(wait))), |state| async {
         let (mut taker, stage) = state?;
         let (item, next) = taker.next_item(stage).await?;
@@ -115,14 +121,16 @@ pub(crate) fn answer(
 enum Stage {
     Waiting(Wait),
     /// The client still lacks values of the view that the scan returns.
-    Ending((Arc<Snapshot>, Charge), Option<OwnedSemaphorePermit>),
+    Ending((Arc<Snapshot>, Charge), Place),
 }
 
 /// A scan that has no view yet.
 struct Wait {
     task: JoinSet<Outcome>,
-    /// Without it nothing is sent ahead, so scans that pile up make no more work than plain ones.
-    turn: Option<OwnedSemaphorePermit>,
+    deadline: Instant,
+    /// The last round whose values it is sent ahead, which is the last that a prompt scan returns. `None`
+    /// once it is late or in a crowd, so scans that pile up make no more work than plain ones.
+    guesses_until: Option<Round>,
     newest: watch::Receiver<Newest>,
     expected: watch::Receiver<Vec<Arc<Filled>>>,
 }
@@ -141,13 +149,15 @@ struct Taker {
     /// The search for values that the client lacks goes on from here, and then once more from slot 0. If
     /// each item's began there, a scan's time would grow with the square of its size.
     next_slot: NodeId,
+    /// Its count among the connection's scans, and its claim on the wish's token.
+    _open: (Arc<()>, Option<Arc<()>>),
 }
 
 impl Taker {
     /// The next item, and the stage that follows unless it is the last.
     async fn next_item(&mut self, stage: Stage) -> Option<(Vec<u8>, Option<Stage>)> {
-        let (view, turn) = match stage {
-            Stage::Ending(view, turn) => (view, turn),
+        let (view, place) = match stage {
+            Stage::Ending(view, place) => (view, place),
             Stage::Waiting(mut wait) => {
                 let ended = loop {
                     if let Some(ended) = wait.task.try_join_next() {
@@ -159,17 +169,18 @@ impl Taker {
                     tokio::select! {
                         biased;
                         ended = wait.task.join_next() => break ended?,
-                        Ok(()) = wait.expected.changed(), if wait.turn.is_some() => {}
-                        Ok(()) = wait.newest.changed(), if wait.turn.is_some() => {}
+                        Ok(()) = wait.expected.changed(), if wait.guesses_until.is_some() => {}
+                        Ok(()) = wait.newest.changed(), if wait.guesses_until.is_some() => {}
                     }
                 };
-                match (ended.ok()?, wait.turn) {
-                    (Ok(view), None) => (view, self.account.turn_to_answer().await),
-                    (Ok(view), turn) => (view, turn),
-                    (Err(failure), _) => return Some((items::failure(failure), None)),
+                let (outcome, outflow) = (ended.ok()?, self.account.outflow());
+                match async { Ok((outcome?, outflow.join_by(wait.deadline).await?)) }.await {
+                    Ok(ending) => ending,
+                    Err(failure) => return Some((items::failure(failure), None)),
                 }
             }
         };
+        place.note_progress();
         let (mut preamble, shown, base) = loop {
             // Only a search of all the slots can end the scan.
             let (first, size) = (self.next_slot, self.account.slice_bytes());
@@ -182,7 +193,7 @@ impl Taker {
             let rows = Held::changes_from(first, base.as_ref().map(|base| &base.held), &shown);
             let lacking = self.holding().take(values_of(rows), size);
             if let Some(item) = self.item_of(&lacking) {
-                return Some((item, Some(Stage::Ending(view, turn))));
+                return Some((item, Some(Stage::Ending(view, place))));
             }
             if first == 0 {
                 break (preamble, shown, base);
@@ -202,14 +213,18 @@ impl Taker {
 
     /// Some of the values that the scan is likely to return, if the client lacks any.
     fn guess(&mut self, wait: &mut Wait) -> Option<Vec<u8>> {
-        wait.turn.as_ref()?;
-        let newest = wait.newest.borrow_and_update().shown().only(&self.chosen).ok()?;
+        wait.guesses_until?;
+        let newest = wait.newest.borrow_and_update().shown();
+        let round = newest.snapshot.round();
+        wait.guesses_until.take_if(|last| round > *last || !self.account.has_room_for_guesses());
+        let (last, newest) = (wait.guesses_until?, newest.only(&self.chosen).ok()?);
         let base = self.base_for(&newest);
         // A scan can return a view before the node takes it for its newest.
         if base.as_ref().is_some_and(|base| base.height > newest.snapshot.height()) {
             return None;
         }
         let batches = wait.expected.borrow_and_update().clone();
+        let batches = if round < last { &batches[..] } else { &[] };
         loop {
             let (first, size) = (self.next_slot, self.account.slice_bytes());
             let expected = batches.iter().flat_map(|batch| batch.items());

@@ -31,6 +31,7 @@ mod lobby;
 mod meter;
 mod monitor;
 mod operations;
+mod outflow;
 mod page;
 mod pass;
 mod prepared;

@@ -35,7 +35,7 @@ use crate::monitor::NoQuery;
 use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::shown::Shown;
 use crate::stamp::Stamp;
-use crate::stream::Reader;
+use crate::stream::{Outgoing, Reader};
 use crate::ticket::Ticket;
 
 pub(crate) fn default_timeout() -> Millis<1> {
@@ -201,6 +201,7 @@ pub(crate) async fn scan(
         Some(_) => (chosen::none(), limit),
         None => chosen::read(&app.handle, query.slots.as_deref(), limit).await?,
     };
+    let deadline = Instant::now() + limit;
     let is_large = || ahead::pays_for(&app.handle.newest().borrow().shown(), &chosen);
     if let (Some(wish), Format::Cbor) = (wish.map(|it| it.since(query.since)), reader.format)
         && !query.earlier_values
@@ -208,7 +209,8 @@ pub(crate) async fn scan(
     {
         let (naming, node, slots) = (demand.naming_so_far(&app), app.clone(), chosen.clone());
         let scan = async move { fresh_view(&node, &mut demand, limit, &slots, proof).await };
-        let items = ahead::answer(app.clone(), reader.account, wish, chosen, query.proof, scan);
+        let terms = ahead::Terms { wish, chosen, has_proof: query.proof, deadline };
+        let items = ahead::answer(app.clone(), reader.account, terms, scan);
         return Ok((naming, unbuffered(CBOR_SEQUENCE, items)));
     }
     let scan = fresh_view(&app, &mut demand, limit, &chosen, proof);
@@ -216,7 +218,8 @@ pub(crate) async fn scan(
         (None, None) => app.prepared.during(&app.handle, reader.format, scan).await?,
         _ => scan.await?,
     };
-    Ok((demand.naming(snapshot.round()), answer(&app, reader, &query, &chosen, snapshot, None)?))
+    let naming = demand.naming(snapshot.round());
+    Ok((naming, answer(&app, reader, &query, &chosen, snapshot, None)?.send_by(deadline).await?))
 }
 
 pub(crate) async fn fresh_view(
@@ -294,7 +297,7 @@ pub(crate) async fn update_then_scan(
         let message = "the update was saved, in a view that lacks some of those slots: scan";
         Failure::new(StatusCode::GATEWAY_TIMEOUT, "no_quorum", message)
     };
-    Ok((naming, shown.map_err(unshown)?))
+    Ok((naming, shown.map_err(unshown)?.send()))
 }
 
 /// Follow the node's newest view, which is not a fresh scan
@@ -472,12 +475,12 @@ fn answer(
     chosen: &Chosen,
     snapshot: Arc<Snapshot>,
     update: Option<Ack>,
-) -> Result<Response, Failure> {
+) -> Result<Outgoing, Failure> {
     let since = query.since.map(|id| id.0);
     let detail = Detail { has_proof: query.proof, earlier_values: query.earlier_values };
     let (mut preamble, shown) = describe(app, &snapshot, chosen, detail)?;
     let held = app.sent.exchange(&shown, since);
     preamble.since = since.filter(|_| held.is_some()).map(|id| hex::encode(id.0));
     preamble.update = update;
-    Ok(reader.answer(&preamble, shown, held.as_ref(), &app.prepared))
+    Ok(reader.outgoing(&preamble, shown, held.as_ref(), &app.prepared))
 }

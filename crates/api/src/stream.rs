@@ -8,8 +8,11 @@ use axum::http::header::ACCEPT;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
+use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
+use tokio::time::Instant;
 
 use crate::account::{Account, Charge};
 use crate::body::{endless, of_length};
@@ -17,11 +20,15 @@ use crate::encode::{Chunks, Preamble, opening};
 use crate::failure::Failure;
 use crate::follower::{Follower, Item, Terms};
 use crate::handle::{Handle, Interest};
+use crate::outflow::{Outflow, Place};
 use crate::prepared::{Encoded, Prepared};
 use crate::sent::Held;
 use crate::shown::Shown;
 
 pub(crate) const JSON_LINES: &str = "application/x-ndjson";
+
+/// A smaller view holds up no other, and as many as a connection can ask for stay under the caps.
+const UNQUEUED_BYTES_MAX: usize = 8 << 10;
 
 /// The client that views go to.
 #[derive(Clone)]
@@ -56,7 +63,7 @@ fn preferred<'a>(ranges: impl Iterator<Item = &'a str>) -> Format {
 }
 
 impl Reader {
-    /// One view, without the slots that are `held`.
+    /// One view, which waits for the connection for as long as that takes.
     pub fn answer(
         self,
         preamble: &Preamble,
@@ -64,6 +71,17 @@ impl Reader {
         held: Option<&Held>,
         prepared: &Prepared,
     ) -> Response {
+        self.outgoing(preamble, shown, held, prepared).send()
+    }
+
+    /// One view, without the slots that are `held`.
+    pub fn outgoing(
+        self,
+        preamble: &Preamble,
+        shown: Shown,
+        held: Option<&Held>,
+        prepared: &Prepared,
+    ) -> Outgoing {
         let beyond = preamble.proof.as_ref().and_then(|proof| proof.beyond.as_ref());
         let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
         let (length, chunks) = match prepared.get(self.format, &shown) {
@@ -77,12 +95,8 @@ impl Reader {
                 (length, chunks.right_stream())
             }
         };
-        let chunks = self
-            .account
-            .turn_to_answer()
-            .map(|turn| holding((turn, charge), chunks))
-            .flatten_stream();
-        of_length(self.format.media_type(), length, chunks)
+        let outflow = (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow());
+        Outgoing { format: self.format, length, chunks: holding(charge, chunks).boxed(), outflow }
     }
 
     /// The newest view each time that the reader has taken the last, until the [`Follower`] ends.
@@ -141,6 +155,36 @@ impl Reader {
         let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
         (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))
     }
+}
+
+/// An answer with one view, of which nothing has been sent.
+pub(crate) struct Outgoing {
+    format: Format,
+    length: usize,
+    chunks: BoxStream<'static, Bytes>,
+    /// The line that it must pass.
+    outflow: Option<Outflow>,
+}
+
+impl Outgoing {
+    /// For a call that may have had an effect, or has no deadline.
+    pub fn send(self) -> Response {
+        let place = OptionFuture::from(self.outflow.map(Outflow::join));
+        let chunks = place.map(|place| sent_from(place, self.chunks)).flatten_stream();
+        of_length(self.format.media_type(), self.length, chunks)
+    }
+
+    /// Refuses the call unless its view can be begun well before the `deadline`.
+    pub async fn send_by(self, deadline: Instant) -> Result<Response, Failure> {
+        let place = OptionFuture::from(self.outflow.map(|it| it.join_by(deadline))).await;
+        let chunks = sent_from(place.transpose()?, self.chunks);
+        Ok(of_length(self.format.media_type(), self.length, chunks))
+    }
+}
+
+/// Keeps `place` until the last chunk has been taken.
+fn sent_from(place: Option<Place>, chunks: impl Stream<Item = Bytes>) -> impl Stream<Item = Bytes> {
+    chunks.inspect(move |_| place.iter().for_each(Place::note_progress))
 }
 
 /// `rest`, in slices of the size that suits the connection when each is taken.

@@ -154,7 +154,7 @@ async fn answer(
     }
     let scan = scan(app, question, limit, demand).await?;
     let _view = account.charge_view(&scan.shown.snapshot);
-    let _turn = account.turn_to_answer().await;
+    let _turn = account.turn_to_add_up().await;
     let question = question.clone();
     let deadline = start + question.limit;
     let job =

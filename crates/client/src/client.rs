@@ -14,10 +14,12 @@ use http::header::{ACCEPT, AUTHORIZATION};
 use http::{HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::floors::{FloorKeeping, Floors, floor_folder, named_in};
 use crate::order::Order;
+use crate::sharing::Sharing;
 use crate::sink::{Relay, Sink};
 use crate::stock::Stock;
 use crate::transport::{Payload, Transport};
@@ -42,6 +44,8 @@ pub struct Client {
     order: Arc<Order>,
     floors: Arc<Floors>,
     stock: Arc<Mutex<Arc<Stock>>>,
+    /// Only clones with the same floors and the same rights have the same.
+    sharing: Arc<Sharing>,
     values_ahead: bool,
     /// The stock's token, in the copy that makes one scan's request.
     held: Option<HeaderValue>,
@@ -86,6 +90,7 @@ impl Client {
             transport: Arc::new(transport),
             order: Arc::default(),
             stock: Arc::default(),
+            sharing: Arc::default(),
             values_ahead: true,
             held: None,
             authorization: None,
@@ -106,7 +111,7 @@ impl Client {
 
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
         let header = bearer(crate::wire::token_in(token))?;
-        Ok(Self { authorization: Some(Arc::new(move |_, _| Ok(header.clone()))), ..self })
+        Ok(self.authorized_by(Arc::new(move |_, _| Ok(header.clone()))))
     }
 
     /// Shows a new token with each request. `make` is given the node's host, the method and the route's path.
@@ -118,13 +123,18 @@ impl Client {
         let authorize = move |method: &Method, path: &str| {
             bearer(&make(url.host().unwrap_or_default(), method.as_str(), path))
         };
-        Ok(Self { authorization: Some(Arc::new(authorize)), ..self })
+        Ok(self.authorized_by(Arc::new(authorize)))
+    }
+
+    fn authorized_by(self, authorize: Arc<Authorize>) -> Self {
+        Self { authorization: Some(authorize), sharing: Arc::default(), ..self }
     }
 
     /// Begins again with the floors that `keeping` has. The default is
     /// [`EachRound`](FloorKeeping::EachRound), in [`floor_folder`].
     pub fn with_floors(self, keeping: FloorKeeping) -> Self {
-        Self { floors: Arc::new(Floors::new(keeping, &self.transport.file_name())), ..self }
+        let floors = Arc::new(Floors::new(keeping, &self.transport.file_name()));
+        Self { floors, sharing: Arc::default(), ..self }
     }
 
     /// Whether scans carry their [`Proof`](crate::Proof).
@@ -178,12 +188,32 @@ impl Client {
     }
 
     /// A view that shows every update acknowledged before the call began.
+    ///
+    /// Two scans of the same slots are at the node at most. Further calls wait, and share the view of
+    /// one that is sent after they began.
     pub async fn scan(&self) -> Result<View, Error> {
-        let check = self.seq_check();
-        if self.takes_values_ahead() {
-            return check(self.scan_ahead().await?);
-        }
-        check(self.scan_since(None).await?.view)
+        self.scan_shared(|client| async move {
+            if client.takes_values_ahead() {
+                return client.scan_ahead().await;
+            }
+            Ok(client.scan_since(None).await?.view)
+        })
+        .await
+    }
+
+    /// The view of `scan`, which is given a client with the time that is left, or that of a later call.
+    pub(crate) async fn scan_shared<F: Future<Output = Result<View, Error>> + Send>(
+        &self,
+        scan: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> Result<View, Error> {
+        let (question, timeout, check) = (self.scan_question(), self.timeout, self.seq_check());
+        let (client, sharing) = (self.clone(), self.sharing.clone());
+        // Other calls wait for this one, though its caller may not poll it meanwhile.
+        let mut task = JoinSet::from_iter([async move {
+            sharing.run(question, timeout, |left| scan(client.with_timeout(left))).await
+        }]);
+        let ended = task.join_next().await.expect("it has one task").map_err(Error::broken)?;
+        check(ended.ok_or_else(|| self.transport.timed_out())??)
     }
 
     /// For a call that begins now: refuses a view that has a slot below a seq which was seen before.
@@ -339,10 +369,15 @@ impl Client {
     }
 
     fn scan_target(&self, path: &str, since: Option<&str>) -> String {
-        let proof = if self.proofs { "&proof=true" } else { "" };
         let since = since.map(|id| format!("&since={id}")).unwrap_or_default();
+        format!("{path}?timeout_ms={}{since}{}", self.node_timeout_ms(), self.scan_question())
+    }
+
+    /// The keys of a scan's query that say what its view has.
+    fn scan_question(&self) -> String {
+        let proof = if self.proofs { "&proof=true" } else { "" };
         let earlier = if self.earlier_values { "&earlier_values=true" } else { "" };
-        format!("{path}?timeout_ms={}{proof}{earlier}{since}{}", self.node_timeout_ms(), self.slots)
+        format!("{proof}{earlier}{}", self.slots)
     }
 
     fn node_timeout_ms(&self) -> u128 {

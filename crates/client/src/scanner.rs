@@ -28,9 +28,13 @@ impl Scanner {
             let view = self.client.scan().await?;
             return self.complete(None, Answer { view, since: None, update: None });
         }
-        let (base, check) = (self.last().clone(), self.client.seq_check());
-        let answer = self.client.scan_since(base.as_ref().map(|base| &*base.id)).await?;
-        check(self.complete(base.as_deref(), answer)?)
+        let scanner = self.clone();
+        let scan = |client: Client| async move {
+            let base = scanner.last().clone();
+            let answer = client.scan_since(base.as_ref().map(|base| &*base.id)).await?;
+            scanner.complete(base.as_deref(), answer)
+        };
+        self.client.scan_shared(scan).await
     }
 
     /// See [`Client::update_then_scan`].

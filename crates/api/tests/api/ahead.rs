@@ -17,14 +17,14 @@ use crate::fixture::{Served, ask, assert_shows, equivocation, healthy};
 use crate::snapshots::{after, random, refilled};
 
 const SLOTS: usize = 100;
-const VALUE_BYTES: usize = 6000;
-const VIEW_BYTES: usize = SLOTS * VALUE_BYTES;
+pub const VALUE_BYTES: usize = 6000;
+pub const VIEW_BYTES: usize = SLOTS * VALUE_BYTES;
 /// More than an end takes, which names every slot.
-const END_BYTES: usize = 10_000;
+pub const END_BYTES: usize = 10_000;
 
 /// A client whose one connection is metered.
-struct Metered {
-    client: Client,
+pub struct Metered {
+    pub client: Client,
     received: Arc<AtomicUsize>,
 }
 
@@ -48,18 +48,26 @@ impl Metered {
         Self { client: client.with_timeout(Duration::from_secs(60)), received }
     }
 
-    fn begin_scan(&self) -> JoinHandle<View> {
-        let client = self.client.clone();
+    /// It has floors of its own, so it reaches the node however many are open.
+    pub fn begin_scan(&self) -> JoinHandle<View> {
+        let client = self.client.clone().with_floors(FloorKeeping::InMemory);
         tokio::spawn(async move { client.scan().await.unwrap() })
     }
 
     /// The bytes that have come since this was last asked.
-    fn take(&self) -> usize {
+    pub fn take(&self) -> usize {
         self.received.swap(0, Ordering::SeqCst)
     }
 
+    /// Gives the node the chance to send what it has.
+    pub async fn settle(&self) {
+        for _ in 0..20 {
+            self.client.metrics().await.unwrap();
+        }
+    }
+
     /// Waits until the values of so many views have come.
-    async fn receive(&self, views: usize) {
+    pub async fn receive(&self, views: usize) {
         let arrival = async {
             while self.received.load(Ordering::SeqCst) < views * (VIEW_BYTES + 39 * SLOTS) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
@@ -70,14 +78,14 @@ impl Metered {
     }
 }
 
-async fn with_a_view() -> (Served, Metered, Arc<Snapshot>) {
+pub async fn with_a_view() -> (Served, Metered, Arc<Snapshot>) {
     let node = Served::start(SLOTS).await;
     let (metered, first) = (Metered::to(&node).await, refilled(&node.genesis, VALUE_BYTES));
     node.inbox.advanced(first.clone());
     (node, metered, first)
 }
 
-fn batch_of(snapshot: &Snapshot) -> Arc<Filled> {
+pub fn batch_of(snapshot: &Snapshot) -> Arc<Filled> {
     let held = |(slot, seq, value): (_, _, Option<&Bytes>)| {
         Held::new(Published { slot, seq, signature: [0; 64], value: value?.clone() })
     };

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stillframe_client::{Client, Error, Format};
+use stillframe_client::{Client, Error, FloorKeeping, Format};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -239,7 +239,9 @@ async fn burst(node: &mut Served, clients: &[Client], value_bytes: usize) {
 #[tokio::test]
 async fn a_thousand_large_answers_at_once_all_reach_one_client() {
     let mut node = Served::start(3).await;
-    let clients = vec![node.client.clone().with_format(Format::Json); 1000];
+    // Clones with floors of their own share the connection, and no scan.
+    let clone = |_| node.client.clone().with_format(Format::Json).with_floors(FloorKeeping::Off);
+    let clients = Vec::from_iter((0..1000).map(clone));
     burst(&mut node, &clients, 65_536).await;
 }
 
