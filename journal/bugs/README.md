@@ -54,7 +54,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
 | [claims-rest-on-words](claims-rest-on-words.md) | Three wrong counts that no view can tell from right ones |
 | [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
+| [closed-pool-goes-on-selling](closed-pool-goes-on-selling.md) | A cut of a pool left a range its higher limit |
 | [comma-cell-loses-row](comma-cell-loses-row.md) | `apply --retire` still retired a listed site |
+| [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
 | [crash-in-checkpoint-outdates-copy](crash-in-checkpoint-outdates-copy.md) | `trust-copy` refused the newest copy after a crash in a checkpoint |
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
 | [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalled the upgrade |
@@ -65,6 +67,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [false-signature-outlives-true-one](false-signature-outlives-true-one.md) | A liar's false signature outlived the true one, and a round stayed open |
 | [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
+| [free-ignores-the-calendar](free-ignores-the-calendar.md) | `free` offered power in periods that were not on sale |
+| [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back is granted again, 200 periods later |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
 | [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answered no scan after its voters were set back |
 | [hasty-repeat-ends-patient-call](hasty-repeat-ends-patient-call.md) | A repeat with a short timeout ended a patient call as `contested` |
@@ -78,6 +82,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
 | [many-moves-block-moves](many-moves-block-moves.md) | After 500 changes of sites, no site could move |
 | [mark-shed-at-roster-change](mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
+| [mark-waits-for-a-steady-roster](mark-waits-for-a-steady-roster.md) | A grant is not marked while the roster keeps changing |
 | [moved-site-takes-wrong-port](moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
 | [mqtt-broker-crash](mqtt-broker-crash.md) | A crash of the broker set a topic back |
 | [mqtt-busy-link-hides-clearing](mqtt-busy-link-hides-clearing.md) | On a busy link a cleared topic stayed for over a minute, in silence |
@@ -122,9 +127,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
-| [mark-waits-for-a-steady-roster](mark-waits-for-a-steady-roster.md) | A grant is not marked while the roster keeps changing |
-| [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back is granted again, 200 periods later |
-| [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
 | [votes-bind-only-a-number](votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
@@ -236,13 +238,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
-| [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
+| [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
 | [lost-polls-look-like-overload](lost-polls-look-like-overload.md) | Lost polls were taken for an overloaded quorum |
+| [moved-follower-keeps-its-region](moved-follower-keeps-its-region.md) | A home that became a follower stayed in its old region after a move |
 | [mqtt-cleared-or-lost](mqtt-cleared-or-lost.md) | The bridge misjudged a broker that retained nothing any more |
 | [mqtt-cleared-while-off-stays](mqtt-cleared-while-off-stays.md) | A message that was cleared while the bridge restarted stayed |
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
@@ -257,6 +260,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [python-floor-ignores-path](python-floor-ignores-path.md) | Python's floors ignored a URL's path |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
+| [settling-cuts-a-range](settling-cuts-a-range.md) | `roster settle` lowered the limit of a range |
 | [settling-moves-a-limit](settling-moves-a-limit.md) | Settling a doubt brought a future limit forward |
 | [settling-pins-a-lowered-limit](settling-pins-a-lowered-limit.md) | Settling pinned a lowered limit |
 | [since-keeps-mark](since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
@@ -331,6 +335,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [abandoned-scans-jam-guest](abandoned-scans-jam-guest.md) | Abandoned scans jammed a thin guest again |
 | [agent-raises-at-full-list](agent-raises-at-full-list.md) | The example agent raised an error at a full list |
+| [bid-freezes-its-node](bid-freezes-its-node.md) | One bid took seconds, and its site's scans failed meanwhile |
 | [claims-outgrow-their-room](claims-outgrow-their-room.md) | Claims outgrew their room, and aborted the node |
 | [crowd-resets-writer](crowd-resets-writer.md) | A crowd that did not read had a healthy writer's connections reset |
 | [crowd-shuts-out-a-patient-client](crowd-shuts-out-a-patient-client.md) | A crowd that asked for metrics shut a new client out of a busy node |
@@ -351,8 +356,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-salvage-is-reset](large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-scan-jams-thin-guest](large-scan-jams-thin-guest.md) | A large scan jammed a guest's thin line |
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
-| [long-history-fills-memory](long-history-fills-memory.md) | A long history of ratings filled a voter's memory |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
+| [long-history-fills-memory](long-history-fills-memory.md) | A long history of ratings filled a voter's memory |
 | [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones |
 | [mqtt-cleared-topics-fill-slot](mqtt-cleared-topics-fill-slot.md) | Cleared topics filled the slot |
 | [mqtt-old-names-delay-clearing](mqtt-old-names-delay-clearing.md) | Old names delayed a clearing |
@@ -457,6 +462,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
 | [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
 | [demoted-voter-is-called-retired](demoted-voter-is-called-retired.md) | A demoted voter said that its key was retired |
+| [far-oversale-raises-no-alert](far-oversale-raises-no-alert.md) | `pools` and the alerts looked at only 1,024 periods |
 | [guests-move-alerts](guests-move-alerts.md) | Guests silenced alerts, or raised a false one |
 | [hung-disk-not-shown](hung-disk-not-shown.md) | A hung disk stayed in the margin |
 | [light-site-ready-while-updates-fail](light-site-ready-while-updates-fail.md) | A light site was ready while all its updates failed |
@@ -468,8 +474,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [no-alert-in-blackout](no-alert-in-blackout.md) | No critical alert fired when every node was down |
 | [no-alert-without-targets](no-alert-without-targets.md) | No alert fired once service discovery had dropped every node |
 | [overview-says-never-written](overview-says-never-written.md) | The overview said that written slots never were |
-| [page-misleads-again](page-misleads-again.md) | The status page misled in four more ways |
 | [page-misleads](page-misleads.md) | The status page misled in small ways |
+| [page-misleads-again](page-misleads-again.md) | The status page misled in four more ways |
 | [page-own-age-unknown](page-own-age-unknown.md) | The page's own site had no age while it wrote, and five small faults |
 | [page-stays-green](page-stays-green.md) | The page stayed green after its node went silent |
 | [readiness-outlasts-quorum](readiness-outlasts-quorum.md) | Readiness outlasted a lost quorum by 10 s |
@@ -507,11 +513,13 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [old-file-called-forged](old-file-called-forged.md) | A genuine old roster file was called forged |
 | [page-search-opens-wrong-site](page-search-opens-wrong-site.md) | The page's search opened the wrong site |
 | [private-column-is-read](private-column-is-read.md) | A private column was read as the region or the port |
+| [rating-is-only-a-label](rating-is-only-a-label.md) | Most commands took a host list's ratings for labels |
 | [real-hosts-refused](real-hosts-refused.md) | Host lists that the release took were refused as holding a placeholder |
 | [salvage-ignores-unknown-keys](salvage-ignores-unknown-keys.md) | The salvage route ignored unknown query keys |
 | [slip-frees-sold-periods](slip-frees-sold-periods.md) | A slip in `--free-from` freed periods that were sold |
 | [stage-passes-exposed-api](stage-passes-exposed-api.md) | `upgrade stage` passed settings with which the node then refused to start |
 | [stranger-passes-for-second-site](stranger-passes-for-second-site.md) | Any listener passed for the second site of a pair |
+| [time-slips-to-earlier-period](time-slips-to-earlier-period.md) | A time inside a period was moved back in silence |
 | [totals-row-becomes-members](totals-row-becomes-members.md) | A row of totals or a placeholder in a host list became members |
 | [true-old-receipt-is-refused](true-old-receipt-is-refused.md) | A true receipt of 0.4.0 was refused |
 | [verify-passes-false-update](verify-passes-false-update.md) | `verify` passed a false `update`, and a missing `restarted` |

@@ -146,3 +146,43 @@ def test_an_old_pool_gets_only_the_calendar_by_which_it_has_sold(
     market.through(0, "withdraw")
     market.change(0, "pool", "old", "--calendar=15min")
     assert sites[1].pool("old", 4 * (HOUR + 9), 1).free == [0]
+
+
+def test_a_time_inside_a_period_is_refused_where_rounding_would_sell_too_much(
+    market: Cluster, sites: Sites
+) -> None:
+    inside, node = at(HOUR + 5).replace("Z", "-00:30"), f"--node={market.urls[0]}"
+    assert sites[0].bid([Leg("line", HOUR + 5, [5, 5])], id="day")
+    higher = "roster", "pool", "line", "--limit=2000"
+    for words in [
+        ("bid", f"line@{inside}=1x2", node),
+        ("reserve", "--pool=line", f"--period={inside}", "--amount=1", node),
+        ("give-back", "--id=day", f"--leg=line@{inside}=0", node),
+        (*higher, f"--from={inside}", f"--until={at(HOUR + 9)}"),
+        (*higher, f"--from={at(HOUR + 2)}", f"--until={inside}"),
+    ]:
+        status, said = run(market, *words)
+        assert status != 0
+        assert f"{at(HOUR + 5)} and {at(HOUR + 6)}" in said
+    assert "995 of 1000" in run(market, "free", "--pool=line", f"--period={inside}", node)[1]
+    market.change(0, "pool", "line", "--limit=9", f"--from={inside}", f"--until={at(HOUR + 7)}")
+    assert sites[0].pool("line", HOUR + 4, 4).free == [LINE_KW, 4, 4, LINE_KW]
+    monthly = "--limit=1", "--rating=1", "--calendar=1month"
+    assert "equally long" in run(market, "roster", "pool", "new", *monthly)[1]
+
+
+def test_free_offers_only_what_is_on_sale(market: Cluster, sites: Sites) -> None:
+    market.change(0, "pool", "line", f"--open-until={HOUR + 99}")
+    rooms = [sites[0].free("line", it) for it in (HOUR - 2, HOUR + 5, HOUR + 60)]
+    assert [(it.free, it.available) for it in rooms] == [(0, 0), (LINE_KW, SITE_KW), (LINE_KW, 0)]
+
+
+def test_a_closed_pool_sells_in_no_range(market: Cluster, sites: Sites) -> None:
+    market.change(0, "pool", "line", "--limit=0")
+    market.change(0, "pool", "line", "--limit=1000", f"--from={HOUR}", f"--until={LAST}")
+    market.change(0, "pool", "line", "--limit=1000")
+    assert sites[0].bid([Leg("line", HOUR + 5, [1])])
+    market.change(0, "pool", "line", "--limit=0")
+    assert sites[0].bid([Leg("line", HOUR + 6, [1])]).reason == "limit"
+    # A node of 0.5.0 needs the range again.
+    assert (market.folder / "roster.toml").read_text().count(f"from = {HOUR}") == 2

@@ -28,18 +28,19 @@ fn port() -> clap::builder::RangedI64ValueParser<u16> {
     clap::value_parser!(u16).range(1..)
 }
 
-fn read_hosts(path: &Path) -> Result<Vec<Host>> {
-    Ok(read_hosts_for(path, None, |_| false)?.hosts)
+fn read_hosts(path: &Path, pools: &[&str]) -> Result<Vec<Host>> {
+    Ok(read_hosts_for(path, pools, None, |_| false)?.hosts)
 }
 
 /// One bad cell must not cost every site its name, or a label that it has in `roster`. A host that
 /// could be a total or a placeholder is taken only if it `is_known`.
 fn read_hosts_for(
     path: &Path,
+    pools: &[&str],
     roster: Option<&Roster>,
     is_known: impl Fn(&str) -> bool,
 ) -> Result<HostList> {
-    let list = hosts::read(path)?;
+    let list = hosts::read(path, pools)?;
     for (key, line) in &list.unfit {
         let has_it = |it: &Roster| it.voters().iter().any(|id| it.labels(id).contains_key(key));
         anyhow::ensure!(

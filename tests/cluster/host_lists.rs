@@ -117,3 +117,61 @@ fn one_key_file_of_a_site_does_not_hide_another() {
         cluster.with_list("host\n127.0.0.1\n", "roster apply hosts.csv --keys=keys --dry-run");
     assert_says(plan.unwrap_err(), "hold different keys");
 }
+
+impl Cluster {
+    fn ratings(&self) -> Vec<u64> {
+        let roster = self.signed_roster();
+        assert!(roster.owners().iter().all(|slot| roster.labels(slot).is_empty()));
+        roster.owners().iter().map(|slot| roster.pools().all()[0].terms.rating_of(slot)).collect()
+    }
+}
+
+const RATED: &str = "host;Rating: LINE;role\n10.0.0.1;7;follower\n10.0.0.2;50.0;\n10.0.0.3;;\n10.0.0.4;0;\n10.0.0.5;900;\n";
+const POOL: &str = "--pool=line=1000 --rating=600";
+
+#[test]
+fn a_new_fleet_gets_the_ratings_of_its_lists() {
+    let cluster = Cluster::empty(0);
+    let init = "init --hosts=hosts.csv --dir=.";
+    assert_says(cluster.with_list(RATED, init).unwrap_err(), "there is no pool \"LINE\"");
+    let slip = cluster.with_list(&RATED.replace("900", "1,5 kW"), &format!("{init} {POOL}"));
+    assert_says(slip.unwrap_err(), "line 6");
+    fs::write(cluster.dir.path().join("homes.csv"), "host,nodes,rating\n10.0.1.1,2,3").unwrap();
+    cluster.with_list(RATED, &format!("{init} {POOL} --light-hosts=homes.csv")).unwrap();
+    assert_eq!(cluster.ratings(), [50, 600, 0, 900, 7, 3, 3]);
+}
+
+#[test]
+fn each_roster_command_reads_a_lists_ratings() {
+    let cluster = Cluster::empty(0);
+    cluster.make_keys((1..=7).map(|it| format!("10.0.0.{it}")));
+    cluster.with_list(RATED, &format!("roster --hosts=hosts.csv --keys=keys {POOL}")).unwrap();
+    assert_eq!(cluster.ratings(), [50, 600, 0, 900, 7]);
+    cluster
+        .with_list("host,rating\n10.0.0.6,20", "roster add --hosts=hosts.csv --keys=keys")
+        .unwrap();
+    assert_eq!(cluster.ratings(), [50, 600, 0, 900, 7, 20]);
+    let list = RATED.replace("50.0", "40") + "10.0.0.7;30;follower\n";
+    let plan = cluster.with_list(&list, "roster apply hosts.csv --keys=keys --dry-run").unwrap();
+    for rated in
+        ["slot 0 has a rating of 40", "slot 5 has a rating of 20", "slot 6 has a rating of 30"]
+    {
+        assert_says(plan.clone(), rated);
+    }
+}
+
+#[test]
+fn a_home_that_follows_is_in_the_region_that_it_was_moved_to() {
+    let cluster = Cluster::empty(0);
+    fs::write(cluster.dir.path().join("homes.csv"), "host,region\n10.0.1.1,north").unwrap();
+    let init = "init --hosts=hosts.csv --light-hosts=homes.csv --dir=.";
+    cluster.with_list("host,region,nodes\n10.0.0.1,south,4", init).unwrap();
+    for (command, region) in [
+        ("demote 4 --follower", "north"),
+        ("move 4 --region=south", "south"),
+        ("label 4 feeder=7", "south"),
+    ] {
+        cluster.operate(&format!("roster {command}")).unwrap();
+        assert_eq!(cluster.signed_roster().label(4, "region"), Some(region), "{command}");
+    }
+}

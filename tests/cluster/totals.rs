@@ -20,7 +20,7 @@ impl Cluster {
         self.operate(command)
     }
 
-    fn make_keys(&self, names: impl IntoIterator<Item = impl std::fmt::Display>) {
+    pub fn make_keys(&self, names: impl IntoIterator<Item = impl std::fmt::Display>) {
         fs::create_dir_all(self.dir.path().join("keys")).unwrap();
         for name in names {
             let keys = SecretKeys::from_seed(&random()).public();
@@ -28,7 +28,7 @@ impl Cluster {
         }
     }
 
-    fn signed_roster(&self) -> Roster {
+    pub fn signed_roster(&self) -> Roster {
         read_roster(&self.dir.path().join("roster.toml")).unwrap()
     }
 

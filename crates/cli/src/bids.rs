@@ -25,7 +25,7 @@ pub(crate) struct TypedLeg(Leg, When);
 /// With the calendars that were needed for them.
 pub(crate) async fn resolve(legs: Vec<TypedLeg>, client: &Client) -> Result<(Vec<Leg>, Calendars)> {
     let calendars = Calendars::for_reading(client, legs.iter().map(|it| it.1)).await?;
-    let leg = |TypedLeg(leg, when)| Ok(Leg { from: calendars.period(&leg.pool, when)?, ..leg });
+    let leg = |TypedLeg(leg, when)| Ok(Leg { from: calendars.start(&leg.pool, when)?, ..leg });
     Ok((legs.into_iter().map(leg).collect::<Result<_>>()?, calendars))
 }
 
@@ -61,7 +61,7 @@ pub(crate) fn legs_text(legs: &[Leg], calendars: &Calendars) -> String {
 
 #[derive(Debug, clap::Args)]
 pub struct Bid {
-    /// Each is POOL@FROM=AMOUNTS, with a period or a time, and an amount for each period. 400x96 stands for 96 of them
+    /// Each is POOL@FROM=AMOUNTS, with a period or the time at which it begins, and an amount for each period. 400x96 stands for 96 of them
     #[arg(value_name = "LEG", required = true, value_parser = leg)]
     legs: Vec<TypedLeg>,
     /// Names the bid, so that the command is safe to repeat

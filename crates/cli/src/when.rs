@@ -41,6 +41,18 @@ impl When {
         self.resolve(pool, seconds, |ms, length| ms / length)
     }
 
+    /// The period that begins at this time. Rounding would claim, or give back, another span than was meant.
+    pub fn start(self, pool: &str, seconds: Option<u32>) -> Result<u64> {
+        let (before, after) = (self.period(pool, seconds)?, self.first(pool, seconds)?);
+        ensure!(
+            before == after,
+            "no period of pool {pool} begins at that time: the nearest begin at {} and {}",
+            start_of(before, seconds),
+            start_of(after, seconds)
+        );
+        Ok(before)
+    }
+
     /// The first period that begins at this time or later.
     pub fn first(self, pool: &str, seconds: Option<u32>) -> Result<u64> {
         self.resolve(pool, seconds, u64::div_ceil)
@@ -101,6 +113,10 @@ impl Calendars {
 
     pub fn period(&self, pool: &str, when: When) -> Result<u64> {
         when.period(pool, self.seconds(pool))
+    }
+
+    pub fn start(&self, pool: &str, when: When) -> Result<u64> {
+        when.start(pool, self.seconds(pool))
     }
 
     pub fn start_of(&self, pool: &str, period: u64) -> String {

@@ -1,6 +1,7 @@
 //! A fleet's host list: a table of hosts, with their regions, nodes and labels, as a spreadsheet saves it.
 
 pub mod particulars;
+mod ratings;
 mod roles;
 mod skipped;
 
@@ -15,6 +16,7 @@ use stillframe_core::ids::NARROW_SLOTS;
 use stillframe_core::roster::labels::Labels;
 use stillframe_core::roster::{Edit, Member, SLOTS_MAX};
 
+pub use self::ratings::Ratings;
 use self::skipped::{Reading, Skipped};
 use crate::{Address, labels, text};
 
@@ -34,6 +36,7 @@ pub struct Host {
     pub region: String,
     pub nodes: usize,
     pub labels: Labels,
+    pub ratings: Ratings,
     /// Whether its sites are voters or followers, if the row says.
     pub votes: Option<bool>,
 }
@@ -42,7 +45,7 @@ impl Host {
     pub fn loopback(nodes: usize) -> Self {
         let name = Ipv4Addr::LOCALHOST.to_string();
         let (region, labels) = (REGION_DEFAULT.into(), Labels::new());
-        Self { name, port: None, region, nodes, labels, votes: None }
+        Self { name, port: None, region, nodes, labels, ratings: Ratings::new(), votes: None }
     }
 }
 
@@ -76,6 +79,7 @@ pub struct Place {
     /// How many nodes come before it on its host.
     pub rank: u16,
     pub labels: Labels,
+    pub ratings: Ratings,
     pub votes: Option<bool>,
 }
 
@@ -129,6 +133,7 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
                 region: host.region.clone(),
                 rank: *rank,
                 labels,
+                ratings: host.ratings.clone(),
                 votes: host.votes,
             });
             *rank += 1;
@@ -170,6 +175,7 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
             region: host.region.clone(),
             rank: *rank,
             labels,
+            ratings: host.ratings.clone(),
             votes: Some(false),
         });
         *rank += 1;
@@ -177,8 +183,9 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
     Ok(total)
 }
 
-pub fn read(path: &Path) -> Result<HostList> {
-    parse(&text::read(path)?).with_context(|| format!("{} is unusable", path.display()))
+/// `pools` are the names of those that the list may have ratings for.
+pub fn read(path: &Path, pools: &[&str]) -> Result<HostList> {
+    parse(&text::read(path)?, pools).with_context(|| format!("{} is unusable", path.display()))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -257,11 +264,11 @@ fn table(text: &str) -> Result<(Vec<Row>, Option<usize>, u8)> {
     Ok((tables.swap_remove(table), None, SEPARATORS[table]))
 }
 
-pub fn parse(text: &str) -> Result<HostList> {
+pub fn parse(text: &str, pools: &[&str]) -> Result<HostList> {
     let text = &text.replace("\r\n", "\n").replace('\r', "\n");
     let (rows, heading, separator) = table(text)?;
     let mut columns = vec![Some(Column::Host), Some(Column::Region), Some(Column::Nodes)];
-    let mut others = Vec::new();
+    let (mut others, mut rated) = (Vec::new(), Vec::new());
     if let Some((line, cells)) = heading.map(|at| &rows[at]) {
         columns.clear();
         for cell in cells {
@@ -270,7 +277,13 @@ pub fn parse(text: &str) -> Result<HostList> {
                 column.is_some() || !cell.contains(char::REPLACEMENT_CHARACTER),
                 "line {line}: the heading {cell:?} is not UTF-8: save the list as \"CSV UTF-8\""
             );
+            let pool = ratings::pool_under(cell, pools).with_context(|| format!("line {line}"))?;
             match column {
+                None if let Some(pool) = pool => {
+                    let is_new = rated.iter().all(|(_, other)| *other != pool);
+                    ensure!(is_new, "line {line}: {cell:?} repeats a column: rename it");
+                    rated.push((columns.len(), pool));
+                }
                 Some(kind) if columns.contains(&column) => {
                     bail!("line {line}: two columns could be the {kind:?} column: rename {cell:?}")
                 }
@@ -291,7 +304,7 @@ pub fn parse(text: &str) -> Result<HostList> {
     let roles = roles::take(&mut labels, |at| body[at].0)?;
     let hosts = (body.iter().zip(labels).zip(roles))
         .map(|(((line, cells), labels), votes)| {
-            host(&columns, cells, labels, votes).with_context(|| format!("line {line}"))
+            host(&columns, &rated, cells, labels, votes).with_context(|| format!("line {line}"))
         })
         .collect::<Result<Vec<_>>>()?;
     let host_column = columns.iter().position(|it| *it == Some(Column::Host)).unwrap_or(0);
@@ -391,8 +404,10 @@ fn whole_number<T: std::str::FromStr>(cell: &str) -> Option<T> {
     cell.strip_suffix(".0").or(cell.strip_suffix(".00")).unwrap_or(cell).parse().ok()
 }
 
+/// `rated` are the places of the columns of ratings, with their pools.
 fn host(
     columns: &[Option<Column>],
+    rated: &[(usize, &str)],
     cells: &[String],
     labels: Labels,
     votes: Option<bool>,
@@ -422,5 +437,9 @@ fn host(
     );
     let region = plain_region(region);
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
-    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels, votes })
+    let mut ratings = Ratings::new();
+    for (at, pool) in rated {
+        ratings::add(&mut ratings, pool, cells.get(*at).map_or("", String::as_str))?;
+    }
+    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels, ratings, votes })
 }

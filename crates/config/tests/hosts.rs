@@ -1,6 +1,10 @@
 //! Host lists as people save them.
 
-use stillframe_config::hosts::{Host, add_guests, parse, places};
+use stillframe_config::hosts::{self, Host, HostList, add_guests, places};
+
+fn parse(text: &str) -> anyhow::Result<HostList> {
+    hosts::parse(text, &[])
+}
 
 fn read(text: &str) -> anyhow::Result<Vec<String>> {
     let places = places(&parse(text)?.hosts, 100)?;

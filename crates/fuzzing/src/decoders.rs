@@ -106,6 +106,6 @@ pub fn settings(input: &[u8]) {
     let lists =
         ["host,region,nodes\nsite-1:9000,north,2\n[::1],south,1\n", "\u{feff}\"a b\";x\r\n"];
     let text = String::from_utf8_lossy(&script.damaged(&lists)).into_owned();
-    _ = hosts::parse(&text).map(|list| hosts::places(&list.hosts, 11_400));
+    _ = hosts::parse(&text, &["line"]).map(|list| hosts::places(&list.hosts, 11_400));
     _ = (text.parse::<Address>(), keys::parse_public(&text));
 }

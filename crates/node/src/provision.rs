@@ -195,7 +195,12 @@ pub fn assemble(
 }
 
 /// The pools, the labels and the wire version of a new cluster with these sites.
-pub fn founding<'a>(sites: impl IntoIterator<Item = &'a Place>, pools: Vec<PoolEdit>) -> Vec<Edit> {
+pub fn founding(sites: &[Place], mut pools: Vec<PoolEdit>) -> Vec<Edit> {
+    for edit in &mut pools {
+        if let PoolEdit::Set(terms) = edit {
+            terms.rate((0..).zip(sites.iter().map(|site| &site.ratings)));
+        }
+    }
     let labels = (0..).zip(sites).filter_map(|(slot, site)| site.label(slot));
     pools.into_iter().map(Edit::Pool).chain(labels).chain([Edit::Version(WIRE_VERSION)]).collect()
 }

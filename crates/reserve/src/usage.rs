@@ -1,5 +1,6 @@
 //! How a pool stands over the periods that are open, for metrics and the status page.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use stillframe_kernel::roster::pools::Pool;
@@ -10,9 +11,6 @@ use crate::{Amount, Basis, Period, Seen, Tally};
 
 /// A tally can have a row for each site, so a long range is added up in parts.
 pub const PERIODS_AT_ONCE: usize = 64;
-
-/// Of a calendar that sells further ahead, only so many periods are looked at.
-const PERIODS_MAX: Period = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Usage {
@@ -33,22 +31,46 @@ impl Usage {
     pub fn of(seen: &Seen, pool: &Pool, now: u64) -> Self {
         let ending_at =
             |last: Period| last.saturating_sub(Period::from(pool.terms.periods) - 1)..=last;
-        let on_sale = pool.calendar.map(|it| it.on_sale(now).into_inner());
-        let on_sale = on_sale.map(|(first, last)| first..=last.min(first + PERIODS_MAX - 1));
+        let on_sale = pool.calendar.map(|it| it.on_sale(now));
         let periods = on_sale.or_else(|| front(seen, pool).map(ending_at));
         // A doubt that has no end, or a liar, blocks any period.
-        let looked_at = Vec::from_iter(periods.clone().unwrap_or(ending_at(Period::MAX)));
+        let looked_at = periods.clone().unwrap_or(ending_at(Period::MAX));
+        let starts = starts_of_runs(seen, pool, &looked_at);
+        let lasts = starts.iter().skip(1).map(|next| next - 1).chain([*looked_at.end()]);
+        let tallies = starts.chunks(PERIODS_AT_ONCE).flat_map(|it| Tally::over(seen, pool, it));
         let mut usage = Self { periods, ..Self::default() };
-        for tally in looked_at.chunks(PERIODS_AT_ONCE).flat_map(|it| Tally::over(seen, pool, it)) {
+        for (tally, last) in tallies.zip(lasts) {
             let exact = tally.counts.iter().filter(|it| it.basis == Basis::Listed);
             let sold = sum(exact.map(|it| it.amount_of(|_| false)));
             usage.sold = sum([usage.sold, sold]);
             usage.peak = usage.peak.max(sold as f64 / tally.limit.max(1) as f64);
-            usage.blocked += usize::from(tally.is_lost || tally.worst_basis() != Basis::Listed);
+            if tally.is_lost || tally.worst_basis() != Basis::Listed {
+                usage.blocked += (last - tally.place.1) as usize + 1;
+            }
             usage.oversold += usize::from(sold > tally.limit);
         }
         usage
     }
+}
+
+/// Cuts `periods` into runs in which all count alike, since a calendar can have billions on sale. Each
+/// that a claim names is a run of its own.
+fn starts_of_runs(seen: &Seen, pool: &Pool, periods: &RangeInclusive<Period>) -> Vec<Period> {
+    let mut starts = BTreeSet::from_iter(pool.doubts.iter().filter_map(|it| it.free_from));
+    // Sites mostly bid for the same days.
+    let mut named = BTreeSet::new();
+    for claims in seen.listers().filter_map(|slot| seen.listed(slot)) {
+        let legs = claims.bids.values().flat_map(|bid| bid.legs.iter());
+        named.extend(legs.filter(|it| it.pool == pool.number).map(|it| (it.from, it.last())));
+        named.extend(claims.merged.keys().filter(|it| it.0 == pool.number).map(|it| (it.1, it.1)));
+        let spans = claims.dropped.get(&pool.number).into_iter().flat_map(|it| &it.0);
+        starts.extend(spans.flat_map(|(first, last)| [*first, last.saturating_add(1)]));
+    }
+    let (first, last) = (*periods.start(), *periods.end());
+    let within =
+        |(from, until): (Period, Period)| from.max(first)..=until.saturating_add(1).min(last);
+    starts.extend(named.into_iter().flat_map(within).chain([first]));
+    starts.range(periods.clone()).copied().collect()
 }
 
 /// The highest period that any site holds, but for those far ahead of what a third of the sellers hold.

@@ -11,6 +11,8 @@ use stillframe_core::roster::pools::{Calendar, Pool, PoolEdit};
 const AHEAD_DEFAULT: Duration = Duration::from_secs(50 * 3600);
 /// A horizon can never be lowered, and one this far off is a slip, such as a date written as a number.
 const HORIZON_YEARS_MAX: u64 = 5;
+/// The seconds that `1month` and `1year` are read as.
+const MEAN_LENGTHS: [u32; 2] = [2_630_016, 31_557_600];
 
 #[derive(clap::Args)]
 pub struct Times {
@@ -65,6 +67,11 @@ impl Times {
         let seconds =
             u32::try_from(length.as_secs()).ok().filter(|it| *it > 0 && length.subsec_nanos() == 0);
         let seconds = seconds.context("a period lasts a whole number of seconds, such as 15min")?;
+        ensure!(
+            old.is_some() || !MEAN_LENGTHS.iter().any(|mean| seconds.is_multiple_of(*mean)),
+            "all periods are equally long, and months and years are not: number those yourself, in a \
+             pool with no --calendar"
+        );
         let old_ahead = old_length.zip(old).map(|(length, it)| length * it.ahead);
         let ahead = self.ahead.or(old_ahead).unwrap_or(AHEAD_DEFAULT);
         let ahead =

@@ -92,7 +92,8 @@ impl Admit {
         }
         labels::check_names(roster, &sites)?;
         let limits = self.light.then(|| self.limits.applied_to(Limits::default()));
-        Ok([labels::ratings(roster, &sites)?, edits, admissions(&new, limits)].concat())
+        let ratings = labels::ratings(roster, sites.iter().map(|(slot, it)| (*slot, &it.ratings)))?;
+        Ok([ratings, edits, admissions(&new, limits)].concat())
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub fn run(Args { sites, out, pools }: &Args) -> Result<()> {
-    let mut sites = sites.read()?;
+    let mut sites = sites.read(&pools.names())?;
     sites.sort_by_key(|(place, _)| place.follows());
     let (places, mut members): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
     let followers = members.split_off(places.partition_point(|it| !it.follows()));

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::note;
 use stillframe_config::hosts::particulars::{self, Listed, Particulars};
-use stillframe_config::hosts::plain_region;
+use stillframe_config::hosts::{Ratings, plain_region};
 use stillframe_core::crypto::encode;
 use stillframe_core::roster::SMALL_CHANGE_BYTES_MAX;
 use stillframe_core::roster::labels::{NAME, REGION};
@@ -62,7 +61,10 @@ impl Label {
         };
         check_names(roster, &sites)?;
         let labels = sites.iter().flat_map(|(slot, given)| relabelling(roster, *slot, given));
-        Ok(ratings(roster, &sites)?.into_iter().chain(labels).collect())
+        Ok(ratings(roster, sites.iter().map(|(slot, it)| (*slot, &it.ratings)))?
+            .into_iter()
+            .chain(labels)
+            .collect())
     }
 }
 
@@ -133,6 +135,8 @@ pub fn check_names(roster: &Roster, sites: &[(NodeId, Particulars)]) -> Result<(
 /// The edits that give the slot those labels. It may be one that is about to be admitted.
 pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Edit> {
     let mut labels = roster.labels(slot);
+    // That is from its time as a light site, and it may have moved since.
+    labels.retain(|heading, _| heading != REGION || !roster.keeps_beat(slot));
     labels.extend(given.labels.clone());
     labels.retain(|_, label| !label.is_empty());
     if let Some(region) = labels.get_mut(REGION) {
@@ -158,14 +162,14 @@ pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Ed
 }
 
 /// An edit for each pool in which any of the sites gets another rating.
-pub fn ratings(roster: &Roster, sites: &[(NodeId, Particulars)]) -> Result<Vec<Edit>> {
+pub fn ratings<'a>(
+    roster: &Roster,
+    sites: impl Iterator<Item = (NodeId, &'a Ratings)> + Clone,
+) -> Result<Vec<Edit>> {
     let mut edits = Vec::new();
     for pool in roster.pools().all() {
         let mut terms = pool.terms.clone();
-        let given =
-            sites.iter().flat_map(|(slot, it)| Some((*slot, *it.ratings.get(&pool.terms.name)?)));
-        let other = given.filter(|(slot, rating)| pool.terms.rating_of(*slot) != *rating);
-        Arc::make_mut(&mut terms.ratings).extend(other);
+        terms.rate(sites.clone());
         edits.extend((terms != pool.terms).then(|| Edit::from(terms)));
     }
     ensure!(

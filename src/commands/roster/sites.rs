@@ -90,12 +90,12 @@ impl List {
 }
 
 impl Sites {
-    /// Each must have its key.
-    pub fn read(&self) -> Result<Vec<(Place, Member)>> {
+    /// Each must have its key. `pools` are those that they may have ratings in.
+    pub fn read(&self, pools: &[&str]) -> Result<Vec<(Place, Member)>> {
         let (hosts, folder) = (self.hosts.as_ref().zip(self.keys.as_ref()))
             .context("name the sites with --hosts and --keys: --help says how")?;
         let (sites, shown) =
-            (read(hosts, Some(folder), Some(self.peer_port), None)?.sites, folder.display());
+            (read(hosts, Some(folder), Some(self.peer_port), pools, None)?.sites, folder.display());
         let missing = Vec::from_iter(
             sites.iter().filter(|it| it.keys.is_none()).map(|it| it.key_file.as_str()),
         );
@@ -124,6 +124,7 @@ pub fn read(
     hosts: &Path,
     folder: Option<&Path>,
     peer_port: Option<u16>,
+    pools: &[&str],
     known: Option<&Roster>,
 ) -> Result<List> {
     let files = folder.map(files_by_name).transpose()?.unwrap_or_default();
@@ -135,7 +136,7 @@ pub fn read(
             || followers.any(|it| it.starts_with(&format!("{host}:")))
             || files.keys().any(|it| it.strip_prefix(host).is_some_and(ends_key_file))
     };
-    let HostList { hosts, unread, .. } = read_hosts_for(hosts, known, is_known)?;
+    let HostList { hosts, unread, .. } = read_hosts_for(hosts, pools, known, is_known)?;
     let (known, peer_port) =
         (known.filter(|_| peer_port.is_none()), peer_port.unwrap_or(PEER_PORT_DEFAULT));
     let mut places = places(&hosts, peer_port)?;

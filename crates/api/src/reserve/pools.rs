@@ -53,7 +53,9 @@ pub(crate) async fn free(
 ) -> Result<(Naming, Json<Room>), Failure> {
     let mut visit = Visit::admit(&app, demand, query.timeout_ms.0)?;
     let seen = visit.scan_pool(&query.pool).await?;
-    let tally = Tally::of(&seen, pool_in(&seen.roster, &query.pool)?, query.period);
+    let pool = pool_in(&seen.roster, &query.pool)?;
+    let tally = Tally::of(&seen, pool, query.period);
+    let off_sale = off_sale(pool, query.period, now_seconds());
     let sites = tally.holders().into_iter().map(|it| Holder {
         slot: it.slot,
         amount: it.amount(),
@@ -62,8 +64,8 @@ pub(crate) async fn free(
     let room = Room {
         round: seen.round,
         limit: tally.limit,
-        free: tally.free(),
-        available: tally.available(app.handle.slot()),
+        free: if off_sale == Some(Refusal::Over) { 0 } else { tally.free() },
+        available: available(&tally, off_sale, app.handle.slot()),
         lost: tally.is_lost,
         sites: sites.collect(),
     };
@@ -129,9 +131,14 @@ fn extend(outlook: &mut Outlook, seen: &Seen, pool: &Pool, periods: &[Period], m
         outlook.limit.push(tally.limit);
         outlook.taken.push(known(tally.taken()));
         outlook.free.push(known(tally.free()));
-        outlook.available.push(if off_sale.is_some() { 0 } else { tally.available(me) });
+        outlook.available.push(available(&tally, off_sale, me));
         outlook.state.push(state.into());
     }
+}
+
+/// What the site would be granted now.
+fn available(tally: &Tally, off_sale: Option<Refusal>, me: NodeId) -> u64 {
+    if off_sale.is_some() { 0 } else { tally.available(me) }
 }
 
 fn state_of(tally: &Tally, off_sale: Option<Refusal>) -> &'static str {

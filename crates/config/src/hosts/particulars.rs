@@ -10,21 +10,20 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_core::NodeId;
 use stillframe_core::roster::labels::{LABEL_CHARACTERS_MAX, NAME, REGION, is_label};
-use stillframe_core::roster::pools::{Amount, Pools};
+use stillframe_core::roster::pools::Pools;
 
+use super::ratings::{self, Ratings};
 use super::{Column, Row, SEPARATORS, composed, plain_region, roles, rows, whole_number};
 use crate::{Address, labels, text};
 
 const SLOT: &str = "slot";
-const RATING: &str = "rating";
 
 /// What is to change of one site. All else stays.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Particulars {
     /// An empty one is removed.
     pub labels: BTreeMap<String, String>,
-    /// By the pool's name.
-    pub ratings: BTreeMap<String, Amount>,
+    pub ratings: Ratings,
 }
 
 /// One row, or one of its nodes.
@@ -43,14 +42,8 @@ impl Particulars {
 
     /// Takes one cell: a rating, the region or another label.
     pub fn set(&mut self, heading: &str, cell: &str, pools: &Pools) -> Result<()> {
-        if let Some(pool) = pool_rated_by(heading, pools)? {
-            let rating = Some(cell.trim()).filter(|it| !it.is_empty()).map(|cell| {
-                whole_number(cell).with_context(|| {
-                    format!("the rating {cell:?} is no whole number: write digits only, in the pool's unit")
-                })
-            });
-            self.ratings.extend(rating.transpose()?.map(|rating| (pool.into(), rating)));
-            return Ok(());
+        if let Some(pool) = ratings::pool_under(heading, &pools.names())? {
+            return ratings::add(&mut self.ratings, pool, cell);
         }
         let (heading, label) = match Column::named(heading) {
             Some(Column::Region) => (REGION.into(), plain_region(cell)),
@@ -67,27 +60,6 @@ fn unfit(heading: &str) -> String {
         "the label {heading:?} must be plain text of up to {LABEL_CHARACTERS_MAX} characters: shorten \
          it, or save the list as UTF-8"
     )
-}
-
-/// The pool whose ratings are under `heading`: `rating:POOL`, or `rating` if there is one pool. With no
-/// pool, `rating` is a label like any other.
-fn pool_rated_by<'a>(heading: &str, pools: &'a Pools) -> Result<Option<&'a str>> {
-    let (word, pool) =
-        heading.split_once(':').map_or((heading, None), |(a, b)| (a, Some(b.trim())));
-    if !word.trim().eq_ignore_ascii_case(RATING) {
-        return Ok(None);
-    }
-    let names = Vec::from_iter(pools.all().iter().map(|it| it.terms.name.as_str()));
-    match (pool, &names[..]) {
-        (None, []) => Ok(None),
-        (None, [only]) => Ok(Some(only)),
-        (None, [first, ..]) => bail!("there are several pools: name one, as in {RATING}:{first}"),
-        (Some(pool), _) => {
-            let exact = names.iter().find(|it| **it == pool);
-            let found = exact.or(names.iter().find(|it| it.to_lowercase() == pool.to_lowercase()));
-            Ok(Some(found.with_context(|| format!("there is no pool {pool:?}, only {names:?}"))?))
-        }
-    }
 }
 
 /// The sites of a list, and the headings of the columns that were left out as private.
@@ -129,7 +101,8 @@ pub fn parse(text: &str, pools: &Pools) -> Result<(Vec<Listed>, Vec<String>)> {
     ensure!(!body.is_empty(), "it lists no site");
     let (mut own, mut others, mut meanings) = (Vec::new(), Vec::new(), Vec::new());
     for (at, heading) in headings.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-        let pool = pool_rated_by(heading, pools).with_context(|| format!("line {heading_line}"))?;
+        let pool = ratings::pool_under(heading, &pools.names())
+            .with_context(|| format!("line {heading_line}"))?;
         let column = Column::named(heading);
         let is_own = pool.is_some() || column.is_some() || heading.eq_ignore_ascii_case(SLOT);
         if is_own { &mut own } else { &mut others }.push((at, heading.as_str()));

@@ -45,7 +45,7 @@ impl Reading<'_> {
             let name = cells.get(self.host_column).map_or("", String::as_str);
             let is_host = Address::split(name).is_ok() && Column::named(name).is_none();
             let is_like_rows = filled(&cells) >= filled_min
-                && host(self.columns, &cells, Labels::new(), None).is_ok();
+                && host(self.columns, &[], &cells, Labels::new(), None).is_ok();
             let is_site = is_host && (is_full(name) || is_like_rows);
             let is_whole_row = cells.len() >= cells_min;
             let is_own =

@@ -3,13 +3,16 @@
 //! `docs/dev/spec.md` has the rules. All of this follows from what the operator has signed, so
 //! every site that reads one view counts by the same figures.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod limits;
+
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NodeId, Roster, number_at};
+use self::limits::Limits;
+use super::{Edit, NodeId, Roster, number_at};
 use crate::ids;
 use crate::lattice::Seq;
 use crate::members::Members;
@@ -50,6 +53,16 @@ impl Terms {
 
     pub fn rating_of(&self, slot: NodeId) -> Amount {
         self.ratings.get(&slot).copied().unwrap_or(self.rating)
+    }
+
+    /// Gives each site the rating that it has under this pool's name, if any.
+    pub fn rate<'a>(
+        &mut self,
+        sites: impl Iterator<Item = (NodeId, &'a BTreeMap<String, Amount>)>,
+    ) {
+        let given = sites.filter_map(|(slot, ratings)| Some((slot, *ratings.get(&self.name)?)));
+        let other = Vec::from_iter(given.filter(|(slot, rating)| self.rating_of(*slot) != *rating));
+        Arc::make_mut(&mut self.ratings).extend(other);
     }
 
     pub fn lowers_a_rating_of(&self, old: &Self) -> bool {
@@ -125,7 +138,7 @@ pub enum PoolEdit {
     },
 }
 
-impl From<Terms> for super::Edit {
+impl From<Terms> for Edit {
     fn from(terms: Terms) -> Self {
         Self::Pool(PoolEdit::Set(terms))
     }
@@ -197,17 +210,6 @@ impl Doubt {
     }
 }
 
-/// A limit for a range of periods.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Exception {
-    periods: RangeInclusive<Period>,
-    limit: Amount,
-    /// The pool's own limit when this was set. A lower one holds at once, and so here too.
-    usual: Amount,
-    /// How many doubts the pool had then. A later one may keep such a cut in force.
-    doubts: usize,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pool {
     /// Claims name it by this. A pool is never removed.
@@ -217,8 +219,7 @@ pub struct Pool {
     pub calendar: Option<Calendar>,
     /// C5: its horizon. No later period has ever been granted, or is now.
     pub open_until: Option<Period>,
-    /// The last that has a period decides its limit.
-    exceptions: Vec<Exception>,
+    limits: Limits,
     /// It has each site's highest rating so far, which a call looks up for every site.
     highest: Terms,
 }
@@ -235,9 +236,12 @@ impl Pool {
     }
 
     /// C5: in a pool with a horizon, a doubt is on just the periods that are open.
+    fn first_unopened(&self) -> Option<Period> {
+        self.open_until.and_then(|until| until.checked_add(1))
+    }
+
     fn doubt(&mut self, roster: u32, cause: Cause) {
-        let free_from = self.open_until.and_then(|until| until.checked_add(1));
-        self.doubts.push(Doubt { cause, roster, free_from });
+        self.doubts.push(Doubt { cause, roster, free_from: self.first_unopened() });
     }
 
     pub fn doubts_on(&self, period: Period) -> impl Iterator<Item = &Cause> {
@@ -246,44 +250,37 @@ impl Pool {
 
     /// The lowest limit that may hold in the period.
     pub fn limit_in(&self, period: Period) -> Amount {
-        let exception = self.exceptions.iter().rfind(|it| it.periods.contains(&period));
-        let doubts = self.doubts.iter().skip(exception.map_or(0, |it| it.doubts));
-        let earlier = doubts.filter(|it| it.is_on(period)).filter_map(|it| match it.cause {
-            Cause::Limit(earlier) => Some(earlier),
-            _ => None,
-        });
-        let usual = earlier.fold(self.terms.limit, Amount::min);
-        exception.map_or(usual, |it| if usual < it.usual { it.limit.min(usual) } else { it.limit })
+        self.limits.limit_in(period)
     }
 
     /// Whether the operator has given a limit to a range that has this period.
     pub fn has_own_limit(&self, period: Period) -> bool {
-        self.exceptions.iter().any(|it| it.periods.contains(&period))
+        self.limits.has_range_with(period)
     }
 
     /// The ranges of periods whose limit is not that of the terms, in order.
     pub fn other_limits(&self) -> Vec<(RangeInclusive<Period>, Amount)> {
-        let ranges = self.exceptions.iter().map(|it| &it.periods);
-        let edges = ranges.flat_map(|it| [Some(*it.start()), it.end().checked_add(1)]);
-        let steps = self.doubts.iter().map(|it| it.free_from);
-        let starts = BTreeSet::from_iter(edges.chain(steps).flatten().chain([0]));
-        let mut steps = Vec::from_iter(starts.into_iter().map(|it| (it, self.limit_in(it))));
-        steps.dedup_by_key(|(_, limit)| *limit);
-        let ends = steps.iter().skip(1).map(|(next, _)| next - 1).chain([Period::MAX]);
-        let all = steps.iter().zip(ends).map(|((start, limit), end)| (*start..=end, *limit));
-        all.filter(|(_, limit)| *limit != self.terms.limit).collect()
+        let mut spans = self.limits.spans(|period| Some(self.limit_in(period)));
+        spans.retain(|(_, limit)| *limit != self.terms.limit);
+        spans
     }
 
     /// The earlier limits that still hold, in rising order, each with the period in which it ends.
     pub fn timetable(&self) -> Vec<(Amount, Option<Period>)> {
-        let mut steps = Vec::from_iter(self.doubts.iter().filter_map(|it| match it.cause {
-            Cause::Limit(limit) => Some((limit, it.free_from)),
-            _ => None,
-        }));
-        let end = |step: &(Amount, Option<Period>)| (step.1.is_none(), step.1);
-        steps.sort_by_key(|step| (step.0, std::cmp::Reverse(end(step))));
-        steps.dedup_by(|higher, lower| end(higher) <= end(lower));
-        steps
+        self.limits.timetable()
+    }
+
+    /// The edits that give the pool these terms.
+    ///
+    /// Release 0.5.0 takes a cut to cap a range only if it goes below the limit that the pool had when
+    /// the range was signed. So any other range is signed again first, and the cut holds at every node.
+    pub fn setting(&self, terms: Terms) -> Vec<PoolEdit> {
+        let again = self.limits.ranges_older_than_a_rise(terms.limit).into_iter();
+        let again = again.filter(|_| terms.limit < self.terms.limit).map(|(periods, limit)| {
+            let (pool, (from, until)) = (terms.name.clone(), periods.into_inner());
+            PoolEdit::Limit { pool, from, until, limit }
+        });
+        again.chain([PoolEdit::Set(terms.clone())]).collect()
     }
 
     /// C5: the edits that free `period` and all later ones of the doubts on past grants from roster
@@ -320,6 +317,9 @@ impl Pool {
     }
 }
 
+/// Some pools' limits from before a change, by the pools' numbers.
+pub(super) struct EarlierLimits(Vec<(u16, Limits)>);
+
 #[derive(Clone, Debug, Default)]
 pub struct Pools {
     all: Vec<Pool>,
@@ -330,6 +330,10 @@ pub struct Pools {
 impl Pools {
     pub fn all(&self) -> &[Pool] {
         &self.all
+    }
+
+    pub fn names(&self) -> Vec<&str> {
+        self.all.iter().map(|pool| pool.terms.name.as_str()).collect()
     }
 
     pub fn named(&self, name: &str) -> Option<&Pool> {
@@ -365,9 +369,8 @@ impl Pools {
 
     /// H13: a release of wire version 8 cannot read a history that has the later kinds of edit.
     pub(super) fn check_version(&self, version: u16) -> Result<(), PoolError> {
-        let is_new = |it: &Pool| {
-            !it.exceptions.is_empty() || it.calendar.is_some() || it.open_until.is_some()
-        };
+        let is_new =
+            |it: &Pool| it.limits.has_ranges() || it.calendar.is_some() || it.open_until.is_some();
         if self.all.iter().any(is_new) && version <= super::FIRST_WIRE_VERSION {
             Err(PoolError::TooOld)
         } else {
@@ -387,6 +390,23 @@ impl Pools {
         }
     }
 
+    /// The limits of each pool that a word among these edits names, for [`Pools::keep_settled_limits`].
+    pub(super) fn limits_before(&self, edits: &[Edit]) -> EarlierLimits {
+        let named = edits.iter().filter_map(|edit| match edit {
+            Edit::Pool(PoolEdit::FreeFrom { pool, .. }) => self.named(pool),
+            _ => None,
+        });
+        let pools = BTreeMap::from_iter(named.map(|pool| (pool.number, &pool.limits)));
+        EarlierLimits(pools.into_iter().map(|(number, it)| (number, it.clone())).collect())
+    }
+
+    /// C5: the limits that [`Pool::settling`] has signed again in the change to `roster` are no news.
+    pub(super) fn keep_settled_limits(&mut self, roster: u32, before: EarlierLimits) {
+        for (number, limits) in before.0 {
+            self.all[usize::from(number)].limits.undo_repetition(limits, roster);
+        }
+    }
+
     pub(super) fn edit(&mut self, roster: u32, edit: &PoolEdit) -> Result<(), PoolError> {
         let (PoolEdit::Set(Terms { name, .. })
         | PoolEdit::FreeFrom { pool: name, .. }
@@ -399,14 +419,15 @@ impl Pools {
             (PoolEdit::Set(terms), None) => {
                 terms.check()?;
                 let (terms, highest) = (terms.clone(), terms.clone());
-                let (doubts, calendar, open_until, exceptions) = Default::default();
+                let (doubts, calendar, open_until) = Default::default();
+                let limits = Limits::new(terms.limit);
                 self.all.push(Pool {
                     number: count as u16,
                     terms,
                     doubts,
                     calendar,
                     open_until,
-                    exceptions,
+                    limits,
                     highest,
                 });
             }
@@ -416,6 +437,7 @@ impl Pools {
             (PoolEdit::Set(terms), Some(pool)) => {
                 terms.check()?;
                 pool.highest.raise_ratings_to(terms);
+                pool.limits.set(terms.limit, roster, pool.first_unopened());
                 let old = std::mem::replace(&mut pool.terms, terms.clone());
                 let is_lowered = terms.lowers_a_rating_of(&old);
                 let limit = (old.limit < terms.limit).then_some(Cause::Limit(old.limit));
@@ -426,8 +448,7 @@ impl Pools {
             (&PoolEdit::Limit { from, until, limit, .. }, Some(pool)) => {
                 (from <= until).then_some(()).ok_or(PoolError::Range)?;
                 (limit <= AMOUNT_MAX).then_some(()).ok_or(PoolError::Amount)?;
-                let (usual, doubts) = (pool.terms.limit, pool.doubts.len());
-                pool.exceptions.push(Exception { periods: from..=until, limit, usual, doubts });
+                pool.limits.set_range(from..=until, limit);
             }
             (&PoolEdit::Calendar { calendar, .. }, Some(pool)) => {
                 if let Some(old) = pool.calendar.filter(|old| old.seconds != calendar.seconds) {
@@ -445,6 +466,7 @@ impl Pools {
                 let open =
                     pool.doubts.iter_mut().filter(|it| it.free_from.is_none() || is_restart(it));
                 open.for_each(|doubt| doubt.free_from = until.checked_add(1));
+                pool.limits.end_unended(until.checked_add(1));
             }
             (PoolEdit::FreeFrom { .. }, Some(pool)) if pool.open_until.is_some() => {
                 return Err(PoolError::Word(name.clone()));
@@ -453,6 +475,7 @@ impl Pools {
                 for doubt in pool.doubts.iter_mut().filter(|doubt| doubt.roster >= *since) {
                     doubt.free_from = Some(doubt.free_from.map_or(*period, |it| it.min(*period)));
                 }
+                pool.limits.bring_forward(*period, *since);
             }
         }
         Ok(())

@@ -3,11 +3,11 @@
 use stillframe_kernel::roster::Edit;
 use stillframe_kernel::roster::pools::{Calendar, PoolEdit, Terms};
 use stillframe_reserve::Outcome::{Full, Granted, Refused};
-use stillframe_reserve::{Period, Refusal};
+use stillframe_reserve::{Period, Refusal, Usage};
 
 use crate::orders::search;
 use crate::waves::Fleet;
-use crate::world::Change::{Disaster, Limit, Open, Rating, Rekey, Retire};
+use crate::world::Change::{Disaster, Limit, LimitIn, Open, Rating, Rekey, Retire};
 use crate::world::Step::{Backup, Change, Clock, Steal};
 use crate::world::{World, operator};
 use crate::{LIMIT, RATING, bid, reserve, terms};
@@ -95,6 +95,24 @@ fn only_the_clock_takes_periods_off_a_full_list() {
     fleet.take(Clock(0, 2 * DAY));
     assert_eq!(day(&mut fleet, refused), Granted);
     assert_eq!([0, 2 * DAY].map(|it| fleet.free(it)), [5000, 8000]);
+}
+
+#[test]
+fn a_pools_use_covers_all_that_is_on_sale() {
+    const FAR: Period = 3_000_000_000;
+    let mut fleet = Fleet::of(World::with_calendar(Terms::new("line", 10, 6), u32::MAX, FAR + 9));
+    assert_eq!(fleet.call(bid(0, 1, &[(0, FAR, &[6, 0, 5])])), Granted);
+    assert_eq!(fleet.call(reserve(1, 7, 0, 2)), Granted);
+    fleet.take(Change(LimitIn(FAR + 2, 4), None));
+    let usage = |fleet: &Fleet| {
+        let seen = fleet.world.view.seen();
+        let Usage { sold, peak, blocked, oversold, .. } =
+            Usage::of(&seen, &seen.roster.pools().all()[0], 5);
+        (sold, peak, blocked, oversold)
+    };
+    assert_eq!(usage(&fleet), (13, 1.25, 0, 1));
+    fleet.take(Change(Rekey(2), None));
+    assert_eq!(usage(&fleet), (13, 1.25, FAR as usize + 5, 1));
 }
 
 /// Claims name periods by number, so with another length a time that is sold would be free again.

@@ -5,6 +5,7 @@ mod calendars;
 mod capacity;
 mod known_issues;
 mod ledgers;
+mod limits;
 mod lists;
 mod orders;
 mod receipts;
