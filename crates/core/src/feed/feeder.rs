@@ -89,9 +89,16 @@ impl Seat {
         roster.guest(self.guest).map_or(self.is_voter, |it| it.keys.signing == self.key)
     }
 
-    fn is_served_under(&self, offer: &Offer) -> bool {
-        self.roster == Some(offer.roster.number()) && self.is_listed_in(&offer.roster)
+    /// The roster allows no light site every view.
+    fn is_served_under(&self, Offer { roster, .. }: &Offer) -> bool {
+        self.roster == Some(roster.number())
+            && self.is_listed_in(roster)
+            && !is_light_site(roster, self.guest)
     }
+}
+
+fn is_light_site(roster: &Roster, guest: NodeId) -> bool {
+    roster.is_light(guest) && !roster.is_follower(guest)
 }
 
 /// It is driven like a [`Gateway`](crate::Gateway), and also whenever its waker is woken. Its driver need not
@@ -204,8 +211,10 @@ impl Feeder {
             self.send(id, ToGuest::Unlisted(roster.number()));
             return self.outputs.push_back(GatewayOutput::Close(id));
         };
-        // There may be thousands of light sites, and the roster allows none of them every view.
-        if roster.is_light(guest) && !roster.is_follower(guest) {
+        // There may be thousands of light sites. One that has been a follower may not know of its new role,
+        // and gets the news from a voter.
+        let may_lack_news = || self.gateway.is_some() && roster.main_slots().contains(guest);
+        if is_light_site(roster, guest) && !may_lack_news() {
             return self.outputs.push_back(GatewayOutput::Close(id));
         }
         let rank = Some(Rank::of(roster, guest, self.gateway.as_ref().map(Gateway::id)));
