@@ -83,6 +83,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [many-moves-block-moves](many-moves-block-moves.md) | After 500 changes of sites, no site could move |
 | [mark-shed-at-roster-change](mark-shed-at-roster-change.md) | A liar shed its mark at the next change of the roster |
 | [mark-waits-for-a-steady-roster](mark-waits-for-a-steady-roster.md) | A grant is not marked while the roster keeps changing |
+| [move-lifts-a-followers-cap](move-lifts-a-followers-cap.md) | Moving a follower lifted its cap |
 | [moved-site-takes-wrong-port](moved-site-takes-wrong-port.md) | A site that moved between shared hosts could not listen, or took a neighbour's port |
 | [mqtt-broker-crash](mqtt-broker-crash.md) | A crash of the broker set a topic back |
 | [mqtt-busy-link-hides-clearing](mqtt-busy-link-hides-clearing.md) | On a busy link a cleared topic stayed for over a minute, in silence |
@@ -177,6 +178,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [ready-before-disk-is-sound](ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [shown-before-saved](shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [watch-begins-below-scan](watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
+| [withdrawn-admission-leaves-ratings](withdrawn-admission-leaves-ratings.md) | A new site got the rating of an admission that had been withdrawn |
 
 ## Requests or processes raced, and nothing ordered them
 
@@ -258,12 +260,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [pause-taken-for-full-link](pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
 | [proxy-limit-is-unknown-outcome](proxy-limit-is-unknown-outcome.md) | A proxy's 413 was taken for an unknown outcome |
 | [python-floor-ignores-path](python-floor-ignores-path.md) | Python's floors ignored a URL's path |
+| [rating-follows-the-pools](rating-follows-the-pools.md) | A listed rating that equalled the pool's own rose with it |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [settling-cuts-a-range](settling-cuts-a-range.md) | `roster settle` lowered the limit of a range |
 | [settling-moves-a-limit](settling-moves-a-limit.md) | Settling a doubt brought a future limit forward |
 | [settling-pins-a-lowered-limit](settling-pins-a-lowered-limit.md) | Settling pinned a lowered limit |
 | [since-keeps-mark](since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
+| [stale-copy-stops-original](stale-copy-stops-original.md) | After a change of the roster and a restart, an old copy stopped its original |
 | [stale-key-file-retires-site](stale-key-file-retires-site.md) | A stale key file made `apply` retire a listed site |
 | [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
@@ -394,21 +398,19 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
-| [frozen-disk-stalls-clients](frozen-disk-stalls-clients.md) | A frozen state folder stopped the clients |
 | [admission-strands-thin-site](admission-strands-thin-site.md) | A light site on a thin line never got past a large change |
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dead-source-is-kept](dead-source-is-kept.md) | A node kept a dead source of values |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [frozen-disk-stalls-clients](frozen-disk-stalls-clients.md) | A frozen state folder stopped the clients |
+| [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive named an open gap, and then found a view in it |
+| [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
 | [guest-ignores-later-addresses](guest-ignores-later-addresses.md) | A guest ignored the later addresses in its file |
 | [guest-needs-dns-for-next-voter](guest-needs-dns-for-next-voter.md) | A guest needed DNS to find its next voter |
 | [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hand-over-of-takes-alone](hand-over-of-takes-alone.md) | A change of the roster stalls in a fleet that has takes and no value yet |
-| [offers-fill-a-thin-link](offers-fill-a-thin-link.md) | A voter on a thin link never fetched a hand-over, since its peers kept offering it |
-| [lost-end-passes-for-torn-write](lost-end-passes-for-torn-write.md) | With no index, the archive took the loss of its newest views for a torn write |
-| [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
-| [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive named an open gap, and then found a view in it |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
 | [hidden-voter-misses-moved-sites](hidden-voter-misses-moved-sites.md) | A hidden voter misses the move of all public sites |
 | [hidden-voters-not-called-back](hidden-voters-not-called-back.md) | Hidden voters that were away were not called back |
@@ -418,8 +420,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [line-passes-only-udp](line-passes-only-udp.md) | A site whose line passes only UDP finishes nothing |
 | [lossy-links-with-f-down](lossy-links-with-f-down.md) | With f sites down, links that lost a tenth stalled updates |
 | [lossy-udp](lossy-udp.md) | A line that lost most datagrams never fell back to TCP |
+| [lost-end-passes-for-torn-write](lost-end-passes-for-torn-write.md) | With no index, the archive took the loss of its newest views for a torn write |
 | [lost-return-stops-scans](lost-return-stops-scans.md) | Peers missed a voter's word that it was back |
 | [lying-relays-hide-the-correct-one](lying-relays-hide-the-correct-one.md) | Over 16 lying relays hid the correct one for half a minute |
+| [off-follower-made-light](off-follower-made-light.md) | A follower that was off while it became a light site never served |
+| [offers-fill-a-thin-link](offers-fill-a-thin-link.md) | A voter on a thin link never fetched a hand-over, since its peers kept offering it |
 | [one-collector](one-collector.md) | With one public site left, lost messages stalled updates |
 | [one-path](one-path.md) | A message had one path, chosen by a guess, and a wrong guess stalled the fleet |
 | [owner-cut-off-from-cutter](owner-cut-off-from-cutter.md) | An owner that could not reach a standing cutter waited for its slot's turn |
@@ -496,6 +501,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [accents-make-two-regions](accents-make-two-regions.md) | Two encodings of an accent made two regions |
 | [admit-orders-by-length](admit-orders-by-length.md) | `admit` ordered keys by the length of their names |
 | [apply-erases-all-names](apply-erases-all-names.md) | One bad cell made `apply` erase every name |
+| [apply-erases-regions](apply-erases-regions.md) | A list with no regions moved every site to "default" |
 | [dead-addresses-pass-for-public](dead-addresses-pass-for-public.md) | `apply` swapped a fleet for sites that nobody could dial |
 | [dotted-placeholder](dotted-placeholder.md) | `t.b.d.` and `0.0.0.0` in a host list became members in silence |
 | [empty-file-is-staged](empty-file-is-staged.md) | An empty file was staged as the next release |
@@ -503,6 +509,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [host-list-loses-rows](host-list-loses-rows.md) | A host list lost rows in silence |
 | [host-list-still-loses-rows](host-list-still-loses-rows.md) | Ditto marks and other errors still lost rows of a host list |
 | [key-file-hides-another](key-file-hides-another.md) | An old key file hid a new one |
+| [label-skips-rows](label-skips-rows.md) | `label --hosts` skipped rows in silence |
 | [large-period-cannot-be-used](large-period-cannot-be-used.md) | A large period was granted, but was of no use in a receipt or a command |
 | [lines-exit-status](lines-exit-status.md) | `update --lines` said "no effect" after it had saved lines |
 | [lost-output-passes-for-success](lost-output-passes-for-success.md) | `roster show` and `--dry-run` reported success although their output was lost |

@@ -1,6 +1,10 @@
 //! No slip in a host list adds, moves or retires a site.
 
 use std::fs;
+use std::sync::Arc;
+
+use stillframe_config::{keys, write_roster};
+use stillframe_core::roster::pools::Terms;
 
 use crate::common::{Cluster, until};
 use crate::rosters::assert_says;
@@ -174,4 +178,55 @@ fn a_home_that_follows_is_in_the_region_that_it_was_moved_to() {
         cluster.operate(&format!("roster {command}")).unwrap();
         assert_eq!(cluster.signed_roster().label(4, "region"), Some(region), "{command}");
     }
+}
+
+#[test]
+fn a_listed_rating_outlasts_a_change_of_the_pools_own() {
+    let cluster = Cluster::empty(0);
+    let list = "host,rating\n10.0.0.1,600\n10.0.0.2,\n10.0.0.3,\n10.0.0.4,";
+    cluster.with_list(list, &format!("init --hosts=hosts.csv --dir=. {POOL}")).unwrap();
+    cluster.operate("roster label 1 rating=600").unwrap();
+    cluster.operate("roster pool line --rating=900").unwrap();
+    assert_eq!(cluster.ratings(), [600, 600, 900, 900]);
+}
+
+#[test]
+fn a_new_site_gets_no_rating_that_was_meant_for_another() {
+    for command in ["admit --light keys", "add --key=keys/site.key --address=10.0.0.9:1"] {
+        let cluster = Cluster::empty(0);
+        cluster.operate("init --nodes=4 --dir=. --pool=line=1000 --rating=0").unwrap();
+        // That is the first of an admission's two changes.
+        let (roster, path) = (cluster.signed_roster(), cluster.dir.path());
+        let terms = Terms { ratings: Arc::new([(4, 500)].into()), ..Terms::new("line", 1000, 0) };
+        let operator = keys::read_secret(&path.join("operator.key")).unwrap();
+        let rated = roster.follow(&[roster.propose(vec![terms.into()]).sign(&operator)]).unwrap();
+        fs::remove_file(path.join("roster.toml")).unwrap();
+        write_roster(&path.join("roster.toml"), &rated).unwrap();
+        cluster.make_keys(["site"]);
+        cluster.operate(&format!("roster {command}")).unwrap();
+        assert_eq!(cluster.ratings(), [0; 5], "{command}");
+    }
+}
+
+#[test]
+fn a_row_with_no_region_moves_no_site() {
+    let cluster = Cluster::empty(0);
+    let list = "host,region\n10.0.0.1,north\n10.0.0.2,north\n10.0.0.3,south\n10.0.0.4,south";
+    cluster.with_list(list, "init --hosts=hosts.csv --dir=.").unwrap();
+    for list in [list.replace("region", "_grid region"), list.replace("south", "")] {
+        assert_says(cluster.plan(&list).unwrap(), "nothing to sign");
+    }
+    assert_says(cluster.plan(&list.replace("4,south", "4,default")).unwrap(), "in \"default\"");
+}
+
+#[test]
+fn a_follower_keeps_its_cap_wherever_it_moves() {
+    let cluster = Cluster::empty(0);
+    let list = "host,region,role,nodes\n10.0.0.1,north,voter,4\n10.0.0.2,north,follower,1";
+    cluster.with_list(list, "init --hosts=hosts.csv --dir=.").unwrap();
+    for command in ["limit 4 --value-bytes=100", "move 4 --region=south", "label 4 region=west"] {
+        cluster.operate(&format!("roster {command}")).unwrap();
+        assert_eq!(cluster.signed_roster().limits(4).unwrap().value_bytes, 100, "{command}");
+    }
+    assert_says(cluster.plan(list).unwrap(), "in \"north\", up to 100 bytes");
 }

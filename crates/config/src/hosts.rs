@@ -34,6 +34,8 @@ pub struct Host {
     /// The peer port of its first node, if the row gives one.
     pub port: Option<u16>,
     pub region: String,
+    /// Whether the row gives that, so that a site which has another is to move.
+    pub names_region: bool,
     pub nodes: usize,
     pub labels: Labels,
     pub ratings: Ratings,
@@ -45,7 +47,16 @@ impl Host {
     pub fn loopback(nodes: usize) -> Self {
         let name = Ipv4Addr::LOCALHOST.to_string();
         let (region, labels) = (REGION_DEFAULT.into(), Labels::new());
-        Self { name, port: None, region, nodes, labels, ratings: Ratings::new(), votes: None }
+        Self {
+            name,
+            port: None,
+            region,
+            names_region: false,
+            nodes,
+            labels,
+            ratings: Ratings::new(),
+            votes: None,
+        }
     }
 }
 
@@ -76,6 +87,7 @@ impl HostList {
 pub struct Place {
     pub address: Address,
     pub region: String,
+    pub names_region: bool,
     /// How many nodes come before it on its host.
     pub rank: u16,
     pub labels: Labels,
@@ -131,6 +143,7 @@ pub fn places(hosts: &[Host], first_port: u16) -> Result<Vec<Place>> {
             places.push(Place {
                 address,
                 region: host.region.clone(),
+                names_region: host.names_region,
                 rank: *rank,
                 labels,
                 ratings: host.ratings.clone(),
@@ -173,6 +186,7 @@ pub fn add_guests(places: &mut Vec<Place>, hosts: &[Host]) -> Result<usize> {
         places.push(Place {
             address,
             region: host.region.clone(),
+            names_region: host.names_region,
             rank: *rank,
             labels,
             ratings: host.ratings.clone(),
@@ -435,11 +449,20 @@ fn host(
         !region.contains(char::REPLACEMENT_CHARACTER),
         "the region {region:?} is not UTF-8: save the list as \"CSV UTF-8\""
     );
-    let region = plain_region(region);
+    let (region, names_region) = (plain_region(region), cell(Column::Region).is_some());
     let nodes = number(Column::Nodes)?.map_or(1, usize::from);
     let mut ratings = Ratings::new();
     for (at, pool) in rated {
         ratings::add(&mut ratings, pool, cells.get(*at).map_or("", String::as_str))?;
     }
-    Ok(Host { name, port: port.or(number(Column::Port)?), region, nodes, labels, ratings, votes })
+    Ok(Host {
+        name,
+        port: port.or(number(Column::Port)?),
+        region,
+        names_region,
+        nodes,
+        labels,
+        ratings,
+        votes,
+    })
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::note;
@@ -13,8 +14,8 @@ use stillframe_core::roster::labels::{NAME, REGION};
 use stillframe_core::roster::{Edit, GuestEdit, Location, Member, RosterError};
 use stillframe_core::{NodeId, Roster};
 
-use super::names;
 use super::plan::{CHANGE_HEAD_BYTES, spelling_of};
+use super::{guests, names};
 
 /// What the edits of one change may take.
 pub const EDIT_BYTES_MAX: usize = SMALL_CHANGE_BYTES_MAX - CHANGE_HEAD_BYTES;
@@ -155,13 +156,13 @@ pub fn relabelling(roster: &Roster, slot: NodeId, given: &Particulars) -> Vec<Ed
         && let Some(region) = labels.remove(REGION)
         && plain_region(&region) != plain_region(&old.region)
     {
-        edits.push(Edit::Guests(GuestEdit::Locate(slot, Location { region, ..old.clone() })));
+        edits.extend(guests::relocation(roster, slot, Location { region, ..old.clone() }));
     }
     edits.extend((labels != roster.labels(slot)).then_some(Edit::Label(slot, labels)));
     edits
 }
 
-/// An edit for each pool in which any of the sites gets another rating.
+/// An edit for each pool in which any of the sites gets another rating. Whatever gives out slots signs these first.
 pub fn ratings<'a>(
     roster: &Roster,
     sites: impl Iterator<Item = (NodeId, &'a Ratings)> + Clone,
@@ -169,13 +170,15 @@ pub fn ratings<'a>(
     let mut edits = Vec::new();
     for pool in roster.pools().all() {
         let mut terms = pool.terms.clone();
+        // An admission that was withdrawn may have left ratings on slots that are still free.
+        Arc::make_mut(&mut terms.ratings).split_off(&(roster.slots() as NodeId));
         terms.rate(sites.clone());
         edits.extend((terms != pool.terms).then(|| Edit::from(terms)));
     }
     ensure!(
         roster.has_takes() || encode(&edits).len() <= EDIT_BYTES_MAX,
         "nothing was changed: under wire version 8, one change holds about 6,500 ratings, and repeats \
-         all those of each pool that it alters. Put version 9 in force, make the commonest a pool's own, with `stillframe roster pool --rating`, or \
+         all those of each pool that it alters. Put version 9 in force, make the commonest a pool's own, with `stillframe roster pool --rating`, and leave its cells empty, or \
          use smaller pools"
     );
     Ok(edits)

@@ -3,6 +3,8 @@
 //! A light site has no address, so a name or a slot can stand in place of the host. Each row must
 //! then match a key file or a site, which is what catches totals and placeholders.
 
+mod lost_rows;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -73,9 +75,9 @@ fn names_a_site(heading: &str) -> bool {
         || Column::named(heading) == Some(Column::Host)
 }
 
-/// The headings, and the rows below them. Spaces separate columns only if nothing else does, since
+/// The headings, the rows below them, and their separator. Spaces separate columns only if nothing else does, since
 /// they would make headings of a title such as `Site list`.
-fn table(text: &str) -> Result<(Row, Vec<Row>)> {
+fn table(text: &str) -> Result<(Row, Vec<Row>, u8)> {
     let mut tables = SEPARATORS.iter().map(|by| rows(text, *by)).collect::<Result<Vec<_>>>()?;
     let is_known = |cell: &&String| names_a_site(cell) || Column::named(cell).is_some();
     let candidates = tables.iter().enumerate().flat_map(|(table, rows)| {
@@ -91,13 +93,13 @@ fn table(text: &str) -> Result<(Row, Vec<Row>)> {
     let mut body = tables.swap_remove(table).split_off(at);
     let headings = body.remove(0);
     body.retain(|(_, cells)| *cells != headings.1);
-    Ok((headings, body))
+    Ok((headings, body, SEPARATORS[table]))
 }
 
 pub fn parse(text: &str, pools: &Pools) -> Result<(Vec<Listed>, Vec<String>)> {
     // Totals group sites by their labels' bytes.
     let text = composed(text).replace("\r\n", "\n").replace('\r', "\n");
-    let ((heading_line, headings), body) = table(&text)?;
+    let ((heading_line, headings), body, separator) = table(&text)?;
     ensure!(!body.is_empty(), "it lists no site");
     let (mut own, mut others, mut meanings) = (Vec::new(), Vec::new(), Vec::new());
     for (at, heading) in headings.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
@@ -114,6 +116,15 @@ pub fn parse(text: &str, pools: &Pools) -> Result<(Vec<Listed>, Vec<String>)> {
         );
         meanings.push(meaning);
     }
+    let cells_min = body.iter().map(|(_, cells)| cells.len()).fold(headings.len(), usize::min);
+    let is_row = |cells: &[String]| {
+        let site = Listed { line: 0, host: None, slot: None, particulars: Particulars::default() };
+        cells.len() >= cells_min.max(2)
+            && cells.iter().skip(headings.len()).all(String::is_empty)
+            && cells[1..] != headings[1..]
+            && nodes(site, &own, cells, pools).is_ok()
+    };
+    lost_rows::check(&text, separator, heading_line, &body, is_row)?;
     let mut read = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));
     if let Some((key, row)) = read.unfit.iter().find(|(key, _)| !labels::is_private(key)) {
         let line = row.map_or(heading_line, |row| body[row].0);

@@ -54,6 +54,11 @@ impl Roster {
         self.voters().contains(slot) || self.is_follower(slot)
     }
 
+    /// The slot's limits, unless they are those of a follower that has none.
+    pub fn cap(&self, slot: NodeId) -> Option<Limits> {
+        self.limits(slot).filter(|it| *it != FOLLOWER_LIMITS)
+    }
+
     /// The slots that have ever been a voter's or a follower's.
     pub fn main_slots(&self) -> Members {
         let seated = self.listing().seated().map(|(slot, _)| slot);
@@ -74,7 +79,7 @@ impl Roster {
 
     /// The longest value that the slot's owner may sign (G5).
     pub fn value_bytes_max(&self, slot: NodeId) -> usize {
-        let limits = self.limits(slot).filter(|it| *it != FOLLOWER_LIMITS);
+        let limits = self.cap(slot);
         limits.map_or(crate::VALUE_BYTES_MAX, |it| it.value_bytes.into())
     }
 }

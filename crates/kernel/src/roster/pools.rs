@@ -55,14 +55,14 @@ impl Terms {
         self.ratings.get(&slot).copied().unwrap_or(self.rating)
     }
 
-    /// Gives each site the rating that it has under this pool's name, if any.
+    /// Gives each site the rating that it has under this pool's name, if any. That is its own even if it
+    /// equals the pool's, which may change.
     pub fn rate<'a>(
         &mut self,
         sites: impl Iterator<Item = (NodeId, &'a BTreeMap<String, Amount>)>,
     ) {
         let given = sites.filter_map(|(slot, ratings)| Some((slot, *ratings.get(&self.name)?)));
-        let other = Vec::from_iter(given.filter(|(slot, rating)| self.rating_of(*slot) != *rating));
-        Arc::make_mut(&mut self.ratings).extend(other);
+        Arc::make_mut(&mut self.ratings).extend(given);
     }
 
     pub fn lowers_a_rating_of(&self, old: &Self) -> bool {
