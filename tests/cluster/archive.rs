@@ -1,5 +1,7 @@
 //! `stillframe archive` and `stillframe history`, beside real nodes.
 
+mod absences;
+mod audits;
 mod disks;
 mod fixture;
 mod ledger;

@@ -1,5 +1,6 @@
 //! Finds kept views by time and by height. It can be made again from the segments.
 
+use std::io::ErrorKind;
 use std::ops::RangeBounds;
 use std::path::PathBuf;
 use std::sync::RwLock;
@@ -7,13 +8,15 @@ use std::sync::RwLock;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{
-    Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+    Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, StorageError,
+    TableDefinition, TableError, TableHandle, WriteTransaction,
 };
 use stillframe_client::history::{Entry, Gap, Time};
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::Height;
 
-use crate::ledger::{ACCOUNTS, MISSES, PERIODS};
+use crate::coverage::MISSES;
+use crate::ledger::{ACCOUNTS, PERIODS, PROOFS, RELEASED_ACCOUNTS, SUMS};
 use crate::segment::{Cause, checksum};
 
 /// A [`Place`] for each view's time.
@@ -29,6 +32,10 @@ pub const TIMES: TableDefinition<&str, u64> = TableDefinition::new("times");
 pub const KNOWN_UNTIL: &str = "known_until";
 /// The segments before it have expired.
 pub const KEPT_FROM: &str = "kept_from";
+/// The segment that has expired, while its file may still be there.
+pub const EXPIRING: &str = "expiring";
+/// Which rules the index was made by. That of release 0.5.0 has no such row.
+const EDITION: (&str, u64) = ("edition", 2);
 
 const CACHE_BYTES: usize = 32 << 20;
 const REMEDY: &str = "if it is damaged, stop the archive and delete it, and it is made again";
@@ -66,34 +73,41 @@ pub fn unpack<T: BorshDeserialize>(row: &[u8]) -> Result<T> {
 
 pub struct Index {
     path: PathBuf,
-    /// `None` after a write has failed, until it could be opened again.
+    /// `None` while it cannot be opened.
     database: RwLock<Option<Database>>,
 }
 
 impl Index {
-    pub fn open(path: PathBuf) -> Result<Self> {
-        let index = Self { path, database: RwLock::new(None) };
-        index.reopen().map(|()| index)
+    /// It is closed until [`Index::ensure_open`].
+    pub fn at(path: PathBuf) -> Self {
+        Self { path, database: RwLock::new(None) }
+    }
+
+    /// Opens it, unless it is open and has met no failure of its disk. No write may be under way.
+    pub fn ensure_open(&self) -> Result<()> {
+        let database = self.database.read().expect("nothing panics under this lock");
+        let is_usable = database.as_ref().is_some_and(|it| it.begin_write().is_ok());
+        drop(database);
+        if is_usable { Ok(()) } else { self.reopen() }
     }
 
     /// A database that has failed a write serves no reads either, until it is opened again.
     fn reopen(&self) -> Result<()> {
         let mut database = self.database.write().expect("nothing panics under this lock");
         *database = None;
+        let create = || Database::builder().set_cache_size(CACHE_BYTES).create(&self.path);
         let open = || -> Result<Database> {
-            let database = Database::builder().set_cache_size(CACHE_BYTES).create(&self.path)?;
-            if database.begin_read()?.list_tables()?.next().is_none() {
-                let tables = database.begin_write()?;
-                drop((tables.open_table(VIEWS)?, tables.open_table(HEIGHTS)?));
-                drop((tables.open_table(GAPS)?, tables.open_table(SEGMENTS)?));
-                drop((tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?));
-                drop((tables.open_table(MISSES)?, tables.open_table(TIMES)?));
-                tables.commit()?;
-            }
-            Ok(database)
+            let database = match create() {
+                Err(error) if is_garbled(&error) => {
+                    tracing::warn!("the index is not whole ({error}): making it again");
+                    std::fs::rename(&self.path, self.path.with_extension("damaged"))?;
+                    create()?
+                }
+                database => database?,
+            };
+            prepare(&database).map(|()| database)
         };
-        let path = self.path.display();
-        *database = Some(open().with_context(|| format!("cannot open {path} ({REMEDY})"))?);
+        *database = Some(open().with_context(|| format!("cannot open {}", self.path.display()))?);
         Ok(())
     }
 
@@ -173,9 +187,54 @@ impl Reading {
         Ok(rows.map(|row| Ok(row.map(|(name, bytes)| (name.value(), bytes.value()))?)))
     }
 
-    /// [`KNOWN_UNTIL`] or [`KEPT_FROM`].
+    pub fn has(&self, table: impl TableHandle) -> Result<bool> {
+        Ok(self.0.list_tables()?.any(|it| it.name() == table.name()))
+    }
+
+    /// One of [`TIMES`], or 0.
     pub fn time(&self, name: &str) -> Result<u64> {
         Ok(self.0.open_table(TIMES)?.get(name)?.map_or(0, |it| it.value()))
+    }
+}
+
+/// Makes the tables. An index of another edition is emptied, and the writer then fills it from the segments.
+fn prepare(database: &Database) -> Result<()> {
+    let edition = match database.begin_read()?.open_table(TIMES) {
+        Err(TableError::TableDoesNotExist(_)) => None,
+        times => Some(times?.get(EDITION.0)?.map(|it| it.value())),
+    };
+    if edition == Some(Some(EDITION.1)) {
+        return Ok(());
+    }
+    let tables = database.begin_write()?;
+    if edition.is_some() {
+        tracing::warn!(
+            "the index is of another release, whose ledger may be wrong: making it again"
+        );
+    }
+    if edition == Some(None) {
+        tables.rename_table(ACCOUNTS, RELEASED_ACCOUNTS)?;
+    }
+    let stays = [TIMES.name(), PERIODS.name(), RELEASED_ACCOUNTS.name()];
+    for table in Vec::from_iter(tables.list_tables()?.filter(|it| !stays.contains(&it.name()))) {
+        tables.delete_table(table)?;
+    }
+    drop((tables.open_table(VIEWS)?, tables.open_table(HEIGHTS)?));
+    drop((tables.open_table(GAPS)?, tables.open_table(SEGMENTS)?));
+    drop((tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?));
+    drop((tables.open_table(SUMS)?, tables.open_table(PROOFS)?, tables.open_table(MISSES)?));
+    tables.open_table(TIMES)?.remove(KNOWN_UNTIL)?;
+    tables.open_table(TIMES)?.insert(EDITION.0, EDITION.1)?;
+    Ok(tables.commit()?)
+}
+
+/// Whether the file holds no database, as when a kill came while it was being made.
+fn is_garbled(error: &DatabaseError) -> bool {
+    match error {
+        DatabaseError::Storage(StorageError::Io(error)) => {
+            matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        other => matches!(other, DatabaseError::Storage(StorageError::Corrupted(_))),
     }
 }
 

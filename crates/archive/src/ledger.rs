@@ -1,56 +1,98 @@
-//! The ledger's tables in the index. `stillframe_reserve::ledger` has its rules.
+//! The ledger's accounts in the index. `stillframe_reserve::ledger` has its rules, and `coverage` says
+//! where they may be wrong.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use redb::{ReadableTable, TableDefinition, WriteTransaction};
+use borsh::{BorshDeserialize, BorshSerialize};
+use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use stillframe_core::NodeId;
 use stillframe_reserve::Seen;
-use stillframe_reserve::ledger::{Account, Key, Miss, is_listed};
+use stillframe_reserve::ledger::{Account, Balance, Key, ReleasedAccount, is_listed};
 
-use crate::index::{Reading, pack, unpack};
+use crate::coverage;
+use crate::index::{Reading, VIEWS, pack, unpack};
+
+type Rows = TableDefinition<'static, (u16, u64, u32), &'static [u8]>;
 
 /// An [`Account`] for each pool, period and slot. Its views are named by their times.
-pub const ACCOUNTS: TableDefinition<(u16, u64, u32), &[u8]> = TableDefinition::new("accounts");
+pub const ACCOUNTS: Rows = TableDefinition::new("accounts");
+/// Those that release 0.5.0 had, until the index has been made again.
+pub const RELEASED_ACCOUNTS: Rows = TableDefinition::new("released accounts");
 /// When an account of each pool and period last changed.
 pub const PERIODS: TableDefinition<(u16, u64), u64> = TableDefinition::new("periods");
+/// A [`Sum`] for each pool, block and slot, so that a year's totals need not read each account.
+pub const SUMS: Rows = TableDefinition::new("sums");
+/// The proofs that accounts have handed over. For each pool, block, slot and view, a bit for each period.
+pub const PROOFS: TableDefinition<(u16, u64, u32, u64), u128> = TableDefinition::new("proofs");
 
-/// When each [`Miss`] was last found, by its pool, its last and first periods, and its slot.
-pub const MISSES: TableDefinition<(u16, u64, u64, u32), u64> = TableDefinition::new("misses");
+/// The periods in a block.
+const BLOCK: u64 = u128::BITS as u64;
 
-/// By slot, some ranges of periods in rising order, of which no two overlap.
-pub type Misses = BTreeMap<NodeId, Vec<RangeInclusive<u64>>>;
-
-pub fn note(tables: &WriteTransaction, misses: &[Miss], time: u64) -> Result<()> {
-    let mut table = tables.open_table(MISSES)?;
-    for Miss { pool, slot, periods } in misses {
-        table.insert((*pool, *periods.end(), *periods.start(), *slot), time)?;
-    }
-    Ok(())
+fn bit_of(period: u64) -> u128 {
+    1 << (period % BLOCK)
 }
 
-/// The parts of a pool's misses that lie between two periods.
-pub fn misses(index: &Reading, pool: u16, first: u64, last: u64) -> Result<Misses> {
-    let mut all = Misses::new();
-    let later = (pool, first, 0, 0)..=(pool, u64::MAX, u64::MAX, u32::MAX);
-    for row in index.0.open_table(MISSES)?.range(later)? {
-        let (_, end, start, slot) = row?.0.value();
-        if start <= last {
-            all.entry(slot).or_default().push(start.max(first)..=end.min(last));
+/// Of balances: their three amounts, how many have each of the two marks, and how many they are. A liar's
+/// amounts cannot overflow it, so a balance can be taken out again.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Sum([i128; 6]);
+
+impl Sum {
+    fn add(&mut self, account: &Account, sign: i128) {
+        let Balance { given_back, kept, undecided, is_partial, is_doubtful } = account.balance();
+        let counts = [is_partial, is_doubtful, !account.is_empty()].map(u64::from);
+        let parts = [given_back, kept, undecided].into_iter().chain(counts);
+        self.0.iter_mut().zip(parts).for_each(|(sum, part)| *sum += sign * i128::from(part));
+    }
+
+    fn balance(self) -> Balance {
+        let [given_back, kept, undecided, partial, doubtful, _] =
+            self.0.map(|it| it.try_into().unwrap_or(u64::MAX));
+        Balance { given_back, kept, undecided, is_partial: partial > 0, is_doubtful: doubtful > 0 }
+    }
+}
+
+/// Changes accounts, and at the end their sums.
+struct Posting<'a> {
+    tables: &'a WriteTransaction,
+    accounts: Table<'a, (u16, u64, u32), &'static [u8]>,
+    sums: BTreeMap<(u16, u64, u32), Sum>,
+}
+
+impl<'a> Posting<'a> {
+    fn begin(tables: &'a WriteTransaction) -> Result<Self> {
+        Ok(Self { tables, accounts: tables.open_table(ACCOUNTS)?, sums: BTreeMap::new() })
+    }
+
+    fn change<T>(&mut self, key: Key, change: impl FnOnce(&mut Account) -> T) -> Result<T> {
+        let name = (key.pool, key.period, key.slot);
+        let stored = self.accounts.get(name)?.map(|row| unpack(row.value())).transpose()?;
+        let mut account: Account = stored.unwrap_or_default();
+        let sum = self.sums.entry((key.pool, key.period / BLOCK, key.slot)).or_default();
+        sum.add(&account, -1);
+        let outcome = change(&mut account);
+        sum.add(&account, 1);
+        match account.is_empty() {
+            true => self.accounts.remove(name)?,
+            false => self.accounts.insert(name, &pack(&account)[..])?,
+        };
+        Ok(outcome)
+    }
+
+    fn end(self) -> Result<()> {
+        let mut sums = self.tables.open_table(SUMS)?;
+        for (name, mut sum) in self.sums.into_iter().filter(|it| it.1 != Sum::default()) {
+            let stored = sums.get(name)?.map(|row| unpack::<Sum>(row.value())).transpose()?;
+            sum.0.iter_mut().zip(stored.unwrap_or_default().0).for_each(|(sum, it)| *sum += it);
+            match sum == Sum::default() {
+                true => sums.remove(name)?,
+                false => sums.insert(name, &pack(&sum)[..])?,
+            };
         }
+        Ok(())
     }
-    for ranges in all.values_mut() {
-        ranges.sort_by_key(|it| *it.start());
-        ranges.dedup_by(|next, range| {
-            let overlaps = next.start() <= range.end();
-            if overlaps {
-                *range = *range.start()..=*range.end().max(next.end());
-            }
-            overlaps
-        });
-    }
-    Ok(all)
 }
 
 /// Brings the `changed` accounts up to the view at `time`.
@@ -61,48 +103,126 @@ pub fn post(
     time: u64,
     follows: bool,
 ) -> Result<()> {
-    let (mut accounts, mut periods) = (tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?);
+    let (mut posting, mut periods) = (Posting::begin(tables)?, tables.open_table(PERIODS)?);
+    let mut proofs = BTreeMap::<_, u128>::new();
     for &key in changed {
-        let name = (key.pool, key.period, key.slot);
-        let stored = accounts.get(name)?.map(|row| unpack(row.value())).transpose()?;
-        let mut account: Account = stored.unwrap_or_default();
-        account.observe(key, seen, time, follows);
-        match account.is_empty() {
-            true => accounts.remove(name)?,
-            false => accounts.insert(name, &pack(&account)[..])?,
-        };
+        for view in posting.change(key, |account| account.observe(key, seen, time, follows))? {
+            *proofs.entry((key.pool, key.period / BLOCK, key.slot, view)).or_default() |=
+                bit_of(key.period);
+        }
         periods.insert((key.pool, key.period), time)?;
     }
-    Ok(())
+    let mut table = tables.open_table(PROOFS)?;
+    for (name, bits) in proofs {
+        let stored = table.get(name)?.map_or(0, |it| it.value());
+        table.insert(name, stored | bits)?;
+    }
+    posting.end()
+}
+
+/// Once the index of release 0.5.0 has been made again, puts back the accounts that rest on views which have
+/// expired or are damaged, and so could not be worked out afresh.
+pub fn take_over_released(tables: &WriteTransaction) -> Result<()> {
+    let (mut posting, views) = (Posting::begin(tables)?, tables.open_table(VIEWS)?);
+    for row in tables.open_table(RELEASED_ACCOUNTS)?.iter()? {
+        let (name, row) = row?;
+        let (pool, period, slot) = name.value();
+        let Ok(released) = unpack::<ReleasedAccount>(row.value()).map(Account::from) else {
+            continue;
+        };
+        let mut is_proven = true;
+        for time in released.proofs() {
+            is_proven &= views.get(time)?.is_some();
+        }
+        let total = |it: &Account| it.balance().claimed().saturating_add(it.balance().undecided);
+        if !is_proven {
+            posting.change(Key { pool, period, slot }, |account| {
+                if total(account) < total(&released) {
+                    *account = released;
+                }
+            })?;
+        }
+    }
+    tables.delete_table(RELEASED_ACCOUNTS)?;
+    posting.end()
 }
 
 /// Deletes the periods that last changed before `time`, unless the `newest` view still lists them.
-/// Each goes whole, since a part of one would give a wrong total.
+/// Each goes whole, and leaves a note that it is no longer known.
 pub fn expire(tables: &WriteTransaction, time: u64, newest: &Seen) -> Result<()> {
-    let (mut accounts, mut periods) = (tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?);
+    let (mut posting, mut periods) = (Posting::begin(tables)?, tables.open_table(PERIODS)?);
     let is_over = |(pool, period), changed| changed < time && !is_listed(newest, pool, period);
+    let mut blocks = BTreeMap::<_, u128>::new();
     for row in periods.extract_if(.., is_over)? {
         let (pool, period) = row?.0.value();
-        accounts.retain_in((pool, period, 0)..=(pool, period, u32::MAX), |_, _| false)?;
+        let rows = posting.accounts.range((pool, period, 0)..=(pool, period, u32::MAX))?;
+        let slots = rows.map(|row| Ok(row?.0.value().2)).collect::<Result<BTreeSet<_>>>()?;
+        for &slot in &slots {
+            posting.change(Key { pool, period, slot }, std::mem::take)?;
+        }
+        coverage::note_expiry(tables, pool, period, slots)?;
+        *blocks.entry((pool, period / BLOCK)).or_default() |= bit_of(period);
     }
-    // A miss stays until the ledger has none of its periods, nor an earlier one.
-    tables.open_table(MISSES)?.retain(|(pool, last, ..), found| {
-        let kept = periods.range((pool, 0)..=(pool, last));
-        found >= time || kept.map_or(true, |mut it| it.next().is_some())
-    })?;
-    Ok(())
+    let mut proofs = tables.open_table(PROOFS)?;
+    for ((pool, block), gone) in blocks {
+        let all = (pool, block, 0, 0)..=(pool, block, u32::MAX, u64::MAX);
+        let touched = proofs.extract_if(all, |_, bits| bits & gone != 0)?;
+        let left =
+            touched.map(|row| Ok(row.map(|(name, bits)| (name.value(), bits.value() & !gone))?));
+        for (name, bits) in left.collect::<Result<Vec<_>>>()?.into_iter().filter(|it| it.1 != 0) {
+            proofs.insert(name, bits)?;
+        }
+    }
+    posting.end()
 }
 
-/// The accounts from `first` up to the end of the period `last` of its pool, in order.
+/// A pool's accounts in some periods, in order.
 pub fn accounts(
     index: &Reading,
-    first: Key,
-    last: u64,
+    pool: u16,
+    periods: RangeInclusive<u64>,
 ) -> Result<impl Iterator<Item = Result<(Key, Account)>>> {
-    let range = (first.pool, first.period, first.slot)..=(first.pool, last, u32::MAX);
+    let range = (pool, *periods.start(), 0)..=(pool, *periods.end(), u32::MAX);
     Ok(index.0.open_table(ACCOUNTS)?.range_owned(range)?.map(|row| {
         let (name, row) = row?;
         let (pool, period, slot) = name.value();
         Ok((Key { pool, period, slot }, unpack(row.value())?))
     }))
+}
+
+/// The times of all views that prove the account.
+pub fn proofs(index: &Reading, key: Key, account: &Account) -> Result<BTreeSet<u64>> {
+    let (mut proofs, name) =
+        (account.proofs(), |view| (key.pool, key.period / BLOCK, key.slot, view));
+    for row in index.0.open_table(PROOFS)?.range(name(0)..=name(u64::MAX))? {
+        let (name, bits) = row?;
+        proofs.extend((bits.value() & bit_of(key.period) != 0).then(|| name.value().3));
+    }
+    Ok(proofs)
+}
+
+/// The sum of each site's accounts in some periods of a pool.
+pub fn balances(
+    index: &Reading,
+    pool: u16,
+    periods: RangeInclusive<u64>,
+) -> Result<BTreeMap<NodeId, Balance>> {
+    let (mut sites, sums) = (BTreeMap::<_, Balance>::new(), index.0.open_table(SUMS)?);
+    for block in periods.start() / BLOCK..=periods.end() / BLOCK {
+        let (first, last) = (block * BLOCK, block * BLOCK + (BLOCK - 1));
+        if periods.contains(&first) && periods.contains(&last) {
+            for row in sums.range((pool, block, 0)..=(pool, block, u32::MAX))? {
+                let (name, sum) = row?;
+                sites.entry(name.value().2).or_default().add(unpack::<Sum>(sum.value())?.balance());
+            }
+        } else {
+            for row in
+                accounts(index, pool, first.max(*periods.start())..=last.min(*periods.end()))?
+            {
+                let (key, account) = row?;
+                sites.entry(key.slot).or_default().add(account.balance());
+            }
+        }
+    }
+    Ok(sites)
 }

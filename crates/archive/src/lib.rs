@@ -6,9 +6,11 @@
 //! | `recorder` | Chooses which to keep, and notices gaps |
 //! | `writer`, `retention` | Appends them to segments, indexes them, and deletes old segments |
 //! | `segment`, `shown`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
+//! | `coverage` | What it does not know |
 //! | `store`, `cursor`, `scrub` | Reads it, and checks it |
 //! | `http` | The routes and the page |
 
+mod coverage;
 mod cursor;
 mod dater;
 mod follow;

@@ -40,10 +40,20 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn open(store: Arc<Store>, interval: Duration, retention: Retention) -> Result<Self> {
-        let writer = Writer::open(store.clone(), retention)?;
-        let cause = if writer.lost.is_some() { Cause::Damaged } else { Cause::Stopped };
+        // On a full disk it waits for room, as it would have if it had been running.
+        let (writer, outage) = match Writer::open(store.clone(), retention) {
+            Ok(writer) => {
+                let cause = if writer.lost.is_some() { Cause::Damaged } else { Cause::Stopped };
+                (Ok(writer), (cause, "the node has given no view yet".into()))
+            }
+            Err(error) => {
+                let full = store.check_space().err().ok_or(error)?;
+                tracing::warn!("not recording: {full}");
+                (Err(Instant::now()), (Cause::Disk, full.to_string()))
+            }
+        };
         let recorder = Self {
-            writer: Ok(writer),
+            writer,
             store,
             interval_ms: interval.as_millis().clamp(1, u64::MAX.into()) as u64,
             retention,
@@ -51,7 +61,7 @@ impl Recorder {
             is_waiting: false,
             heard: 0,
             gap_reaches: 0,
-            outage: Some((cause, "the node has given no view yet".into())),
+            outage: Some(outage),
         };
         recorder.publish();
         Ok(recorder)
@@ -74,8 +84,10 @@ impl Recorder {
     /// All of `events` share one sync, so that a slow disk can keep up. With none, none is waiting.
     pub fn handle(&mut self, events: impl IntoIterator<Item = Event>, now: u64) {
         if self.writer.as_ref().is_err_and(|failed| failed.elapsed() >= REST) {
-            let opened = Writer::open(self.store.clone(), self.retention);
-            self.writer = opened.map_err(|_| Instant::now());
+            self.attempt(|it| {
+                it.writer = Ok(Writer::open(it.store.clone(), it.retention)?);
+                Ok(())
+            });
             self.publish();
         }
         // The clock may have gone back.
@@ -197,7 +209,7 @@ impl Recorder {
         else {
             return Ok(());
         };
-        if let Err(full) = writer.check_space() {
+        if let Err(full) = self.store.check_space() {
             self.note_outage(Cause::Disk, full.to_string());
             return Ok(());
         }
@@ -234,7 +246,7 @@ impl Recorder {
         let outage = self.outage.clone();
         self.store.progress.send_modify(|progress| match &self.writer {
             // The next writer may find views that this one could not show, so no gap is sure to begin.
-            Err(_) => progress.outage = outage,
+            Err(_) => (progress.outage, progress.has_failed) = (outage, true),
             Ok(writer) => {
                 *progress = Progress {
                     height: writer.place.map(|it| it.height).unwrap_or_default(),
@@ -242,6 +254,7 @@ impl Recorder {
                     heard: self.heard,
                     gap_reaches: outage.is_some().then_some(self.gap_reaches),
                     outage,
+                    has_failed: false,
                     claims: writer.claims(),
                     bytes: writer.bytes,
                 }

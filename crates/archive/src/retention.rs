@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use stillframe_reserve::Seen;
 
-use crate::index::{GAPS, HEIGHTS, KEPT_FROM, Reading, SEGMENTS, TIMES, VIEWS};
+use crate::index::{EXPIRING, GAPS, HEIGHTS, KEPT_FROM, Reading, SEGMENTS, TIMES, VIEWS};
 use crate::ledger;
 use crate::store::Store;
 
@@ -54,6 +54,7 @@ impl Retention {
             tables.open_table(GAPS)?.retain_in(..=first.time, |_, _| false)?;
             tables.open_table(SEGMENTS)?.remove(name)?;
             tables.open_table(TIMES)?.insert(KEPT_FROM, first.segment)?;
+            tables.open_table(TIMES)?.insert(EXPIRING, name)?;
             ledger::expire(tables, first.time, newest)
         })?;
         delete_expired(store)?;
@@ -73,12 +74,18 @@ impl Retention {
     }
 }
 
-/// The index lets go of a segment first, so a crash can leave its file behind.
+/// The index lets go of a segment first, so a crash can leave its file behind. Any other old file has been
+/// put there by someone, and stays.
 pub fn delete_expired(store: &Store) -> Result<()> {
-    let kept_from = store.index.read(|index| index.time(KEPT_FROM))?;
-    for name in store.segment_files()?.range(..kept_from) {
-        std::fs::remove_file(store.segment_path(*name))?;
-        store.damaged().remove(name);
+    let name = store.index.read(|index| index.time(EXPIRING))?;
+    if name == 0 {
+        return Ok(());
     }
-    Ok(())
+    match std::fs::remove_file(store.segment_path(name)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+        removed => removed?,
+    }
+    std::fs::File::open(store.dir.join("segments"))?.sync_all()?;
+    store.damaged().remove(&name);
+    store.index.write(|tables| Ok(tables.open_table(TIMES)?.remove(EXPIRING).map(drop)?))
 }

@@ -15,13 +15,16 @@ use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
 use tokio::sync::{Notify, watch};
 
-use crate::index::Index;
+use crate::index::{EXPIRING, Index, KEPT_FROM, Reading};
 use crate::segment::{Cause, Segment};
 
 /// The text of the file `format`.
 const FORMAT: &str = "stillframe archive 1\n";
 /// A longer time with no view, and no word that nothing has changed, is a gap.
 pub const SILENCE_MS_MAX: u64 = 3000;
+/// Recording stops while less than this is free, or less than a twentieth of a small disk. So the index
+/// seldom meets a full disk, on which it cannot be opened again.
+const FREE_BYTES_MIN: u64 = 64 << 20;
 
 /// How far the recorder has come.
 #[derive(Clone, Default)]
@@ -34,6 +37,8 @@ pub struct Progress {
     pub heard: u64,
     /// Why it is not recording, and the same in words.
     pub outage: Option<(Cause, String)>,
+    /// It cannot write, and may not be able to read its index either.
+    pub has_failed: bool,
     /// Some if a gap surely begins at `known_until`. No view from before this time will end it.
     pub gap_reaches: Option<u64>,
     /// The claims in the last view that was kept.
@@ -102,11 +107,9 @@ impl Store {
         create_folder(&dir.join("segments"))?;
         let roster = Some(dir.join(ROSTER_FILE)).filter(|it| it.exists());
         let roster = roster.map(|path| read_roster(&path).map(Arc::new)).transpose()?;
-        let index = Index::open(dir.join("index.redb"))?;
-        lock.sync_all()?;
         Ok(Self {
             dir: dir.into(),
-            index,
+            index: Index::at(dir.join("index.redb")),
             progress: watch::Sender::default(),
             asked: Arc::default(),
             rosters: Mutex::new([roster, None]),
@@ -145,6 +148,13 @@ impl Store {
         Ok(())
     }
 
+    pub fn check_space(&self) -> Result<()> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        let (free, size) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
+        ensure!(free >= FREE_BYTES_MIN.min(size / 20), "the disk is full, with {free} bytes left");
+        Ok(())
+    }
+
     pub fn segment_path(&self, name: u64) -> PathBuf {
         self.dir.join(format!("segments/{name:015}.segment"))
     }
@@ -162,13 +172,27 @@ impl Store {
         Ok(files.filter_map(|file| file.map(name).transpose()).collect::<Result<_, _>>()?)
     }
 
+    /// Words for an operator, if segments that had expired have been put back.
+    pub fn unread_segments(&self) -> Result<Option<String>> {
+        let times = |index: &Reading| Ok((index.time(KEPT_FROM)?, index.time(EXPIRING)?));
+        let (kept_from, expiring) = self.index.read(times)?;
+        let count = self.segment_files()?.range(..kept_from).filter(|it| **it != expiring).count();
+        Ok((count > 0).then(|| {
+            format!(
+                "{count} segment(s) from before {} had expired, and are neither read nor deleted. To have \
+                 them read, stop the archive, delete index.redb, and start it with a retention that keeps them",
+                Time(kept_from)
+            )
+        }))
+    }
+
     pub fn damaged(&self) -> MutexGuard<'_, BTreeMap<u64, String>> {
         self.damaged.lock().expect("nothing panics under this lock")
     }
 
     /// Notes that reading a segment has failed, unless it has expired meanwhile.
     pub fn report(&self, name: u64, cause: io::Error) -> anyhow::Error {
-        if self.index.read(|index| index.time(crate::index::KEPT_FROM)).is_ok_and(|it| it > name) {
+        if self.index.read(|index| index.time(KEPT_FROM)).is_ok_and(|it| it > name) {
             return anyhow::anyhow!("the view has just expired");
         }
         let damage = Damage { path: self.segment_path(name), cause };

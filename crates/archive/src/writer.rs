@@ -7,27 +7,24 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use redb::{ReadableTable, WriteTransaction};
 use stillframe_api::cells::{Cells, changes};
 use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
-use stillframe_reserve::ledger::{changed, missed};
+use stillframe_reserve::ledger::{Absence, changed, missed};
 
 use crate::cursor::{Cursor, Kept};
-use crate::index::{GAPS, HEIGHTS, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
+use crate::index::{GAPS, HEIGHTS, KEPT_FROM, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
 use crate::retention::{Retention, delete_expired};
 use crate::segment::{Cause, Head, encode_record};
 use crate::store::Store;
-use crate::{ledger, shown};
+use crate::{coverage, ledger, shown};
 
 /// A key record is due once its followers hold so many times its bytes, or are so many. That bounds
 /// the work for a read.
 const KEY_BYTES_FACTOR: usize = 16;
 const FOLLOWERS_MAX: usize = 512;
-/// Recording stops while less than this is free, or less than a twentieth of a small disk. So the index
-/// seldom meets a full disk, on which it might not open again.
-const FREE_BYTES_MIN: u64 = 64 << 20;
 
 pub struct Writer {
     store: Arc<Store>,
@@ -56,16 +53,24 @@ struct OpenSegment {
 
 impl Writer {
     pub fn open(store: Arc<Store>, retention: Retention) -> Result<Self> {
+        store.index.ensure_open()?;
+        File::open(&store.dir)?.sync_all()?;
         delete_expired(&store)?;
-        let place = store.index.read(|index| index.last_in(..))?;
+        store.unread_segments()?.inspect(|words| tracing::warn!("{words}"));
+        let (place, kept_from) =
+            store.index.read(|index| Ok((index.last_in(..)?, index.time(KEPT_FROM)?)))?;
         let (last, open, known_until, bytes) = (None, None, 0, 0);
         let mut writer =
             Self { store, retention, place, last, lost: None, open, known_until, bytes };
         if let Some(Ok(kept)) = place.map(|it| Cursor::default().read(&writer.store, it)) {
             writer.last = Some((kept.clone(), writer.claims_in(&kept)?.into()));
         }
-        for name in writer.store.segment_files()?.range(place.map_or(0, |it| it.segment)..) {
+        for name in writer.store.segment_files()?.range(place.map_or(kept_from, |it| it.segment)..)
+        {
             writer.catch_up(*name)?;
+        }
+        if writer.store.index.read(|index| index.has(ledger::RELEASED_ACCOUNTS))? {
+            writer.store.index.write(ledger::take_over_released)?;
         }
         (writer.known_until, writer.bytes) = writer.store.index.read(|index| {
             let sizes = index.segments()?.map(|segment| Ok(segment?.1));
@@ -151,13 +156,6 @@ impl Writer {
         let mut entries = last.snapshot.view.entries_beyond(&snapshot.view);
         let is_lost = |it| snapshot.view.is_raised_by(&it) && snapshot.view.lists(it.slot);
         entries.any(is_lost).then_some(Cause::SetBack)
-    }
-
-    pub fn check_space(&self) -> Result<()> {
-        let disk = rustix::fs::statvfs(&self.store.dir)?;
-        let (free, size) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        ensure!(free >= FREE_BYTES_MIN.min(size / 20), "the disk is full, with {free} bytes left");
-        Ok(())
     }
 
     /// Keeps a view that is at least as high as the last, from the next [`Writer::commit`] on. It ends
@@ -261,10 +259,14 @@ impl Writer {
         tables.open_table(SEGMENTS)?.insert(place.segment, place.end)?;
         tables.open_table(TIMES)?.insert(KNOWN_UNTIL, time)?;
 
-        let (seen, follows) = (self.claims_in(&view)?, self.break_before(&view).is_none());
+        let (seen, rupture) = (self.claims_in(&view)?, self.break_before(&view));
         let earlier = self.last.as_ref().map(|(_, seen)| &**seen);
-        ledger::post(tables, &changed(earlier, &seen), &seen, time, follows)?;
-        ledger::note(tables, &missed(earlier, &seen, gap.is_some()), time)?;
+        ledger::post(tables, &changed(earlier, &seen), &seen, time, rupture.is_none())?;
+        let absence = (gap.is_some() || rupture.is_some() || earlier.is_none()).then(|| Absence {
+            since: gap.map_or(self.place.map_or(0, |it| it.time), |(from, _)| from) / 1000,
+            is_set_back: rupture == Some(Cause::SetBack),
+        });
+        coverage::note_misses(tables, &missed(earlier, &seen, absence))?;
         (self.place, self.last) = (Some(place), Some((view, seen.into())));
         Ok(())
     }

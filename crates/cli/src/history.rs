@@ -1,7 +1,8 @@
 //! `stillframe history`, which reads from an archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use stillframe_core::NodeId;
 
 use crate::display::escape;
 use crate::total::Formula;
+use crate::when::{When, start_of};
 use crate::{connect, json, note, output, print, print_json, print_table, receipt};
 
 /// So many proofs are fetched at once.
@@ -89,7 +91,7 @@ enum Command {
     /// Say what each site claimed, gave back and kept of a pool
     Ledger {
         #[command(flatten)]
-        periods: Periods,
+        periods: PeriodsArgs,
         /// Export a row for each site and period, as CSV unless --json is given
         #[arg(long)]
         rows: bool,
@@ -109,7 +111,7 @@ struct SpanArgs {
     /// [default: as far as the archive knows]
     #[arg(long, value_name = "TIME")]
     until: Option<Time>,
-    /// The least time between two rows, such as 15min
+    /// Give only what was in force at each step of this length, such as 15min
     #[arg(long, value_name = "TIME", value_parser = crate::duration)]
     step: Option<Duration>,
 }
@@ -122,16 +124,33 @@ impl SpanArgs {
 }
 
 #[derive(Debug, clap::Args)]
-struct Periods {
+struct PeriodsArgs {
     /// The pool's name
     #[arg(long)]
     pool: String,
-    /// The first period's number
+    /// The first period: its number or, in a pool with a calendar, a time in it
     #[arg(long, value_name = "PERIOD")]
-    from: u64,
+    from: When,
     /// How many periods
     #[arg(long, default_value_t = 1)]
     count: u64,
+}
+
+struct Periods {
+    pool: String,
+    from: u64,
+    count: u64,
+}
+
+impl PeriodsArgs {
+    async fn resolve(self, archive: &Archive) -> Result<Periods> {
+        let Self { pool, from, count } = self;
+        let seconds = match from {
+            When::Period(_) => None,
+            When::Time(_) => archive.ledger(&pool, 0, 1).await?.period_seconds,
+        };
+        Ok(Periods { from: from.period(&pool, seconds)?, pool, count })
+    }
 }
 
 impl History {
@@ -160,11 +179,13 @@ impl History {
                     Archive::new(chosen).totals(&formula.query(), span.span(), format).await?;
                 relay(rows, span_bar(&archive, span.span()).await?).await
             }
-            Command::Ledger { periods: Periods { pool, from, count }, rows: true, .. } => {
+            Command::Ledger { periods, rows: true, .. } => {
+                let Periods { pool, from, count } = periods.resolve(&archive).await?;
                 let rows = archive.ledger_rows(&pool, from, count, format).await?;
                 relay(rows, (bar(0, "{spinner} {msg}"), None)).await
             }
             Command::Ledger { periods, proofs, .. } => {
+                let periods = periods.resolve(&archive).await?;
                 let ledger = match proofs {
                     Some(folder) => save_ledger(client, &periods, &folder).await?,
                     None => archive.ledger(&periods.pool, periods.from, periods.count).await?,
@@ -191,13 +212,40 @@ async fn save_view(client: Client, time: Time, folder: &Path) -> Result<()> {
     ensure!(past.seen_at == time, "the archive no longer has its view of {time}");
     let mut text = Vec::new();
     write_view(&mut text, past.view)?;
-    save(&folder.join(format!("view-{time}.json").replace(':', "")), &text)
+    save(folder, &format!("view-{time}").replace(':', ""), &text)
 }
 
-fn save(path: &Path, text: &[u8]) -> Result<()> {
-    let folder = path.parent().expect("it is a folder and a name");
-    let saved = std::fs::create_dir_all(folder).and_then(|()| std::fs::write(path, text));
-    saved.with_context(|| format!("cannot write {}", path.display()))
+/// Writes `NAME.json`. If that holds something else, it stays, and the new file's name gets a number.
+fn save(folder: &Path, name: &str, text: &[u8]) -> Result<()> {
+    let write = || {
+        std::fs::create_dir_all(folder)?;
+        for path in numbered(name).map(|name| folder.join(name + ".json")) {
+            match File::create_new(&path) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                Err(_) if std::fs::read(&path)? != text => {}
+                Err(_) => break,
+                Ok(mut file) => {
+                    return file.write_all(text).inspect_err(|_| _ = std::fs::remove_file(&path));
+                }
+            }
+        }
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write {name}.json in {}", folder.display()))
+}
+
+/// `NAME`, `NAME-2` and so on.
+fn numbered(name: &str) -> impl Iterator<Item = String> {
+    [name.to_owned()].into_iter().chain((2u64..).map(move |count| format!("{name}-{count}")))
+}
+
+/// `folder`, unless it has another ledger. Then it is one inside it, since each ledger needs its own views.
+fn home_for(ledger: &[u8], folder: &Path) -> PathBuf {
+    let homes =
+        [folder.to_owned()].into_iter().chain(numbered("ledger").skip(1).map(|it| folder.join(it)));
+    let is_free =
+        |home: &PathBuf| std::fs::read(home.join("ledger.json")).map_or(true, |it| it == ledger);
+    homes.into_iter().find(is_free).expect("the names never end")
 }
 
 async fn sale(client: Client, grant: &Path, proofs: Option<&Path>, json: bool) -> Result<()> {
@@ -279,6 +327,11 @@ async fn steady_ledger(archive: &Archive, periods: &Periods) -> Result<(Ledger, 
 
 async fn save_ledger(client: Client, periods: &Periods, folder: &Path) -> Result<Ledger> {
     let (ledger, text) = steady_ledger(&Archive::new(client.clone()), periods).await?;
+    let stated = serde_json::to_vec(&ledger)?;
+    let home = &home_for(&stated, folder);
+    if home != folder {
+        note!("{} has another ledger, so this one goes into {}.", folder.display(), home.display());
+    }
     let mut views = BTreeMap::<Time, BTreeSet<NodeId>>::new();
     let is_row = |line: &&[u8]| !line.is_empty() && !line.starts_with(br#"{"gap":"#);
     for row in text.split(|byte| *byte == b'\n').filter(is_row) {
@@ -287,14 +340,14 @@ async fn save_ledger(client: Client, periods: &Periods, folder: &Path) -> Result
     }
     let bar = &bar(views.len() as u64, "{bar:30} {pos}/{len} proofs  {eta} left");
     let fetch = async |(time, slots): (Time, BTreeSet<NodeId>)| {
-        let saved = save_view(client.clone().with_slots(slots.into_iter().collect()), time, folder);
+        let saved = save_view(client.clone().with_slots(slots.into_iter().collect()), time, home);
         saved.await.map(|()| bar.inc(1)).map_err(|error| match error.downcast_ref() {
             Some(Error::Refused { status: 404, .. }) => error.context("a proof has expired"),
             _ => error,
         })
     };
     stream::iter(views).map(fetch).buffer_unordered(FETCHES_MAX).try_collect::<()>().await?;
-    save(&folder.join("ledger.json"), &serde_json::to_vec(&ledger)?).map(|()| ledger)
+    save(home, "ledger", &stated).map(|()| ledger)
 }
 
 fn describe_ledger(ledger: &Ledger) -> String {
@@ -306,7 +359,13 @@ fn describe_ledger(ledger: &Ledger) -> String {
     };
     let (pool, from) = (escape(&ledger.pool), ledger.from);
     let last = from.saturating_add(ledger.count.saturating_sub(1));
-    let mut words = format!("Pool {pool}, periods {from} to {last}, by the sites' own marks:\n");
+    let times = ledger.period_seconds.map(|seconds| {
+        let [from, until] = [from, last.saturating_add(1)].map(|it| start_of(it, Some(seconds)));
+        format!(" (from {from} until {until})")
+    });
+    let times = times.unwrap_or_default();
+    let mut words =
+        format!("Pool {pool}, periods {from} to {last}{times}, by the sites' own marks:\n");
     words += " SLOT      CLAIMED   GIVEN BACK         KEPT    UNDECIDED\n";
     words.extend(ledger.sites.iter().map(|site| row(&site.slot.to_string(), &site.amounts)));
     words += &row("all", &ledger.amounts);

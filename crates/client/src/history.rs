@@ -133,7 +133,7 @@ pub struct Amounts {
     pub kept: u64,
     /// Claims that were not marked as granted, though any may have been. They are not in `claimed`.
     pub undecided: u64,
-    /// The amounts may be wrong: a site has forgotten what no kept view shows, or a gap is open.
+    /// The amounts may be wrong: the archive has missed something, it has expired, or a gap is open.
     pub partial: bool,
     /// A site has listed more than its rating, or its key was caught lying.
     pub doubtful: bool,
@@ -156,12 +156,15 @@ pub struct Ledger {
     #[cfg_attr(feature = "utoipa", schema(schema_with = period::schema))]
     pub from: u64,
     pub count: u64,
+    /// The length of a period, if the pool has a calendar.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub period_seconds: Option<u32>,
     #[serde(flatten)]
     pub amounts: Amounts,
     pub sites: Vec<SiteAmounts>,
     /// The archive knows no claim that had left its site's list by then.
     pub kept_from: Time,
-    /// Claims that came and went within one of these are missing.
+    /// The newest thousand. Claims that came and went within one of them are missing.
     pub gaps: Vec<Gap>,
 }
 
@@ -213,7 +216,7 @@ pub struct Span {
     /// It begins with the last view that was kept by then.
     pub from: Option<Time>,
     pub until: Option<Time>,
-    /// The least time between two rows.
+    /// Only the view that was in force at each step of this length.
     pub step_ms: u64,
 }
 

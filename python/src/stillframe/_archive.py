@@ -34,9 +34,9 @@ _BATCH_SECONDS = 0.01
 class AsyncArchive:
     """Reads from an archive, with the arguments of `AsyncClient`. Use it from one event loop.
 
-    A series begins with the last view that was kept by `start`, has its rows at least `step`
-    seconds apart, and has a `Gap` wherever the archive knows nothing. The `timeout` is then for
-    each wait for more rows.
+    A series begins with the last view that was kept by `start`, and has a `Gap` wherever the
+    archive knows nothing. With a `step` in seconds, it has only what was in force at each step.
+    The `timeout` is then for each wait for more rows.
     """
 
     def __init__(

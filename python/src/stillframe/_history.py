@@ -65,7 +65,7 @@ class Amounts(msgspec.Struct, frozen=True):
     undecided: int
     """Claims that were not marked as granted, though any may have been."""
     partial: bool
-    """The amounts may be wrong: a site has forgotten what no kept view shows, or a gap is open."""
+    """The amounts may be wrong: the archive missed something, it has expired, or a gap is open."""
     doubtful: bool
     """A site has listed more than its rating, or its key was caught lying."""
 

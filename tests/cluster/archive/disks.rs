@@ -14,7 +14,7 @@ use crate::common::{succeed, until};
 
 impl Fleet {
     /// The archive's command, with one of this folder's C files preloaded.
-    fn preloaded(&self, source: &str) -> Command {
+    pub(super) fn preloaded(&self, source: &str) -> Command {
         let (mut command, library) = (self.command(OBSERVER), self.path("preloaded.so"));
         let source = format!("{}/tests/cluster/{source}", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
@@ -24,7 +24,7 @@ impl Fleet {
     }
 
     /// Keeps a view that takes about 48 KB.
-    async fn keep_noise(&self) -> Past {
+    pub(super) async fn keep_noise(&self) -> Past {
         self.keep(&String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(65_000)))
             .await
     }

@@ -51,6 +51,45 @@ async fn a_stored_archive_answers_as_it_did_with_its_index_or_without() {
     }
 }
 
+/// Release 0.5.0 recorded a site that traded until its list had dropped a part of a day, and was then
+/// retired. Its index has that part as given back. `books.json` has what the site kept in each period,
+/// and `day` the ledger that this release saved before the retirement.
+#[tokio::test]
+async fn an_index_that_release_0_5_0_got_wrong_is_made_again_and_loses_nothing() {
+    for lacks_first_segment in [false, true] {
+        let mut fleet = Fleet { cluster: Cluster::empty(OBSERVER + 1), process: None };
+        fleet.cluster.shell(&format!(
+            "tar -xf {}",
+            fixture().with_file_name("archive-0.5.0.tar.xz").display()
+        ));
+        let books: Vec<u64> =
+            serde_json::from_slice(&fs::read(fleet.path("books.json")).unwrap()).unwrap();
+        if lacks_first_segment {
+            fs::remove_file(&fleet.segments()[0]).unwrap();
+        }
+        fleet.process = Some(Process::spawn(&mut fleet.command(OBSERVER)));
+        fleet.process.as_ref().unwrap().logs("making it again").await;
+        fleet.await_status("it has views", |it| it.last.is_some()).await;
+        let periods = format!("--pool=line --from=10000 --count={}", books.len());
+        let rows = fleet.rows(&format!("ledger {periods} --rows"));
+        let rows = Vec::from_iter(rows.iter().filter(|it| it["slot"] == 3));
+        let wrong =
+            Vec::from_iter(rows.iter().zip(&books).filter(|(row, own)| row["kept"] != **own));
+        // Without the views, what that release made of the one day stays, with a mark.
+        let most = if lacks_first_segment { 95 } else { 0 };
+        assert!(rows.len() == books.len() && wrong.len() <= most, "{wrong:?}");
+        assert!(wrong.iter().all(|(row, _)| row["partial"] == true), "{wrong:?}");
+        assert_eq!(fleet.verify("day").unwrap()["ledgers"][0]["kept"], books.iter().sum::<u64>());
+        if !lacks_first_segment {
+            fleet.history(&format!("ledger {periods} --proofs=now")).unwrap();
+            assert_eq!(
+                fleet.verify("now").unwrap()["ledgers"][0]["kept"],
+                books.iter().sum::<u64>()
+            );
+        }
+    }
+}
+
 /// It has two segments, a gap, a change of the roster, a bid that was partly given back, and a reservation.
 #[tokio::test]
 #[ignore = "it writes the newest fixture"]

@@ -26,13 +26,13 @@ impl Fleet {
     }
 
     /// The export's headings and sites' rows, and its rows for gaps.
-    fn ledger_csv(&self, from: u64, count: u64) -> (Vec<String>, Vec<String>) {
+    pub(super) fn ledger_csv(&self, from: u64, count: u64) -> (Vec<String>, Vec<String>) {
         let csv = self.history(&format!("ledger --pool=line --from={from} --count={count} --rows"));
         csv.unwrap().lines().map(String::from).partition(|it| !it.starts_with(','))
     }
 
     /// Waits until the ledger has these totals of what was claimed, given back, kept and undecided.
-    async fn await_ledger(&self, from: u64, count: u64, expected: [u64; 4]) {
+    pub(super) async fn await_ledger(&self, from: u64, count: u64, expected: [u64; 4]) {
         until(&format!("the ledger says {expected:?}"), async || {
             let it = self.archive().ledger("line", from, count).await.unwrap().amounts;
             [it.claimed, it.given_back, it.kept, it.undecided] == expected
@@ -80,7 +80,8 @@ async fn yesterdays_total_stays_right_when_its_periods_have_left_every_list() {
     assert_says(fleet.history("ledger --pool=line --from=1 --count=0").unwrap_err(), "`count`");
 
     fleet.history("ledger --pool=line --from=10 --count=2 --proofs=day").unwrap();
-    let totals = json!({"pool": "line", "from": 10, "count": 2, "claimed": 1170, "given_back": 350, "kept": 820});
+    let totals = json!({"pool": "line", "from": 10, "count": 2, "claimed": 1170, "given_back": 350, "kept": 820,
+        "undecided": 0, "partial": false, "partial_sites": [], "doubtful": false, "doubtful_sites": []});
     assert_eq!(fleet.verify("day").unwrap()["ledgers"], json!([totals]));
     let stated = fs::read_to_string(fleet.path("day/ledger.json")).unwrap();
     for (old, new) in [(":250,", ":251,"), (":820,", ":1170,"), ("\"count\":2", "\"count\":1")] {

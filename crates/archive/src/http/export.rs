@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use axum::body::Body;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use serde::Serialize;
@@ -55,10 +55,17 @@ pub fn text_cell(text: &str) -> String {
 /// a part cannot pass for the whole.
 pub fn export(
     app: App,
+    version: Version,
     format: RowFormat,
     headings: Vec<&'static str>,
     add: impl FnMut(&Store, &mut Rows) -> Result<bool> + Send + 'static,
 ) -> Result<Response, Failure> {
+    // That version ends an answer by closing the connection, just as a failure would.
+    if version < Version::HTTP_11 {
+        let message = "an export needs HTTP/1.1 or 2, so that a part cannot pass for the whole: \
+                       give nginx `proxy_http_version 1.1`";
+        return Err(Failure::bad_request(message));
+    }
     let place = app.exports.clone().try_acquire_owned().map_err(|_| {
         let message = "too many exports are under way: try again when one has ended";
         Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)

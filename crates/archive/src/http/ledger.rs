@@ -1,24 +1,28 @@
 //! A pool's ledger: its totals, or a row for each site and period.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use stillframe_api::service::{Failure, Millis, Params};
 use stillframe_client::history::{Amounts, Gap, Ledger, LedgerRow, RowFormat, SiteAmounts, Time};
 use stillframe_client::wire::Problem;
+use stillframe_core::roster::pools::Pool;
 use stillframe_reserve::ledger::{Account, Balance, Key, is_closed};
 use utoipa::IntoParams;
 
 use super::description::{GapRow, LedgerLine};
 use super::export::{Rows, export, text_cell};
-use super::monitor::gaps;
+use super::monitor::{GAPS_MAX, gaps};
 use super::{App, default_timeout};
-use crate::ledger::{accounts, misses};
+use crate::coverage::{Misses, not_kept};
+use crate::index::Reading;
+use crate::ledger::{accounts, balances, proofs};
 use crate::store::{Progress, Store};
 
 /// Over a year in periods of five minutes.
@@ -70,6 +74,7 @@ pub struct LedgerQuery {
 )]
 pub async fn ledger(
     State(app): State<App>,
+    version: Version,
     pool: Result<Path<String>, axum::extract::rejection::PathRejection>,
     Params(LedgerQuery { from, count, format, timeout_ms }): Params<LedgerQuery>,
 ) -> Result<Response, Failure> {
@@ -87,25 +92,26 @@ pub async fn ledger(
         return Err(app.not_yet("the ledger"));
     }
     let progress = app.store.progress.borrow().clone();
-    let number = app.store.roster().and_then(|it| Some(it.pools().named(&pool)?.number));
-    let number = number.ok_or_else(|| {
-        let message = format!("no view that has been kept has a pool {pool:?}");
-        Failure::new(StatusCode::NOT_FOUND, "unknown_pool", message)
-    })?;
-    let mut next = Key { pool: number, period: from, slot: 0 };
+    let roster = app.store.roster();
+    let pool =
+        roster.as_ref().and_then(|it| it.pools().named(&pool)).cloned().ok_or_else(|| {
+            let message = format!("no view that has been kept has a pool {pool:?}");
+            Failure::new(StatusCode::NOT_FOUND, "unknown_pool", message)
+        })?;
     let Some(format) = format else {
-        let totals = app.read(move |store| totals(store, &progress, pool, next, last)).await?;
+        let totals = app.read(move |store| totals(store, &progress, &pool, from..=last)).await?;
         return Ok(Json(totals).into_response());
     };
-    export(app, format, HEADINGS.into(), move |store, rows| {
+    let mut next = Key { pool: pool.number, period: from, slot: 0 };
+    export(app, version, format, HEADINGS.into(), move |store, rows| {
         store.index.read(|index| {
-            let misses = misses(index, number, next.period, last)?;
+            // They are read with each batch, since periods may expire between two.
+            let misses = Misses::read(index, &pool, from..=last)?;
             for period in next.period..=last {
                 // A site that has only a miss there gets a row too.
-                let missed = misses.iter().filter(|it| it.1.iter().any(|it| it.contains(&period)));
-                let mut sites =
-                    BTreeMap::from_iter(missed.map(|it| (*it.0, (Account::default(), true))));
-                for row in accounts(index, Key { period, slot: 0, ..next }, period)? {
+                let missed = misses.slots_in(period).map(|slot| (slot, (Account::default(), true)));
+                let mut sites = BTreeMap::from_iter(missed);
+                for row in accounts(index, pool.number, period..=period)? {
                     let (key, account) = row?;
                     sites.entry(key.slot).or_default().0 = account;
                 }
@@ -115,15 +121,25 @@ pub async fn ledger(
                         next = key;
                         return Ok(true);
                     } else if key >= next {
-                        let may_be_wrong = is_missed || may_have_changed(&progress, key);
-                        add_row(rows, &pool, key, &account, may_be_wrong)?;
+                        let mut amounts = amounts(account.balance());
+                        amounts.partial |= is_missed || may_have_changed(&progress, key);
+                        let proofs = proofs(index, key, &account)?.into_iter().map(Time).collect();
+                        let site = SiteAmounts { slot, amounts };
+                        add_row(rows, &pool.terms.name, LedgerRow { period, site, proofs })?;
                     }
                 }
             }
-            gaps(index, &progress)?.into_iter().try_for_each(|gap| add_gap(rows, gap))?;
+            let gaps = gaps_of(index, &progress, &misses, usize::MAX)?;
+            gaps.into_iter().try_for_each(|gap| add_gap(rows, gap))?;
             Ok(false)
         })
     })
+}
+
+/// So many of the newest gaps, and before them the time that is not kept, if that has taken accounts with it.
+fn gaps_of(index: &Reading, progress: &Progress, misses: &Misses, most: usize) -> Result<Vec<Gap>> {
+    let expired = not_kept(index, 0)?.filter(|_| misses.have_expired);
+    Ok(expired.into_iter().chain(gaps(index, progress, most)?).collect())
 }
 
 /// In a gap that is open, a site may have claimed or given back any period that it had not dropped.
@@ -140,31 +156,27 @@ fn amounts(balance: Balance) -> Amounts {
 fn totals(
     store: &Store,
     progress: &Progress,
-    pool: String,
-    first: Key,
-    last: u64,
+    pool: &Pool,
+    periods: RangeInclusive<u64>,
 ) -> Result<Ledger> {
-    let (mut all, mut sites) = (Balance::default(), BTreeMap::<_, Balance>::new());
-    let (kept_from, gaps) = store.index.read(|index| {
-        for row in accounts(index, first, last)? {
-            let (key, account) = row?;
-            let balance = account.balance();
-            all.add(balance);
-            sites.entry(key.slot).or_default().add(balance);
-        }
-        for slot in misses(index, first.pool, first.period, last)?.into_keys() {
-            (all.is_partial, sites.entry(slot).or_default().is_partial) = (true, true);
-        }
-        Ok((index.first_in(..)?, gaps(index, progress)?))
+    let (mut sites, kept_from, gaps) = store.index.read(|index| {
+        let mut sites = balances(index, pool.number, periods.clone())?;
+        let misses = Misses::read(index, pool, periods.clone())?;
+        misses.slots().for_each(|slot| sites.entry(slot).or_default().is_partial = true);
+        Ok((sites, index.first_in(..)?, gaps_of(index, progress, &misses, GAPS_MAX)?))
     })?;
-    for balance in sites.values_mut().chain([&mut all]) {
-        balance.is_partial |= progress.open_gap().is_some();
+    let is_partial = progress.open_gap().is_some();
+    let mut all = Balance { is_partial, ..Balance::default() };
+    for balance in sites.values_mut() {
+        balance.is_partial |= is_partial;
+        all.add(*balance);
     }
     let site = |(slot, balance)| SiteAmounts { slot, amounts: amounts(balance) };
     Ok(Ledger {
-        pool,
-        from: first.period,
-        count: last - first.period + 1,
+        pool: pool.terms.name.clone(),
+        from: *periods.start(),
+        count: periods.end() - periods.start() + 1,
+        period_seconds: pool.calendar.map(|it| it.seconds),
         amounts: amounts(all),
         sites: sites.into_iter().map(site).collect(),
         kept_from: Time(kept_from.map_or(0, |it| it.time)),
@@ -172,23 +184,11 @@ fn totals(
     })
 }
 
-fn add_row(
-    rows: &mut Rows,
-    pool: &str,
-    key: Key,
-    account: &Account,
-    may_be_wrong: bool,
-) -> Result<()> {
-    let (Key { period, slot, .. }, mut amounts) = (key, amounts(account.balance()));
-    amounts.partial |= may_be_wrong;
-    let proofs = Vec::from_iter(account.proofs().into_iter().map(Time));
+fn add_row(rows: &mut Rows, pool: &str, row: LedgerRow) -> Result<()> {
     if rows.format == RowFormat::Jsonl {
-        return rows.json(&LedgerLine::Row(LedgerRow {
-            period,
-            site: SiteAmounts { slot, amounts },
-            proofs,
-        }));
+        return rows.json(&LedgerLine::Row(row));
     }
+    let LedgerRow { period, site: SiteAmounts { slot, amounts }, proofs } = row;
     let Amounts { claimed, given_back, kept, undecided, partial, doubtful } = amounts;
     let numbers =
         [period, slot.into(), claimed, given_back, kept, undecided].map(|it| it.to_string());

@@ -1,6 +1,7 @@
 //! Totals over a span, by the node's own code.
 
 use axum::extract::{RawQuery, State};
+use axum::http::Version;
 use axum::response::Response;
 use stillframe_api::service::{Failure, Params, PastTotals};
 use stillframe_client::history::RowFormat;
@@ -38,6 +39,7 @@ const COLUMNS: [&str; 7] = ["round", "group", "total", "counted", "left_out", "l
 )]
 pub async fn totals(
     State(app): State<App>,
+    version: Version,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Failure> {
     // The keys that are not the span's are those of a node's total.
@@ -49,7 +51,7 @@ pub async fn totals(
     let roster = app.store.roster().ok_or_else(|| not_kept("no view has been kept yet"))?;
     let mut adder = PastTotals::new(&formula.join("&"), &roster)?;
     let (mut walk, headings) = Walk::new(&app, &span, Cursor::default(), &COLUMNS).await?;
-    export(app, span.format, headings, move |store, rows| {
+    export(app, version, span.format, headings, move |store, rows| {
         let step = walk.step(store, rows, |Kept { snapshot, evidence }| {
             let roster = store.roster_of(snapshot.round())?;
             Ok(adder.add_up(snapshot, &roster, &evidence).map_err(|it| it.belated().error))

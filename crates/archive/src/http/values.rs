@@ -2,7 +2,7 @@
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Version};
 use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use stillframe_api::service::{Failure, Params};
@@ -35,6 +35,7 @@ const COLUMNS: [&str; 5] = ["round", "seq", "value", "encoding", "marks"];
 )]
 pub async fn values(
     State(app): State<App>,
+    version: Version,
     slot: Result<Path<NodeId>, PathRejection>,
     Params(query): Params<SpanQuery>,
 ) -> Result<Response, Failure> {
@@ -45,12 +46,13 @@ pub async fn values(
     };
     let (mut walk, headings) = Walk::new(&app, &query, Cursor::for_slot(slot), &COLUMNS).await?;
     let (mut last, mut unchanged) = (None, 0);
-    export(app, query.format, headings, move |store, rows| {
+    export(app, version, query.format, headings, move |store, rows| {
         let step = walk.step(store, rows, |kept| Ok(Ok(kept)))?;
         let Step::View { seen_at, made: Kept { snapshot, evidence }, follows_gap } = step else {
             return Ok(matches!(step, Step::Unusable));
         };
-        let (round, seq) = (snapshot.round(), snapshot.view.version(slot).seq);
+        let (round, version) = (snapshot.round(), snapshot.view.version(slot));
+        let seq = version.seq;
         let (roster, number) = (store.roster_of(round)?, number_at(round));
         let is_lost = !roster.lost_by(number, |it| (it == slot).then_some(seq)).is_empty();
         let marks = [
@@ -59,7 +61,8 @@ pub async fn values(
             ("lost", is_lost),
             ("retired", roster.retired_by(number).contains(&slot)),
         ];
-        let is_same = last.replace((seq, marks)) == Some((seq, marks)) && !follows_gap;
+        // A fleet that was set back can have another value at the same seq.
+        let is_same = last.replace((version, marks)) == Some((version, marks)) && !follows_gap;
         unchanged = if is_same { (unchanged + 1) % UNCHANGED_MAX } else { 0 };
         if unchanged > 0 {
             return Ok(true);

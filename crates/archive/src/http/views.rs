@@ -13,6 +13,7 @@ use stillframe_core::roster::number_at;
 use utoipa::IntoParams;
 
 use super::{App, default_timeout, not_kept};
+use crate::coverage;
 use crate::cursor::{Cursor, Kept};
 use crate::index::{Place, Reading};
 use crate::store::{Progress, Store};
@@ -119,10 +120,10 @@ fn find(store: &Store, moment: Moment) -> Result<Option<(Place, Option<Gap>)>> {
 
 /// All time before the first view counts as a gap.
 fn gap_before(index: &Reading, place: Place) -> Result<Option<Gap>> {
-    if index.last_in(..place.time)?.is_some() {
-        return index.gap_ended_at(place.time);
+    match index.last_in(..place.time)? {
+        Some(_) => index.gap_ended_at(place.time),
+        None => coverage::not_kept(index, 0),
     }
-    Ok(Some(Gap { from: Time(0), until: Some(Time(place.time)), cause: "not_kept".into() }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -9,7 +9,9 @@ use utoipa::IntoParams;
 use super::description::GapRow;
 use super::export::Rows;
 use super::{App, default_timeout};
+use crate::coverage::not_kept;
 use crate::cursor::{Cursor, Kept};
+use crate::index::{Place, Reading};
 use crate::segment::Cause;
 use crate::store::{Damage, Store};
 
@@ -21,7 +23,7 @@ pub struct SpanQuery {
     from: Option<Time>,
     /// By default, as far as the archive knows.
     until: Option<Time>,
-    /// The least time between two rows.
+    /// Gives only the view that was in force at each multiple of this after `from`, or after the first view.
     #[serde(default)]
     #[param(format = "uint64")]
     step_ms: u64,
@@ -38,7 +40,8 @@ impl SpanQuery {
 }
 
 pub struct Walk {
-    from: u64,
+    /// `None` until the first view, if none was asked for.
+    from: Option<u64>,
     until: u64,
     step_ms: u64,
     cursor: Cursor,
@@ -64,12 +67,11 @@ impl Walk {
         cursor: Cursor,
         columns: &[&'static str],
     ) -> Result<(Self, Vec<&'static str>), Failure> {
-        let from = query.from.map_or(0, |it| it.0);
-        if query.until.is_some_and(|until| until.0 < from) {
+        if query.until.zip(query.from).is_some_and(|(until, from)| until < from) {
             return Err(Failure::bad_request("`until` is before `from`"));
         }
         if let Some(last) = query.until.or(query.from) {
-            app.settle(query.timeout_ms, last.min(Time::now())).await?;
+            app.settle(query.timeout_ms, last).await?;
         }
         let end = {
             let progress = app.store.progress.borrow();
@@ -77,7 +79,7 @@ impl Walk {
             progress.settled_until().max(progress.open_gap().map_or(0, |it| it.from.0 + 1))
         };
         let walk = Self {
-            from,
+            from: query.from.map(|it| it.0),
             until: query.until.map_or(end, |it| it.0.min(end)),
             step_ms: query.step_ms.max(1),
             cursor,
@@ -86,6 +88,21 @@ impl Walk {
             columns: columns.len(),
         };
         Ok((walk, [&["seen_at"], columns, &["gap_until", "gap_cause"]].concat()))
+    }
+
+    /// The view that was in force at the first step at which that was no longer the last one.
+    fn next_place(&self, index: &Reading) -> Result<Option<Place>> {
+        let next = match self.last {
+            Some(last) => index.first_in(last.saturating_add(1)..)?,
+            None => index.first_in(..)?,
+        };
+        let Some(next) = next else { return Ok(None) };
+        let from = self.from.unwrap_or(next.time);
+        let steps = next.time.saturating_sub(from).div_ceil(self.step_ms);
+        let step = from.saturating_add(steps.saturating_mul(self.step_ms));
+        // A span that lacks its start still gets a view, if it has any.
+        let step = if self.last.is_none() { step.min(self.until.max(from)) } else { step };
+        if step > self.until { Ok(None) } else { index.last_in(..=step) }
     }
 
     /// Gives the next view to `make`. If that has no use for it, its inner error is the cause of a gap.
@@ -97,21 +114,22 @@ impl Walk {
     ) -> Result<Step<T>> {
         let open_gap = store.progress.borrow().open_gap();
         let (place, mut gaps) = store.index.read(|index| {
-            let place = match self.last {
-                Some(last) => index.first_in(last.saturating_add(self.step_ms)..)?,
-                None => index.last_in(..=self.from)?.or(index.first_in(..)?),
-            };
-            let place = place.filter(|it| it.time <= self.until);
-            let end = Time(place.map_or(self.until, |it| it.time));
-            let later = index.gaps_after(self.last.unwrap_or(0).max(self.from))?;
-            let gaps = later.take_while(|it| !it.as_ref().is_ok_and(|it| it.from >= end));
-            let mut gaps = gaps.collect::<Result<Vec<_>>>()?;
+            let place = self.next_place(index)?;
+            let (end, reached) =
+                (Time(place.map_or(self.until, |it| it.time)), self.last.max(self.from));
+            let later = index.gaps_after(reached.unwrap_or(0))?;
+            let later = later.take_while(|it| !it.as_ref().is_ok_and(|it| it.from >= end));
+            // Views may have expired ahead of it since the last step.
+            let has_more = self.last.is_none() || reached < Some(self.until);
+            let unkept = reached.filter(|_| has_more).map(|time| not_kept(index, time).transpose());
+            let mut gaps = unkept.flatten().into_iter().chain(later).collect::<Result<Vec<_>>>()?;
             // It may have ended since it was read.
             let is_new = |open: &Gap| open.from < end && gaps.iter().all(|it| it.from < open.from);
             gaps.extend(open_gap.filter(|open| place.is_none() && is_new(open)));
             Ok((place, gaps))
         })?;
         self.last = place.map(|it| it.time);
+        self.from = self.from.or(self.last);
         let seen_at = Time(self.last.unwrap_or(self.until));
         let made = place.map(|place| match self.cursor.read(store, place) {
             Err(error) if error.is::<Damage>() => Ok(Err(Cause::Damaged.code().into())),

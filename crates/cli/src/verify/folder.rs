@@ -1,5 +1,7 @@
 //! `stillframe verify`, given a folder of grants, scans and ledgers.
 
+mod ledger;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -11,7 +13,6 @@ use serde_json::json;
 use stillframe_client::history::Ledger;
 use stillframe_core::lattice::{Height, Part};
 use stillframe_core::{NodeId, Roster, Snapshot};
-use stillframe_reserve::ledger::{Account, Balance, Key, changed};
 use stillframe_reserve::{Deal, Grant, NamedLeg, Seen};
 
 use super::{check_scan, contents, decode, load, scan_in};
@@ -67,14 +68,26 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
             Ok(Proof::Deal(Deal { is_give_back: true, .. })) => give_backs += 1,
             Ok(Proof::Deal(Deal { slot, id, legs, .. })) => _ = grants.insert((slot, id, legs)),
             Ok(Proof::Refusal) => refusals += 1,
-            Ok(Proof::Scan(height, seen)) => scans.push((height, seen)),
+            Ok(Proof::Scan(height, seen)) => scans.push((height, seen, path.as_path())),
             Ok(Proof::Ledger(ledger)) => ledgers.push((path, ledger)),
             Err(error) => fail(path, error),
         }
     }
-    scans.sort_by_key(|(height, _)| *height);
-    for (path, ledger) in &ledgers {
-        check_ledger(ledger, &scans, &rosters.0).unwrap_or_else(|error| fail(path, error));
+    scans.sort_by_key(|(height, ..)| *height);
+    // A ledger that was saved at another time has its own folder, whose scans may show more than this one knew.
+    let homes = BTreeSet::from_iter(ledgers.iter().filter_map(|(path, _)| path.parent()));
+    let mut checked = Vec::new();
+    for (path, stated) in ledgers {
+        let is_for_it = |scan: &Path| {
+            scan.ancestors()
+                .find(|it| homes.contains(it))
+                .is_none_or(|it| Some(it) == path.parent())
+        };
+        let all = || scans.iter().map(|(_, seen, _)| seen);
+        let own = scans.iter().filter(|it| is_for_it(it.2)).map(|(_, seen, _)| seen);
+        let outcome = ledger::check(stated.clone(), own, &rosters.0)
+            .or_else(|error| ledger::check(stated, all(), &rosters.0).or(Err(error)));
+        checked.extend(outcome.map_err(|error| fail(path, error)));
     }
     ensure!(failures == 0, "{failures} of {} files are NOT verified", files.len());
 
@@ -92,21 +105,14 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
         *sites.entry((*slot).into()).or_default() += u128::from(*amount);
     }
     let total = |sums: &BTreeMap<_, u128>| sums.values().sum::<u128>();
-    let ledgers = ledgers.into_iter().map(|(_, ledger)| ledger);
     if json {
         let pools = pools.iter().map(|(pool, [periods, sites])| {
             json!({"pool": pool, "granted": total(sites), "periods": periods, "sites": sites})
         });
-        let ledgers = ledgers.map(|Ledger { pool, from, count, amounts, .. }| {
-            json!({
-                "pool": pool, "from": from, "count": count, "claimed": amounts.claimed,
-                "given_back": amounts.given_back, "kept": amounts.kept,
-            })
-        });
         return print_json(&json!({
             "verified": true, "files": files.len(), "grants": grants.len(), "scans": scans.len(),
             "refusals": refusals, "give_backs": give_backs,
-            "pools": Vec::from_iter(pools), "ledgers": Vec::from_iter(ledgers),
+            "pools": Vec::from_iter(pools), "ledgers": Vec::from_iter(checked.iter().map(ledger::to_json)),
         }));
     }
     let mut words = format!("Verified: {} grant(s) and {} scan(s).\n", grants.len(), scans.len());
@@ -119,16 +125,7 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
         );
         words.extend(sites.iter().map(|(slot, amount)| format!("  site {slot}: {amount}\n")));
     }
-    words.extend(ledgers.map(|Ledger { pool, from, count, amounts, .. }| {
-        format!(
-            "Pool {}, {count} period(s) from {from}: the scans show {} claimed, {} given back and {} \
-             kept. They cannot show that no view was left out.\n",
-            escape(&pool),
-            amounts.claimed,
-            amounts.given_back,
-            amounts.kept
-        )
-    }));
+    words.extend(checked.iter().map(ledger::describe));
     print(words)
 }
 
@@ -182,46 +179,4 @@ fn check(path: &Path, rosters: &Rosters) -> Result<Proof> {
     let snapshot = Snapshot { certificate, view, values, part };
     let seen = Seen::of(roster, &snapshot, None).context("its round is of another roster")?;
     Ok(Proof::Scan(snapshot.height(), seen))
-}
-
-/// Works the ledger's decided amounts out again, from `scans` in the order of their heights.
-fn check_ledger(ledger: &Ledger, scans: &[(Height, Seen)], roster: &Roster) -> Result<()> {
-    let pool = roster.pools().named(&ledger.pool).context("the roster lacks its pool")?.number;
-    let is_in_range = |key: &Key| {
-        key.pool == pool && key.period.checked_sub(ledger.from).is_some_and(|it| it < ledger.count)
-    };
-    let mut accounts = BTreeMap::<Key, Account>::new();
-    for (_, seen) in scans {
-        for key in changed(None, seen).into_iter().filter(is_in_range) {
-            accounts.entry(key).or_default().observe(key, seen, 0, true);
-        }
-    }
-    let (mut all, mut sites) = (Balance::default(), BTreeMap::<NodeId, Balance>::new());
-    for (key, account) in accounts {
-        all.add(account.balance());
-        sites.entry(key.slot).or_default().add(account.balance());
-    }
-    let stated = ledger.sites.iter().map(|site| {
-        (
-            format!("site {}", site.slot),
-            site.amounts,
-            sites.get(&site.slot).copied().unwrap_or_default(),
-        )
-    });
-    let mut listed = 0u64;
-    for (whom, stated, shown) in stated.chain([("all sites".into(), ledger.amounts, all)]) {
-        listed = listed.saturating_add(stated.claimed);
-        ensure!(
-            (stated.claimed, stated.given_back, stated.kept)
-                == (shown.claimed(), shown.given_back, shown.kept),
-            "for {whom}, the folder's scans show {} given back and {} kept, and it says {} and {} of {}",
-            shown.given_back,
-            shown.kept,
-            stated.given_back,
-            stated.kept,
-            stated.claimed
-        );
-    }
-    ensure!(listed == all.claimed().saturating_mul(2), "it leaves a site out, or lists one twice");
-    Ok(())
 }

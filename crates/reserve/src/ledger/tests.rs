@@ -7,10 +7,10 @@ use stillframe_kernel::roster::Edit;
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 
 use super::*;
-use crate::Legs;
 use crate::Stage::{Asked, GivenBack, Granted, Unsure, Waiting};
 use crate::claims::{Encoding, Merged};
 use crate::dropped::Dropped;
+use crate::{Amount, Leg, Legs, Stage};
 
 const PLACE: Place = (KEY.pool, KEY.period);
 const KEY: Key = Key { pool: 0, period: 7, slot: 1 };
@@ -110,10 +110,10 @@ fn merged_claims_count_once_whether_or_not_their_marks_were_seen() {
 #[test]
 fn endless_claims_keep_their_totals_in_a_bounded_account() {
     let mut books = Books::new();
-    for id in 0..3 * LINES_MAX as u64 {
+    for id in 0..6000 {
         books.show(2 * id, &[(id, 3, Granted)]);
         assert_eq!(books.show(2 * id, &[(id, 2, GivenBack)]), [id + 1, 2 * id + 2, 0]);
-        assert!(books.account.lines.len() <= LINES_MAX);
+        assert!(books.account.lines.len() <= account::UNLISTED_MAX + 1);
     }
 }
 
@@ -161,4 +161,53 @@ fn what_a_site_lists_becomes_doubtful_once_its_key_is_caught_lying() {
         books.account.balance(),
         Balance { kept: 5, is_doubtful: true, ..Balance::default() }
     );
+}
+
+#[test]
+fn what_a_site_has_listed_becomes_doubtful_once_its_slot_turns_void() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 5, Granted)]);
+    let mut void = Seen::new(books.roster.clone(), 1).unwrap();
+    void.read(KEY.slot, 5, None, None);
+    assert_eq!(changed(books.last.as_ref(), &void), [KEY].into());
+    books.account.observe(KEY, &void, 1, true);
+    assert!(books.account.balance().is_doubtful);
+}
+
+#[test]
+fn a_dropped_period_stays_as_it_was_under_a_new_key_that_keeps_its_zeros_and_not_its_spans() {
+    let day = |amounts: [Amount; 2]| {
+        let legs = |amounts: [Amount; 2]| {
+            Legs::new(vec![Leg { pool: 0, from: KEY.period, amounts: amounts.into() }]).unwrap()
+        };
+        let (mut claims, bid) =
+            (Claims::default(), Bid::new(Some("day".into()), legs(amounts), GivenBack));
+        claims.insert(Name::of_bid(KEY.slot, "day"), Bid { first: Some(legs([400; 2])), ..bid });
+        claims
+    };
+    let mut books = Books::new();
+    assert_eq!(books.show_book(day([390, 390])), [10, 390, 0]);
+    let dropped = [(KEY.pool, Dropped(vec![(KEY.period, KEY.period)]))].into();
+    assert_eq!(books.show_book(Claims { dropped, ..day([0, 390]) }), [10, 390, 0]);
+    assert_eq!(books.show_book(day([0, 100])), [10, 390, 0]);
+}
+
+#[test]
+fn an_account_does_not_grow_with_the_revisions_of_a_bid() {
+    let mut books = Books::new();
+    for id in 0..100 {
+        books.show(0, &[(id, 400, Granted)]);
+        assert_eq!(books.show(0, &[(id, 0, GivenBack)]), [400 * (id + 1), 0, 0]);
+        assert!(books.account.lines.len() <= account::UNLISTED_MAX + 1);
+    }
+}
+
+#[test]
+fn a_bid_that_a_disaster_brings_back_is_no_new_one_at_a_later_change() {
+    let mut books = Books::new();
+    books.show(0, &[(1, 500, Granted)]);
+    books.show(0, &[(1, 0, GivenBack)]);
+    books.follows = false;
+    assert_eq!(books.show(0, &[(1, 400, GivenBack)]), [500, 0, 0]);
+    assert_eq!(books.show(0, &[(1, 400, GivenBack), (2, 10, Granted)]), [500, 10, 0]);
 }

@@ -1,45 +1,83 @@
 //! A ledger that is shown only some views, while a site fills its list and forgets.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use stillframe_kernel::NodeId;
 use stillframe_kernel::roster::pools::Terms;
-use stillframe_reserve::Outcome::Granted;
-use stillframe_reserve::ledger::{Account, Key, Miss, changed, missed};
+use stillframe_reserve::Outcome::{self, Granted};
+use stillframe_reserve::ledger::{
+    Absence, Account, Balance, Key, Miss, ViewName, changed, missed, replay,
+};
 use stillframe_reserve::{Amount, Keep, Period, Seen};
 
 use crate::waves::Fleet;
-use crate::world::Step::{self, Crash};
-use crate::world::World;
-use crate::{bid, give_back, keep, reserve};
+use crate::world::Change::{Disaster, Rekey, Retire, Version};
+use crate::world::Step::{self, Backup, Change, Crash};
+use crate::world::{Call, Request, World};
+use crate::{bid, give_back, keep, legs, reserve};
 
 const NOW: Period = 2_000_000;
 
 #[derive(Default)]
 struct Ledger {
-    last: Option<Seen>,
+    views: Vec<Seen>,
     is_away: bool,
-    accounts: BTreeMap<Key, Account>,
+    /// Each with the proofs that it has handed over.
+    accounts: BTreeMap<Key, (Account, Vec<ViewName>)>,
     misses: Vec<Miss>,
 }
 
 impl Ledger {
     fn look(&mut self, fleet: &Fleet) {
-        let seen = fleet.world.view.seen();
-        for key in changed(self.last.as_ref(), &seen) {
-            self.accounts.entry(key).or_default().observe(key, &seen, 0, true);
+        let (last, seen, name) = (self.views.last(), fleet.world.view.seen(), self.views.len());
+        let restart = |it: &Seen| it.roster.restarted_by(it.roster.number());
+        let follows = last.is_none_or(|it| restart(it) == restart(&seen));
+        for key in changed(last, &seen) {
+            let (account, proofs) = self.accounts.entry(key).or_default();
+            proofs.extend(account.observe(key, &seen, name as ViewName, follows));
         }
-        self.misses.extend(missed(self.last.as_ref(), &seen, std::mem::take(&mut self.is_away)));
-        self.last = Some(seen);
+        let absence = (std::mem::take(&mut self.is_away) || !follows).then(Absence::default);
+        self.misses.extend(missed(last, &seen, absence));
+        self.views.push(seen);
     }
 
-    /// What was claimed and kept, unless it says that it may be wrong.
-    fn amounts(&self, slot: NodeId, period: Period) -> Option<[Amount; 2]> {
+    fn balance(&self, slot: NodeId, period: Period) -> Balance {
         let account = self.accounts.get(&Key { pool: 0, period, slot });
-        let balance = account.map(Account::balance).unwrap_or_default();
-        let covers = |it: &Miss| (it.pool, it.slot) == (0, slot) && it.periods.contains(&period);
+        account.map(|it| it.0.balance()).unwrap_or_default()
+    }
+
+    /// What was claimed and kept, with what is undecided, unless it says that it may be wrong.
+    fn amounts(&self, slot: NodeId, period: Period) -> Option<[Amount; 2]> {
+        let (balance, roster) = (self.balance(slot, period), &self.views.last()?.roster);
+        let is_doubted = |it: u32| roster.pools().all()[0].doubts[it as usize].is_on(period);
+        let covers = |it: &Miss| {
+            (it.pool, it.slot) == (0, slot)
+                && it.periods.contains(&period)
+                && it.doubt.is_none_or(is_doubted)
+        };
         let is_whole = !balance.is_partial && !self.misses.iter().any(covers);
-        is_whole.then_some([balance.claimed(), balance.kept])
+        is_whole.then_some([balance.claimed(), balance.kept].map(|it| it + balance.undecided))
+    }
+
+    /// Checks that the proofs of some periods give their amounts again.
+    fn check_proofs(&self, periods: Range<Period>) {
+        let is_wanted = |key: &Key| periods.contains(&key.period);
+        let wanted = || self.accounts.iter().filter(|it| is_wanted(it.0));
+        let names =
+            wanted().flat_map(|(_, (it, more))| it.proofs().into_iter().chain(more.clone()));
+        let views = BTreeSet::from_iter(names).into_iter().map(|it| &self.views[it as usize]);
+        let again = replay(views, is_wanted);
+        for (key, (account, _)) in wanted() {
+            let (own, shown) = (account.balance(), again.get(key).cloned().unwrap_or_default());
+            let Balance { given_back, kept, .. } = shown.balance();
+            assert_eq!(
+                (given_back, kept),
+                (own.given_back, own.kept),
+                "{key:?}: {shown:?} for {account:?}"
+            );
+            assert!(shown.undecided().contains(&own.undecided), "{key:?}");
+        }
     }
 }
 
@@ -90,4 +128,133 @@ fn so_is_one_of_wire_version_8_after_a_gap() {
     let voter = |absences| trade(World::new(3, Terms::new("line", 1000, 600)), 0, 1, absences, 2);
     assert_eq!(voter(&[]), 1.0);
     assert!(voter(&[300, 850]) < 0.5);
+}
+
+const DAY: Period = 96;
+
+/// Two sites trade day after day as the manual says, with lists that are soon full, and keep their own books.
+struct Market {
+    fleet: Fleet,
+    ledger: Ledger,
+    rng: fastrand::Rng,
+    is_watched: bool,
+    /// By site and period, what was claimed and what is kept.
+    books: BTreeMap<(NodeId, Period), [Amount; 2]>,
+}
+
+impl Market {
+    fn new(seed: u64) -> Self {
+        let fleet = Fleet::of(World::with_bids(5, Terms::new("line", 100_000, 20_000)));
+        let (ledger, rng, books) =
+            (Ledger::default(), fastrand::Rng::with_seed(seed), BTreeMap::new());
+        Self { fleet, ledger, rng, is_watched: true, books }
+    }
+
+    fn look(&mut self) {
+        self.ledger.is_away |= !self.is_watched;
+        self.is_watched.then(|| self.ledger.look(&self.fleet));
+    }
+
+    fn take(&mut self, step: Step) {
+        self.fleet.take(step);
+        self.look();
+    }
+
+    fn call(&mut self, step: Step) -> Outcome {
+        let outcome = self.fleet.call(step);
+        self.look();
+        outcome
+    }
+
+    /// Bids twice for the day, and then gives back a part of the first bid, in some periods all of it.
+    fn trade(&mut self, site: NodeId, day: u32) {
+        let (first, rng) = (NOW + Period::from(day) * DAY, &mut self.rng);
+        let [base, extra] = [(); 2].map(|()| Vec::from_iter((0..DAY).map(|_| rng.u64(300..900))));
+        let sold = Vec::from_iter(base.iter().map(|it| it.saturating_sub(rng.u64(..400))));
+        assert_eq!(self.call(bid(site, 2 * day, &[(0, first, &base)])), Granted);
+        assert_eq!(self.call(bid(site, 2 * day + 1, &[(0, first, &extra)])), Granted);
+        self.call(keep(site, 2 * day, Keep { legs: legs(&[(0, first, &sold)]), elsewhere: 0 }));
+        for (period, at) in (first..).zip(0..base.len()) {
+            self.books.insert((site, period), [base[at] + extra[at], sold[at] + extra[at]]);
+        }
+    }
+
+    /// How many rows are marked or undecided. All others must be the sellers' own, and any day's proofs must show it.
+    fn audit(&mut self, days: u32) -> usize {
+        for day in 0..Period::from(days) {
+            let first = NOW + day * DAY + self.rng.u64(..DAY);
+            self.ledger.check_proofs(first..first + DAY);
+        }
+        let is_marked = |&(&(site, period), own): &(&(NodeId, Period), &[Amount; 2])| {
+            let told = self.ledger.amounts(site, period);
+            assert!(
+                told.is_none_or(|it| it == *own),
+                "site {site}, {period}: {told:?} for {own:?}"
+            );
+            told.is_none() || self.ledger.balance(site, period).undecided > 0
+        };
+        self.books.iter().filter(is_marked).count()
+    }
+}
+
+/// Gives the number of rows that are marked.
+fn run_market(seed: u64, has_outages: bool) -> usize {
+    const DAYS: u32 = 60;
+    let (mut market, mut dice) = (Market::new(seed), fastrand::Rng::with_seed(!seed));
+    let retirement = dice.u32(25..DAYS);
+    for day in 0..DAYS {
+        let free_from = Some(NOW + Period::from(day) * DAY);
+        if has_outages && dice.u8(..if market.is_watched { 12 } else { 8 }) == 0 {
+            market.is_watched = !market.is_watched;
+        }
+        match dice.u8(..16) {
+            _ if day == retirement => market.take(Change(Retire(1), free_from)),
+            0 if day > 18 => market.take(Change(Rekey(0), free_from)),
+            1 | 2 => market.take(Crash(0)),
+            3 => market.take(Backup),
+            4 if has_outages && dice.bool() => market.take(Change(Disaster, free_from)),
+            _ => {}
+        }
+        (0..1 + u32::from(day < retirement)).for_each(|site| market.trade(site, day));
+    }
+    market.is_watched = true;
+    market.look();
+    market.audit(DAYS)
+}
+
+#[test]
+fn through_new_keys_and_retirements_each_row_is_the_sellers_own_and_none_is_marked() {
+    (0..6).for_each(|seed| assert_eq!(run_market(seed, false), 0, "seed {seed}"));
+}
+
+#[test]
+fn through_outages_and_disasters_too_each_row_is_the_sellers_own_or_is_marked() {
+    let marked = Vec::from_iter((0..16).map(|seed| run_market(seed, true)));
+    assert!(marked.iter().any(|it| *it > 0), "{marked:?}");
+}
+
+#[test]
+fn what_was_dropped_unseen_before_a_switch_to_wire_version_9_is_marked() {
+    let terms = Terms { periods: 10, ..Terms::new("line", 1000, 600) };
+    let (mut fleet, mut ledger) = (Fleet::new(3, terms), Ledger::default());
+    ledger.look(&fleet);
+    for period in 1000..1030 {
+        (period == 1029).then(|| fleet.take(Change(Version(9), None)));
+        assert_eq!(fleet.call(reserve(0, period, 0, 100)), Granted);
+    }
+    ledger.is_away = true;
+    ledger.look(&fleet);
+    assert!((1000..1019).all(|period| ledger.amounts(0, period).is_none()));
+}
+
+#[test]
+fn the_proofs_of_a_busy_period_show_all_of_it() {
+    let mut market = Market::new(0);
+    for id in 0..2200 {
+        let request = Request::Reserve { amount: 5, is_repeatable: false };
+        assert_eq!(market.call(Step::Call(Call { site: 0, period: NOW, id, request })), Granted);
+        (id % 10 == 0).then(|| market.call(give_back(0, NOW, id, 2)));
+    }
+    assert_eq!(market.ledger.amounts(0, NOW), Some([11_000, 11_000 - 3 * 220]));
+    market.ledger.check_proofs(NOW..NOW + 1);
 }
