@@ -15,8 +15,9 @@ use stillframe_client::wire::{Answer, Problem};
 use stillframe_client::{Proof, Standing, Status};
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
+use stillframe_core::kernel::budget;
 use stillframe_core::message::check_version;
-use stillframe_core::roster::{Edit, RosterError, SignedChange};
+use stillframe_core::roster::{RosterError, SignedChange};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use utoipa::IntoParams;
 
@@ -65,11 +66,11 @@ pub(crate) async fn submit(
     let body = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")
     })??;
-    let signed: SignedChange = borsh::from_slice(&body)
+    let signed: SignedChange = budget::decode(&body)
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
     let (number, current) = (signed.change.number, app.handle.roster());
     if current.changes().last() != Some(&signed) {
-        if matches!(signed.change.edits[..], [Edit::Restart { .. }, ..]) {
+        if signed.change.edits.is_restart() {
             let advice = "this node is not under that restart: first run `stillframe roster begin` at each site";
             return Err(conflict(advice));
         }

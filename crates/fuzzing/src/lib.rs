@@ -5,6 +5,7 @@
 //! damage to do to real messages and files. No corpus has to be kept.
 
 mod decoders;
+pub mod dense;
 mod nodes;
 mod script;
 

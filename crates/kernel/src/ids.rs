@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::NodeId;
+use crate::{NodeId, budget};
 
 /// Slots, annexes and takes each have a range of so many numbers. Signed and stored numbers rest on it.
 pub const RANGE: NodeId = 1_000_000;
@@ -116,7 +116,7 @@ impl<T: WithIds> WithIds for Vec<T> {
     }
 
     fn read(reader: &mut impl Read) -> Result<Self> {
-        (0..u32::deserialize_reader(reader)?).map(|_| read(reader)).collect()
+        budget::collect(u32::deserialize_reader(reader)? as usize, || read(reader))
     }
 }
 
@@ -127,8 +127,7 @@ impl<T: BorshSerialize + BorshDeserialize> WithIds for Arc<BTreeMap<NodeId, T>> 
     }
 
     fn read(reader: &mut impl Read) -> Result<Self> {
-        let pairs = BTreeMap::<Id, T>::deserialize_reader(reader)?;
-        Ok(Arc::new(pairs.into_iter().map(|(Id(id), item)| (id, item)).collect()))
+        Ok(Arc::new(read::<Vec<(NodeId, T)>>(reader)?.into_iter().collect()))
     }
 }
 

@@ -36,6 +36,7 @@
 mod acceptor;
 #[cfg(feature = "lies")]
 mod branch;
+pub mod budget;
 mod choice;
 mod closing;
 mod coding;

@@ -1,7 +1,7 @@
 //! Turns messages into bytes and back.
 
 use stillframe_kernel::lattice::BODY_BYTES_MAX;
-use stillframe_kernel::{Code, Roster, crypto};
+use stillframe_kernel::{Code, Roster, budget, crypto};
 
 use crate::message::MessageKind;
 use crate::nat::NatKind;
@@ -14,7 +14,7 @@ pub const NO_KIND: u8 = 0xff;
 /// What any slot may add to a message: its three cells in a view or a batch, or a proof against its owner.
 const SLOT_BYTES: usize = 256;
 /// What a voter's or a follower's may add, with its part of a shard.
-const SITE_BYTES: usize = 1536;
+pub(crate) const SITE_BYTES: usize = 1536;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -44,14 +44,13 @@ impl Message {
         crypto::encode(self)
     }
 
-    /// Refuses malformed input, leftover bytes, and the notes in which a node's own transport says
+    /// Refuses malformed input, leftover bytes, lists beyond the [`budget`], and the notes in which a node's own transport says
     /// whom it has met. The kernel believes those, so no peer must be able to send one.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let message =
-            borsh::from_slice(bytes).map_err(|error| match is_of_unknown_kind(bytes) {
-                true => DecodeError::UnknownKind,
-                false => DecodeError::Malformed(error),
-            })?;
+        let message = budget::decode(bytes).map_err(|error| match is_of_unknown_kind(bytes) {
+            true => DecodeError::UnknownKind,
+            false => DecodeError::Malformed(error),
+        })?;
         if let Self::Handover(note) = Self::bare(&message)
             && matches!(**note, Note::Met(..) | Note::Shown(..))
         {

@@ -7,9 +7,9 @@ use std::io::{Error, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
-use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Equivocation, Height, Path, Published, Seq};
 use stillframe_kernel::{NodeId, Nonce};
+use stillframe_kernel::{budget, ids};
 
 use crate::{Position, Tags};
 
@@ -66,9 +66,14 @@ pub enum Down {
     /// A certificate for one of the last [`VIEWS_KEPT`] views.
     Certified(Box<Certificate>, Beat) = 3,
     /// Answers to a poll, which name voters by id, and the height of the sender's snapshot.
-    Tags { nonce: Nonce, parts: Vec<Tags>, height: Height } = 4,
+    Tags {
+        nonce: Nonce,
+        #[borsh(deserialize_with = "budget::list")]
+        parts: Vec<Tags>,
+        height: Height,
+    } = 4,
     /// Proofs of equivocation that this connection has not had.
-    Marks(Vec<Equivocation>) = 5,
+    Marks(#[borsh(deserialize_with = "budget::list")] Vec<Equivocation>) = 5,
     /// The sender feeds too many, and this follower could take its place. It goes on feeding meanwhile.
     Refer(#[borsh(serialize_with = "ids::write", deserialize_with = "ids::read")] NodeId) = 6,
     /// Before each view's cells, unless the subscription is whole: the path that proves its main slots.
@@ -147,8 +152,11 @@ fn write_cells(cells: &[Cell], writer: &mut impl Write) -> Result<()> {
 
 fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
     let (all, mut last): (_, (NodeId, Seq)) = (Vec::<u8>::deserialize_reader(reader)?, (0, 0));
-    let rows: Vec<Row> = postcard::from_bytes(&all).map_err(Error::other)?;
-    let cell_of = |(step, rise, kind, bytes): Row| {
+    let (count, mut rest) = postcard::take_from_bytes(&all).map_err(Error::other)?;
+    budget::collect(count, || {
+        let ((step, rise, kind, bytes), after): (Row, _) =
+            postcard::take_from_bytes(rest).map_err(Error::other)?;
+        rest = after;
         last = (last.0.wrapping_add(step), last.1.wrapping_add_signed(rise));
         // A value may outlive the rest by far, and must not keep the whole message in memory.
         let body = match (kind, Bytes::copy_from_slice(bytes)) {
@@ -159,8 +167,7 @@ fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
             _ => return Err(Error::other("a cell is of no known kind")),
         };
         Ok(Cell { cell: last.0, seq: last.1, body })
-    };
-    rows.into_iter().map(cell_of).collect()
+    })
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::Digest;
-use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Coding, Entry, Height, Published, Seq, View};
 use stillframe_kernel::{NodeId, Shard};
+use stillframe_kernel::{budget, ids};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -14,7 +14,11 @@ pub enum Want {
     /// The entries of the batch whose id is the job's.
     Batch = 0,
     /// As many of these as fit in `bytes_max`, and at least one.
-    Entries { wanted: Vec<Wanted>, bytes_max: u32 } = 1,
+    Entries {
+        #[borsh(deserialize_with = "budget::list")]
+        wanted: Vec<Wanted>,
+        bytes_max: u32,
+    } = 1,
     /// The peer's newest whole view, if it is higher than `above`. With `keep`, the peer is to keep
     /// its values while they are fetched.
     View { above: Height, keep: bool } = 2,
@@ -30,15 +34,15 @@ pub enum Want {
 #[repr(u8)]
 pub enum Goods {
     Nothing = 0,
-    Batch(Vec<Entry>) = 1,
+    Batch(#[borsh(deserialize_with = "budget::list")] Vec<Entry>) = 1,
     /// A signature that the sender lacks is all zeros.
-    Entries(Vec<Published>) = 2,
+    Entries(#[borsh(deserialize_with = "budget::list")] Vec<Published>) = 2,
     View(Box<Certificate>, Box<View>) = 3,
     Shard(Box<Shard>) = 4,
     /// The encoding of `Entries`' list, compressed.
     Packed(Bytes) = 5,
     /// A view, as the cells of the slots in which it differs from the outline in [`Want::Changes`].
-    Changes(Box<Certificate>, Vec<Entry>) = 6,
+    Changes(Box<Certificate>, #[borsh(deserialize_with = "budget::list")] Vec<Entry>) = 6,
 }
 
 /// An entry to fetch. The digest is absent when only its place in a batch is known.

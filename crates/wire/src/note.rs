@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stillframe_kernel::crypto::{Digest, Rank, Signature};
-use stillframe_kernel::ids;
 use stillframe_kernel::lattice::{Certificate, Seq, View};
 use stillframe_kernel::roster::{SignedChange, SigningKey};
 use stillframe_kernel::{Bid, Decision, NodeId, Pledge, Progress, RosterProof};
+use stillframe_kernel::{budget, ids};
 use strum::{EnumDiscriminants, FromRepr};
 
 use crate::Lane;
@@ -24,6 +24,7 @@ pub enum Note {
     /// to it whose values the sender can supply. A site's `roster.proof` file holds this note, so its
     /// number and fields must never change.
     InForce {
+        #[borsh(deserialize_with = "budget::list")]
         changes: Vec<SignedChange>,
         proof: Certificate,
     } = 2,
@@ -53,11 +54,12 @@ pub enum Note {
     /// began. Only a driver submits one, as a note from its own node.
     Met(SigningKey, Progress) = 9,
     /// Earlier changes, for which a [`Note::InForce`] that is still to come has no room.
-    Changes(Vec<SignedChange>) = 10,
+    Changes(#[borsh(deserialize_with = "budget::list")] Vec<SignedChange>) = 10,
     /// A [`Note::InForce`] whose certificate names no roster, with what the sender has to show which
     /// roster made it: a hand-over to that one, and its own signature on having entered it (H9).
     /// A peer under the roster before gets it with any certificate, for the hand-over's sake (H12).
     Unnamed {
+        #[borsh(deserialize_with = "budget::list")]
         changes: Vec<SignedChange>,
         proof: Certificate,
         hand_over: Option<Box<Certificate>>,
@@ -65,7 +67,8 @@ pub enum Note {
     } = 11,
     /// A [`Note::InForce`] from the holder of this key, who may be no member yet (H7). Only a driver
     /// submits one, as a note from its own node.
-    Shown(SigningKey, Vec<SignedChange>, Certificate) = 12,
+    Shown(SigningKey, #[borsh(deserialize_with = "budget::list")] Vec<SignedChange>, Certificate) =
+        12,
     /// The sender has closed for the roster with this digest, and has no decision to show (H1).
     Closed(Digest, Signature) = 13,
     /// The recipient has said that it holds a bid, and the sender has none (H11).

@@ -1,9 +1,9 @@
 //! The messages by which a scanner polls the voters.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stillframe_kernel::ids;
 use stillframe_kernel::members::Members;
 use stillframe_kernel::{LastVote, NodeId, Nonce};
+use stillframe_kernel::{budget, ids};
 use strum::{EnumDiscriminants, FromRepr};
 
 /// The messages of polls (R13).
@@ -34,8 +34,8 @@ pub enum Read {
     /// From a hub to a scanner: all of the block's answers so far.
     Report(Box<Report>) = 5,
     /// Several of those, which share a packet. All polls but the first are for guests.
-    Polls(Vec<Poll>) = 6,
-    Reports(Vec<Report>) = 7,
+    Polls(#[borsh(deserialize_with = "budget::list")] Vec<Poll>) = 6,
+    Reports(#[borsh(deserialize_with = "budget::list")] Vec<Report>) = 7,
 }
 
 /// A turn as a block's hub, counted on the block's beat.
@@ -71,6 +71,7 @@ pub struct Request {
 pub struct Report {
     pub nonce: Nonce,
     pub block: u16,
+    #[borsh(deserialize_with = "budget::list")]
     pub parts: Vec<Tags>,
     pub abstaining: Members,
     /// The hub has more polls than it should.

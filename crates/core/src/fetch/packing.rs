@@ -1,5 +1,7 @@
 //! Compresses the values of a whole view for a slow link. Sites' values are much like each other.
 
+use stillframe_kernel::budget::{self, List};
+
 use super::CHUNK_BYTES;
 use crate::VALUE_BYTES_MAX;
 use crate::crypto::encode;
@@ -26,7 +28,8 @@ pub(crate) fn unpack(goods: Goods) -> Goods {
     let Goods::Packed(packed) = goods else { return goods };
     let mut whole = Vec::with_capacity(UNPACKED_BYTES_MAX);
     let entries = zstd_safe::decompress(&mut whole, &packed).ok();
-    entries.and_then(|_| borsh::from_slice(&whole).ok()).map_or(Goods::Nothing, Goods::Entries)
+    let entries = entries.and_then(|_| budget::decode(&whole).ok());
+    entries.map_or(Goods::Nothing, |List(entries)| Goods::Entries(entries))
 }
 
 #[cfg(test)]

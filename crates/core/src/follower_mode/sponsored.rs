@@ -108,7 +108,7 @@ impl Sponsored {
         if self.sponsor() != Some(from) {
             return false;
         }
-        let (piece, messages) = unpack(packed).unwrap_or_default();
+        let (piece, messages) = unpack(voter.roster(), packed).unwrap_or_default();
         let is_sound =
             messages.into_iter().take(2).all(|it| self.take(voter, from, piece, it).is_some());
         (!is_sound).then(|| self.fail());

@@ -177,7 +177,7 @@ async fn ask(
                 continue;
             }
             Arrival::Message(message) => message,
-            Arrival::Closed => return None,
+            Arrival::Long(_) | Arrival::Closed => return None,
         };
         match message {
             ToGuest::Change(change) if change.change.number <= known.number() => {}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use socket2::SockRef;
 use stillframe_core::crypto::encode;
+use stillframe_core::kernel::budget;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -35,15 +36,25 @@ pub async fn write(
     Ok((frames.len() + TLS_BYTES) as u64)
 }
 
-/// After each piece, `pay` is given all that has come, and the piece's length. The message's length is only the sender's word, so
-/// nothing is charged or set aside for that. Returns the bytes that it took too.
+/// Reads a message of at most `bytes_max`. Returns the bytes that it took too.
 pub async fn read<T: BorshDeserialize>(
     stream: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
     pay: impl AsyncFn(&[u8], usize),
 ) -> Result<(T, usize)> {
+    let body = read_body(stream, async |length| length <= bytes_max, pay).await?;
+    Ok((budget::decode(&body)?, bytes_of(&body)))
+}
+
+/// Reads a message's encoding, if its length `fits`. After each piece, `pay` is given all that has come, and the
+/// piece's length. The message's length is only the sender's word, so nothing is charged or set aside for that.
+pub async fn read_body(
+    stream: &mut (impl AsyncRead + Unpin),
+    fits: impl AsyncFnOnce(usize) -> bool,
+    pay: impl AsyncFn(&[u8], usize),
+) -> Result<Vec<u8>> {
     let length = stream.read_u32_le().await? as usize;
-    if length > bytes_max {
+    if !fits(length).await {
         return Err(Error::other(format!("it began a message of {length} bytes")));
     }
     let mut body = Vec::new();
@@ -52,5 +63,10 @@ pub async fn read<T: BorshDeserialize>(
         stream.read_exact(&mut body[start..]).await?;
         pay(&body, body.len() - start).await;
     }
-    Ok((borsh::from_slice(&body)?, size_of::<u32>() + length + TLS_BYTES))
+    Ok(body)
+}
+
+/// What a message with that encoding takes on the connection.
+pub fn bytes_of(body: &[u8]) -> usize {
+    size_of::<u32>() + body.len() + TLS_BYTES
 }

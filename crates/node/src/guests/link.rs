@@ -1,5 +1,8 @@
 //! A guest's connection to one gateway.
 
+#[cfg(test)]
+mod tests;
+
 use std::io::{Error, Result};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
@@ -7,13 +10,14 @@ use std::sync::Arc;
 
 use socket2::SockRef;
 use stillframe_core::crypto::SecretKeys;
+use stillframe_core::kernel::budget;
 use stillframe_core::message::feed;
-use stillframe_core::message::guest::{KNOCK, TO_GUEST_BYTES_MAX, ToGateway, ToGuest};
+use stillframe_core::message::guest::{KNOCK, TO_ANY_GUEST_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::{Member, SigningKey};
 use stillframe_core::{Guest, LinkId, NodeId, Roster, Time};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, lookup_host};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -36,6 +40,9 @@ pub enum Arrival {
     PartOfChange(usize),
     /// More of another long message has, or a handshake has begun.
     Part,
+    /// A message has begun that only a large roster allows. It waits to be told how long one may be, which is
+    /// known once the changes before it have been taken.
+    Long(oneshot::Sender<usize>),
     Message(ToGuest),
     Closed,
 }
@@ -47,6 +54,7 @@ impl Arrival {
             Self::Opened => core.handle_opened(link),
             Self::PartOfChange(bytes) => core.handle_part_of_change(now, link, bytes),
             Self::Part => core.handle_part(now, link),
+            Self::Long(reply) => _ = reply.send(ToGuest::bytes_max(core.roster())),
             Self::Message(message) => core.handle_message(now, link, message),
             Self::Closed => core.handle_closed(link),
         }
@@ -196,10 +204,22 @@ impl Dialler {
                 self.arrivals.try_send((id, Arrival::Part)).ok();
             }
         };
+        let fits = async |length| {
+            if length <= TO_ANY_GUEST_BYTES_MAX {
+                return true;
+            }
+            let (reply, bytes_max) = oneshot::channel();
+            self.arrivals.send((id, Arrival::Long(reply))).await.ok();
+            bytes_max.await.is_ok_and(|most| length <= most)
+        };
         let read = async {
             loop {
-                let (message, bytes) =
-                    frames::read(&mut input, TO_GUEST_BYTES_MAX, &note_piece).await?;
+                let body = frames::read_body(&mut input, &fits, &note_piece).await?;
+                if !ToGuest::may_follow(self.knock, &body) {
+                    return Err(Error::other("it sent a kind of message that has no use here"));
+                }
+                let (message, bytes) = (budget::decode(&body)?, frames::bytes_of(&body));
+                drop(body);
                 self.routes.note_message(segment_bytes, bytes);
                 self.metrics.messages_received.inc();
                 self.metrics.bytes_received.inc_by(bytes as u64);

@@ -1,6 +1,7 @@
 //! Length-prefixed frames over TLS over a non-blocking socket.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,8 @@ pub struct Stream {
     /// Plaintext that has arrived. The first `taken` bytes have been handed on.
     inbox: Vec<u8>,
     taken: usize,
+    /// So many more bytes belong to a frame that has been skipped.
+    unwanted: usize,
     /// When the frame at the front of the inbox began to arrive.
     pub front_since: Instant,
     /// A frame that is partly encrypted, and how far.
@@ -58,6 +61,7 @@ impl Stream {
             session,
             inbox: Vec::new(),
             taken: 0,
+            unwanted: 0,
             front_since: now,
             sending: None,
             readable: false,
@@ -129,7 +133,9 @@ impl Stream {
             let mut reader = self.session.reader();
             while let Ok(plaintext @ [_, ..]) = reader.fill_buf() {
                 let count = plaintext.len();
-                self.inbox.extend_from_slice(plaintext);
+                let skipped = count.min(self.unwanted);
+                self.unwanted -= skipped;
+                self.inbox.extend_from_slice(&plaintext[skipped..]);
                 reader.consume(count);
             }
         }
@@ -157,6 +163,16 @@ impl Stream {
             (self.inbox, self.taken) = (Vec::new(), 0);
         }
         Ok(Some(parsed))
+    }
+
+    /// If the next frame has begun and has one of these lengths, drops it as it comes. Returns its first byte.
+    pub fn skip_frame(&mut self, lengths: RangeInclusive<usize>) -> Option<u8> {
+        let length = self.front_length().filter(|it| lengths.contains(it))?;
+        let begun = &self.inbox[self.taken + LENGTH_BYTES..];
+        let first = *begun.first()?;
+        self.unwanted = length.saturating_sub(begun.len());
+        (self.inbox, self.taken) = (begun.get(length..).unwrap_or_default().into(), 0);
+        Some(first)
     }
 
     /// Sends a frame ahead of any queue, once the handshake allows it.

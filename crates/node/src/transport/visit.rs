@@ -7,14 +7,19 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use stillframe_core::crypto::encode;
 use stillframe_core::handover::Note;
+use stillframe_core::kernel::budget;
 use stillframe_core::lattice::Certificate;
-use stillframe_core::roster::{SignedChange, SigningKey, number_at};
+use stillframe_core::roster::{CHANGE_BYTES_MAX, SignedChange, SigningKey, number_at};
 
 use super::hello::Hello;
 use super::{Fault, Sink, Stage, Transport, history, lineage};
 
 /// Tells a word from the messages that the end that dialled may have sent before it knew better.
 const MARK: u8 = stillframe_core::message::NO_KIND;
+
+/// One part of a history and its certificate fit in this, whatever the size of the roster. A stranger's longer
+/// frame is of no use, so it is not kept. It may be a true one, sent under a roster that lists both ends.
+pub(super) const STRANGER_BYTES_MAX: usize = CHANGE_BYTES_MAX + (64 << 10);
 
 const UNLISTED: &str = "its key is not in this node's roster";
 const DISOWNED: &str = "this node's key is not in its roster";
@@ -23,10 +28,10 @@ const DISOWNED: &str = "this node's key is not in its roster";
 enum Word {
     Nothing,
     /// The recipient's roster has ended.
-    Proof(Vec<SignedChange>, Box<Certificate>),
+    Proof(#[borsh(deserialize_with = "budget::list")] Vec<SignedChange>, Box<Certificate>),
     /// Changes for which that has no room. The next visit carries on from them.
-    Part(Vec<SignedChange>),
-    Outline(Vec<String>),
+    Part(#[borsh(deserialize_with = "budget::list")] Vec<SignedChange>),
+    Outline(#[borsh(deserialize_with = "budget::list")] Vec<String>),
 }
 
 pub struct Visit {
@@ -92,10 +97,17 @@ impl Transport {
         let is_awaited = has_dialled || visit.word.is_some();
         let parse = |frame: &[u8]| match frame {
             _ if !is_awaited => Err(Fault::Closed),
-            [MARK, word @ ..] => Ok(borsh::from_slice::<Option<Word>>(word)?),
+            [MARK, word @ ..] => Ok(budget::decode::<Option<Word>>(word)?),
             _ => Ok(None),
         };
-        match connection.stream.take_frame(directory.frame_bytes_max, self.now, parse)?.flatten() {
+        let (stream, bytes_max) = (&mut connection.stream, directory.frame_bytes_max);
+        let unread = STRANGER_BYTES_MAX + 1..=bytes_max;
+        let word = match (!visit.is_listed).then(|| stream.skip_frame(unread)).flatten() {
+            Some(_) if !is_awaited => return Err(Fault::Closed),
+            Some(first) => (first == MARK).then_some(Word::Nothing),
+            None => stream.take_frame(bytes_max, self.now, parse)?.flatten(),
+        };
+        match word {
             None => return Ok(()),
             Some(Word::Proof(last, proof)) => {
                 let changes = self.ahead.lead_up_to(last, number_at(proof.ballot.round));

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stillframe_core::SeatId;
+use stillframe_core::kernel::budget;
 use stillframe_core::message::guest::{TO_GATEWAY_BYTES_MAX, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -157,11 +158,13 @@ impl Hall {
             pauses.borrow_mut().begin();
         };
         loop {
-            let (message, bytes) = frames::read(&mut input, TO_GATEWAY_BYTES_MAX, &pay).await?;
+            let fits = async |length| length <= TO_GATEWAY_BYTES_MAX;
+            let body = frames::read_body(&mut input, fits, &pay).await?;
+            let (message, weight) = budget::decode_weighed(&body)?;
             traffic.notify_one();
             self.unfinished.borrow_mut().end(seat);
-            self.metrics.bytes_received.inc_by(bytes as u64);
-            self.tell(seat, Event::Message(message, bytes));
+            self.metrics.bytes_received.inc_by(frames::bytes_of(&body) as u64);
+            self.tell(seat, Event::Message(message, weight));
         }
     }
 
