@@ -34,4 +34,5 @@ mod twins;
 mod upgrades;
 mod versions;
 mod volatile;
+mod way_back;
 mod wide;

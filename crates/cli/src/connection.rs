@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use stillframe_client::wire::TIMEOUT_MS_MAX;
 use stillframe_client::{Choice, Client, FloorKeeping, floor_folder};
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Connection {
     /// The node's client address
     #[arg(long, value_name = "URL", env = "STILLFRAME_NODE")]

@@ -21,6 +21,7 @@ mod signed;
 mod sites;
 mod submit;
 mod version;
+mod way_back;
 mod withdraw;
 
 use std::path::PathBuf;
@@ -56,14 +57,14 @@ enum Command {
     Show(File),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 struct File {
     /// The roster file
     #[arg(long, default_value = ROSTER_FILE, value_name = "FILE")]
     roster: PathBuf,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(id = "signer")]
 struct Operator {
     #[command(flatten)]

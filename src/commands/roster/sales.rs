@@ -1,17 +1,19 @@
 //! Compares the periods that a change frees of doubt, or in which it lowers a limit, with what the fleet has sold.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
 use stillframe_cli::{Saved, note, say};
 use stillframe_client::Client;
 use stillframe_client::history::Time;
 use stillframe_core::roster::Edit;
 use stillframe_core::roster::pools::{Pool, PoolEdit};
-use stillframe_core::{NodeId, Roster};
+use stillframe_core::{NodeId, Roster, Snapshot};
 use stillframe_reserve::{Objection, Seen, Usage, objection, oversold};
 
 use crate::commands::pools::{is_cut, period_text};
 
-/// A report names no more sites or ranges of periods than this.
+/// A report names no more ranges of periods than this.
 const NAMED_MAX: usize = 20;
 
 /// C5: refuses the last change of `next` if a scan speaks against its `--free-from`, or against an old
@@ -123,7 +125,7 @@ pub async fn report_oversold(
         return;
     }
     let seen = async { seen_under(roster, &client().await?).await };
-    let Some(seen) = seen.await else {
+    let Some((seen, _)) = seen.await else {
         return note!(
             "warning: the sales could not be read. `stillframe pools NAME` shows what is oversold"
         );
@@ -152,30 +154,8 @@ pub async fn report_oversold(
     }
 }
 
-/// H13: refuses the way back to wire version 8 while a site holds what its list cannot.
-pub async fn check_way_back(roster: &Roster, client: &Client) -> Result<()> {
-    if roster.pools().all().is_empty() {
-        return Ok(());
-    }
-    let seen = seen_under(roster, client).await.context(
-        "nothing was changed, for the sites' bids could not be read. Submit any pending change first",
-    )?;
-    let slots = (0..roster.slots() as NodeId).filter(|it| roster.owners().contains(*it));
-    let sites = Vec::from_iter(
-        slots.filter(|it| seen.outgrows_version_8(*it)).map(|it| roster.title(it).to_string()),
-    );
-    ensure!(
-        sites.is_empty(),
-        "nothing was changed: {} site(s) hold bids that wire version 8 cannot list: {}. Release 0.4.1 \
-         would count each at its full rating in every period, and could not sell there. Have them give \
-         back what `stillframe bids` lists, or give --despite-bids",
-        sites.len(),
-        sites[..sites.len().min(NAMED_MAX)].join(", ")
-    );
-    Ok(())
-}
-
-async fn seen_under(roster: &Roster, client: &Client) -> Option<Seen> {
-    let saved = scan_under(roster, roster, client).await.ok()??;
-    Seen::of(roster.follow(&[]).ok()?.into(), &saved.snapshot, None)
+/// The claims in a checked scan under `roster`, and its view.
+pub async fn seen_under(roster: &Roster, client: &Client) -> Option<(Seen, Arc<Snapshot>)> {
+    let snapshot = scan_under(roster, roster, client).await.ok()??.snapshot;
+    Some((Seen::of(roster.follow(&[]).ok()?.into(), &snapshot, None)?, snapshot))
 }

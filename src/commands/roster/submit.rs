@@ -9,7 +9,9 @@ use stillframe_config::{note_refused, note_submitted, parse_certificate, read_ro
 use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
 use stillframe_core::ids::NARROW_SLOTS;
-use stillframe_core::roster::{Edit, SMALL_CHANGE_BYTES_MAX, SignedChange, number_at};
+use stillframe_core::roster::{
+    Edit, FIRST_WIRE_VERSION, SMALL_CHANGE_BYTES_MAX, SignedChange, number_at,
+};
 use stillframe_core::timing::ANSWER_WAIT_MAX;
 
 use super::signed::Signed;
@@ -157,7 +159,11 @@ async fn check_switch(next: &Roster, client: &Client) -> Result<()> {
     if !edits.any(|it| matches!(it, Edit::Version(_))) || client.status().await?.roster >= number {
         return Ok(());
     }
-    version::ask_voters(next, version, None, client).await.map(drop).with_context(|| {
+    let asked = async {
+        ensure!(version != FIRST_WIRE_VERSION, "the way back must wait for the sites' claims");
+        version::ask_voters(next, version, None, client).await.map(drop)
+    };
+    asked.await.with_context(|| {
         format!(
             "roster {number} would put wire version {version} in force. Run `stillframe roster \
              version {version}` to go on with that, or `stillframe roster withdraw` to call it off"

@@ -37,6 +37,17 @@ pub struct Switch {
 }
 
 impl Switch {
+    /// The switch that undoes this one, with as many voters and guests left behind as may be.
+    pub fn undoing(&self) -> Self {
+        Self {
+            version: self.version + 1,
+            leave_behind: Some(usize::MAX),
+            leave_guests: true,
+            despite_bids: false,
+            connection: self.connection.clone(),
+        }
+    }
+
     pub async fn ask_voters(&self, roster: &Roster, client: &Client) -> Result<()> {
         let old = ask_voters(roster, self.version, self.leave_behind, client).await?;
         if self.version <= FIRST_WIRE_VERSION || old.is_empty() {
