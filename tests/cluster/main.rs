@@ -7,6 +7,7 @@ mod archive;
 mod commands;
 mod copies;
 mod datagrams;
+mod demotions;
 mod disasters;
 mod disks;
 mod evidence;

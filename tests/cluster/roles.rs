@@ -11,7 +11,7 @@ use crate::rosters::assert_says;
 
 impl Cluster {
     /// Writes `hosts.csv`, with a row for each of `roles`.
-    fn list_roles(&self, roles: &[&str]) {
+    pub fn list_roles(&self, roles: &[&str]) {
         let row =
             |(node, role)| format!("Site {node},127.0.0.1,{},{role}\n", self.ports.peer(node));
         let rows = String::from_iter(roles.iter().enumerate().map(row));
@@ -19,7 +19,7 @@ impl Cluster {
             .unwrap();
     }
 
-    async fn becomes(&self, node: usize, kind: Kind) {
+    pub async fn becomes(&self, node: usize, kind: Kind) {
         let is_it = async || self.client(node).status().await.is_ok_and(|it| it.kind == kind);
         until("the site has its new role", is_it).await;
         self.ready(node).await;
@@ -32,7 +32,7 @@ impl Cluster {
     }
 }
 
-async fn running(roles: &[&str]) -> Cluster {
+pub async fn running(roles: &[&str]) -> Cluster {
     let mut cluster = Cluster::empty(roles.len());
     cluster.list_roles(roles);
     let flags = format!("--pool=line=100 --rating=100 --api-port={}", cluster.ports.api(0));

@@ -69,6 +69,7 @@ pub(crate) async fn submit(
     let signed: SignedChange = budget::decode(&body)
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
     let (number, current) = (signed.change.number, app.handle.roster());
+    let _open = app.handle.await_roster();
     if current.changes().last() != Some(&signed) {
         if signed.change.edits.is_restart() {
             let advice = "this node is not under that restart: first run `stillframe roster begin` at each site";
@@ -118,19 +119,25 @@ pub(crate) async fn salvage(
     _: Params<NoQuery>,
     reader: Reader,
 ) -> Result<Response, Failure> {
-    app.handle.check_votes()?;
-    let status = app.handle.status().await?.status;
+    let (mut all, old_log) = (app.handle.status().await?.status.salvage, app.handle.old_log());
     let gather = move || {
-        let held = Some(status.salvage.needed()).filter(|it| !it.is_empty())?;
-        let snapshot = held.newest().cloned().unwrap_or(status.snapshot);
-        let beyond = held.encode_beyond(&snapshot).map(|it| BASE64.encode_to_string(it));
-        Some((snapshot, beyond))
+        if let Some(read) = old_log {
+            let logged = read.lock().expect("a panic ends the process")();
+            let unread = |why| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "stopped", why);
+            all.extend(&logged.map_err(unread)?);
+        }
+        let held = all.needed();
+        let snapshot = held.newest().or(all.newest()).filter(|_| !held.is_empty()).cloned();
+        let beyond = snapshot.as_ref().and_then(|it| held.encode_beyond(it));
+        Ok::<_, Failure>((snapshot, beyond.map(|it| BASE64.encode_to_string(it))))
     };
-    let gathered = tokio::task::spawn_blocking(gather).await.expect("a panic ends the process");
-    let (snapshot, beyond) = gathered.ok_or_else(|| {
+    let (snapshot, beyond) =
+        tokio::task::spawn_blocking(gather).await.expect("a panic ends the process")?;
+    let Some(snapshot) = snapshot else {
+        app.handle.check_votes()?;
         let message = "this node holds no view that a quorum has certified";
-        Failure::new(StatusCode::NOT_FOUND, "not_found", message)
-    })?;
+        return Err(Failure::new(StatusCode::NOT_FOUND, "not_found", message));
+    };
     let evidence = app.handle.evidence_for(&snapshot);
     let roster = app.handle.roster();
     let shown = Shown::new(snapshot, &evidence, &roster).with_earlier_values(true);

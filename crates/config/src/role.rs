@@ -38,12 +38,17 @@ impl Role {
 
 /// The id of the guest that holds `keys`, unless their holder is to run as a voter.
 ///
-/// A voter stays one until its demotion has been submitted, and a guest until the file proves its promotion.
+/// H17: a site keeps the role that it has in the [settled](Listed::settled) roster, or else the one that it arrives in.
 pub(crate) fn guest_id(listed: &Listed, keys: &PublicKeys) -> Option<NodeId> {
-    let id = listed.roster.guest_id(&keys.signing)?;
-    let is_guest_in_force =
-        || listed.roster.earlier(listed.fate.in_force()).is_some_and(|it| lists(&it, id, keys));
-    (listed.awaited_by(keys).keys(id) != Some(keys) || is_guest_in_force()).then_some(id)
+    let (roster, key, settled) = (&listed.roster, &keys.signing, listed.settled());
+    let id = roster.guest_id(key)?;
+    let votes = match roster.arrival_of(keys) {
+        Some(first_vote) if first_vote > settled => {
+            roster.earlier(first_vote - 1).is_some_and(|it| it.guest_id(key).is_none())
+        }
+        _ => roster.last_vote_by(key, settled) == Some(settled),
+    };
+    (!votes).then_some(id)
 }
 
 /// The first roster, from the one in force on, that lists that guest.

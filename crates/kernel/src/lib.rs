@@ -86,7 +86,7 @@ pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;
 pub use opening::{Fate, Listed, RosterProof};
 pub use recovery::{Answer, Standing};
-pub use restart::{RestartError, restart_edit, restart_record, unused_restart};
+pub use restart::{RestartError, held_in, restart_edit, restart_record, unused_restart};
 pub use roster::{NodeId, Roster};
 pub use salvage::Salvage;
 pub use share::{Share, Subject};

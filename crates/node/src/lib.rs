@@ -20,6 +20,7 @@ mod health;
 mod holder;
 mod metrics;
 mod notify;
+mod old_log;
 mod post;
 pub mod provision;
 mod reads;

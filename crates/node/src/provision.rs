@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use stillframe_config::hosts::{Host, Place};
@@ -28,6 +29,7 @@ use stillframe_store::format::Identity;
 use stillframe_store::{Held, Locked, Log};
 
 use crate::evidence;
+use crate::old_log::{self, Records};
 use crate::staging::{Stage, TABLE_FILE, paths};
 use crate::usage::{Unused, Usage, mark_if_unused, unused_under};
 
@@ -128,30 +130,44 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let identity = identity_of(config);
     let data = Locked::take(&folder.data())?;
     let mut held = data.read(identity)?;
-    let records = match &mut held {
-        Held::Whole(found) => (std::mem::take(&mut found.records), Vec::new()),
-        Held::Damaged(_, remains) => (Vec::new(), std::mem::take(remains)),
-        Held::Nothing => Default::default(),
-    };
+    let records = old_log::take_records(&mut held);
     let usage = Usage::of(folder, &config.keys);
-    let cause = match restart_record(
-        roster,
-        config.me,
-        from,
-        records,
-        read_proof(folder).and_then(Note::into_proof),
-    ) {
-        Ok(_) if usage.has_begun(roster)? => return Ok(false),
-        Ok(record) => {
-            match held {
-                Held::Whole(_) => data.keep_before_restart()?,
-                Held::Damaged(..) => _ = data.set_aside()?,
-                Held::Nothing => {}
-            }
-            let records = [&record[..], &unused_under(roster.digest()), &usage.permit()];
-            return Log::create(data, identity, &records).map(|_| true);
-        }
-        Err(RestartError::Begun) => return Ok(false),
+    let record = first_record(folder, roster, &config.keys.public(), from, records)?;
+    let Some(record) = record else { return Ok(false) };
+    if usage.has_begun(roster)? {
+        return Ok(false);
+    }
+    match held {
+        Held::Whole(_) => data.keep_before_restart()?,
+        Held::Damaged(..) => _ = data.set_aside()?,
+        Held::Nothing => {}
+    }
+    let records = [&record[..], &unused_under(roster.digest()), &usage.permit()];
+    Log::create(data, identity, &records).map(|_| true)
+}
+
+/// H8: the checks of [`begin_restart`], for a site that has no vote in `roster` but may have kept a log.
+pub fn check_restart(
+    folder: &Folder,
+    roster: &Arc<Roster>,
+    keys: &PublicKeys,
+    from: &Salvage,
+) -> Result<()> {
+    first_record(folder, roster, keys, from, old_log::read(folder, roster, keys)?).map(drop)
+}
+
+/// `None` if the site has been under that restart already.
+fn first_record(
+    folder: &Folder,
+    roster: &Arc<Roster>,
+    keys: &PublicKeys,
+    from: &Salvage,
+    records: Records,
+) -> Result<Option<Vec<u8>>> {
+    let proof = read_proof(folder).and_then(Note::into_proof);
+    let cause = match restart_record(roster, keys, from, records, proof) {
+        Ok(record) => return Ok(Some(record)),
+        Err(RestartError::Begun) => return Ok(None),
         Err(RestartError::Later(slots)) => &format!(
             "it holds updates of {} slot(s) that the restart lacks, such as {:?}. Stop every site \
              that has begun, or this node would follow them and drop those updates. Then start it. \

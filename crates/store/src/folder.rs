@@ -87,6 +87,10 @@ impl Locked {
         }
     }
 
+    pub fn has_log(path: &Path) -> bool {
+        path.join(LOG).exists()
+    }
+
     /// Changes nothing, and refuses a log that is another's or in an unknown format.
     pub fn read(&self, identity: Identity) -> Result<Held> {
         let path = self.log();

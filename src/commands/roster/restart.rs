@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Connection, Saved, say};
 use stillframe_client::Format;
 use stillframe_client::history::Time;
-use stillframe_config::Folder;
+use stillframe_config::{Folder, keys};
 use stillframe_core::handover::{Fate, restart_edit};
 use stillframe_core::lattice::slot_of;
 use stillframe_core::members::Members;
 use stillframe_core::roster::pools::PoolEdit;
 use stillframe_core::roster::{Edit, lost_edits};
 use stillframe_core::{NodeId, Roster, Salvage};
-use stillframe_node::provision::{begin_restart, keep_evidence};
+use stillframe_node::provision::{begin_restart, check_restart, keep_evidence};
 use stillframe_reserve::{Objection, last_sold};
 
 use super::{overlap, sales};
@@ -187,10 +187,25 @@ fn read(path: &Path, roster: &Roster) -> Result<Saved> {
 pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     let folder = Folder(dir.clone());
     crate::commands::owner::check(&folder)?;
-    let config = folder.load(&[])?;
-    let saved = view.as_deref().map(|path| read(path, &config.roster)).transpose()?;
+    folder.read_settings(&[])?;
+    let own = keys::read_secret(&folder.secret_key())?.public();
+    let roster = folder.read_listed()?.awaited_by(&own);
+    let saved = view.as_deref().map(|path| read(path, &roster)).transpose()?;
     let (salvage, evidence) = saved.map(|it| (it.salvage, it.evidence)).unwrap_or_default();
-    let (dir, number, needed) = (dir.display(), config.roster.number(), config.roster.correct());
+    let (dir, number, needed) = (dir.display(), roster.number(), roster.correct());
+    let guest = roster.guest_id(&own.signing);
+    if (guest.is_some() || roster.has_ever_listed(&own.signing))
+        && roster.last_vote_by(&own.signing, number) != Some(number)
+    {
+        check_restart(&folder, &roster, &own, &salvage)?;
+        let advice = match guest.is_some_and(|id| roster.contact(id) == Some((&own).into())) {
+            true => "Start the node",
+            false => "Its key is retired, so leave the node stopped",
+        };
+        say!("{dir} has no vote in roster {number}, and holds no update that it lacks. {advice}.");
+        return Ok(());
+    }
+    let config = folder.load(&[])?;
     let is_new = begin_restart(&config, &salvage)?;
     keep_evidence(&folder, evidence.values())?;
     if is_new {

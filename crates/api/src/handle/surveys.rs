@@ -9,7 +9,7 @@ use stillframe_core::crypto::Signature;
 use stillframe_core::lattice::Round;
 use stillframe_core::message::{Health, OLD_GUESTS_MAX, POSITIONS_MAX, Position};
 use stillframe_core::roster::{Challenge, Member};
-use stillframe_core::{NodeId, Roster, Time};
+use stillframe_core::{NodeId, Roster, Salvage, Time};
 
 use super::{Handle, Inbox};
 use crate::clock::since_boot;
@@ -24,6 +24,9 @@ pub(crate) struct Word {
 }
 
 type Probe = dyn Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + Send;
+
+/// Reads the log that a guest has kept from its time as a voter. It blocks, and takes one caller at a time.
+pub(crate) type OldLog = Arc<Mutex<dyn Fn() -> Result<Salvage, String> + Send>>;
 
 #[derive(Clone, Default)]
 pub(super) struct Surveys(Arc<Mutex<State>>);
@@ -44,6 +47,9 @@ struct State {
     diallers: Vec<NodeId>,
     dialled_at: Option<Time>,
     precedence: Precedence,
+    /// Each submission that waits for its roster has a copy.
+    submissions: Arc<()>,
+    old_log: Option<OldLog>,
 }
 
 /// Members answer only ten surveys a second. While a request holds this, those that lack it ask nothing.
@@ -68,6 +74,16 @@ impl Inbox {
         probe: impl Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + Send + 'static,
     ) {
         self.surveys.state().probe = Some(Box::new(probe));
+    }
+
+    /// `read` gives what a guest's log holds, or why that cannot be read.
+    pub fn set_old_log(&self, read: impl Fn() -> Result<Salvage, String> + Send + 'static) {
+        self.surveys.state().old_log = Some(Arc::new(Mutex::new(read)));
+    }
+
+    /// Whether a submission has yet to be told that its roster is in force.
+    pub fn awaits_roster(&self) -> bool {
+        Arc::strong_count(&self.surveys.state().submissions) > 1
     }
 
     /// Look after each [`Command::Status`](super::Command::Status).
@@ -160,6 +176,15 @@ impl Handle {
     /// As of the member's last answer.
     pub(crate) fn positions_from(&self, member: NodeId) -> BTreeMap<NodeId, Position> {
         self.0.surveys.state().positions.get(&member).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn old_log(&self) -> Option<OldLog> {
+        self.0.surveys.state().old_log.clone()
+    }
+
+    /// [`Inbox::awaits_roster`] holds until this is dropped.
+    pub(crate) fn await_roster(&self) -> impl Send + use<> {
+        self.0.surveys.state().submissions.clone()
     }
 
     pub(crate) fn precedence(&self) -> Precedence {

@@ -64,13 +64,14 @@ impl Guest {
         let has_caught_up =
             self.served_at.is_some() && (self.has_rejoined || self.kernel.own_slot().is_empty());
         let empty = || Arc::new(Snapshot::genesis(self.roster()));
+        let whole = self.kernel.highest().filter(|it| it.part.is_none() && !it.is_confirmed_only());
         Status {
             standing: if has_caught_up { Standing::Voting } else { Standing::CatchingUp },
             settling: false,
             is_copy: false,
             round: self.kernel.height().round,
             snapshot: self.kernel.shown().cloned().unwrap_or_else(empty),
-            salvage: Salvage::default(),
+            salvage: whole.cloned().map(Salvage::from).unwrap_or_default(),
             lead: self.upstream().or(self.links.gateway()).unwrap_or_default(),
             quorum_heard_ago,
             ready: has_caught_up && has_quorum && !stalled && !self.is_retired,

@@ -21,8 +21,8 @@ mod turns;
 pub use crate::crypto::Rank;
 pub use site::Site;
 pub use stillframe_kernel::{
-    Bid, Decision, Fate, Listed, Pledge, Progress, RestartError, restart_edit, restart_record,
-    unused_restart,
+    Bid, Decision, Fate, Listed, Pledge, Progress, RestartError, held_in, restart_edit,
+    restart_record, unused_restart,
 };
 pub use stillframe_wire::{Enclosed, Note};
 pub use tidings::Tidings;

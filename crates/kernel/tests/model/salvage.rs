@@ -133,7 +133,14 @@ fn no_restart_begins_on_a_disk_that_would_add_to_it() {
             let change = world::roster(0).propose(vec![restart_edit(world::roster(0), from)]);
             let signed = change.sign(&SecretKeys::from_seed(&[0; 32]));
             let roster = Arc::new(world::roster(0).follow(&[signed]).unwrap());
-            restart_record(&roster, 1, from, (member.disk.1.clone(), Vec::new()), None).err()
+            restart_record(
+                &roster,
+                roster.keys(1).unwrap(),
+                from,
+                (member.disk.1.clone(), Vec::new()),
+                None,
+            )
+            .err()
         };
         let later = || RestartError::Later([LIAR].into_iter().collect());
         assert_eq!(refusal(&early), Some(later()));
