@@ -82,17 +82,28 @@ class Agent:
             if refusal.code != "too_many_claims":
                 raise
             return []
-        # An unsure bid stays, since an earlier agent may have sold it. `close` frees the rest.
-        if answers[-1].reason != "given_back":
-            return kws if answers[-1] else []
+        if answers[-1]:
+            return kws
+        # A part may be left to sell. An unsure bid stays, since an earlier agent may have sold it.
+        if answers[-1].reason not in ("given_back", "over", "dropped", "in_doubt"):
+            return []
         holdings = list[stillframe.Holding]()
 
         async def bids() -> None:
             holdings.extend(await self.node.bids())
 
         await self.insist(bids)
-        kept = (it.legs[0].amounts for it in holdings if (it.id, it.state) == (name, "kept"))
-        return next(kept, [])
+        kept = {
+            period: kw
+            for holding in holdings
+            if (holding.id, holding.state) == (name, "kept")
+            for leg in holding.legs
+            if leg.pool == POOL
+            for period, kw in enumerate(leg.amounts, leg.first)
+        }
+        # Only what is kept in the periods of this bid counts, and for no more than it asked.
+        held = [min(kw, kept.get(period, 0)) for period, kw in enumerate(kws, first)]
+        return held if any(held) else []
 
     async def close(self, name: str, period: int, sold: int) -> None:
         """Frees what was not `sold` of a bid's period. Stop selling that period first."""

@@ -16,9 +16,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use stillframe_client::pools::{Claim, GiveBack, Kept, Reservation};
 use stillframe_client::wire::Problem;
-use stillframe_reserve::{Grant, Keep, Outcome, Request, Seen};
+use stillframe_reserve::{Grant, Keep, Outcome, Refusal, Request, Seen};
 
-use self::clerk::Clerk;
+use self::clerk::{Answer, Clerk};
 use self::receipts::Receipts;
 use self::visit::{CallQuery, Visit, check_id, draw_id, now_ms, pool_in};
 use crate::app::App;
@@ -66,7 +66,7 @@ pub(crate) async fn reserve(
     let roster = visit.enter(&[&pool]).await?;
     let place = (pool_in(&roster, &pool)?.number, period);
     let request = Request::reserve(slot, place, &id, amount, is_repeatable);
-    let (outcome, sight) = visit.claim(&roster, &id, request).await?;
+    let Answer { outcome, sight, .. } = visit.claim(&roster, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
     let receipt = keys.and_then(|keys| {
@@ -109,15 +109,16 @@ pub(crate) async fn give_back(
     }
     let request =
         Request::give_back(slot, Some((pool.number, period)), &id, Keep::everywhere(keep));
-    match visit.call(&id, |_| vec![request]).await?.pop() {
-        Some((Outcome::Kept(kept), sight)) => {
-            Ok((visit.demand.naming(sight.seen.round), Json(Kept { kept })))
-        }
-        Some((Outcome::Refused(why), _)) => {
-            Err(Failure::new(StatusCode::CONFLICT, why.code(), why))
-        }
+    let Answer { outcome, sight, .. } = visit.call(&id, request).await?;
+    match outcome {
+        Outcome::Kept(kept) => Ok((visit.demand.naming(sight.seen.round), Json(Kept { kept }))),
+        Outcome::Refused(why) => Err(conflict(why)),
         _ => Err(unknown_claim()),
     }
+}
+
+fn conflict(why: Refusal) -> Failure {
+    Failure::new(StatusCode::CONFLICT, why.code(), why)
 }
 
 fn unknown_claim() -> Failure {

@@ -87,7 +87,8 @@ pub struct Short {
     pub reason: String,
 }
 
-/// Says what stays of a bid, so it is safe to repeat. With neither field, nothing does.
+/// Says what stays of a bid, so it is safe to repeat. With neither field, nothing does. Periods that are
+/// over by the pool's calendar stay as they are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
@@ -128,10 +129,16 @@ impl Keep {
 pub struct Remainder {
     pub slot: u32,
     pub id: String,
-    /// What the bid still holds, in all its periods together. It never rises.
+    /// What the bid still holds, in all of `legs` together. It never rises.
     pub kept: u64,
-    /// The same by period.
+    /// The same by period. They leave out any period that the site no longer lists.
     pub legs: Vec<Leg>,
+    /// More may have stayed in periods that the site no longer lists.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
+    /// What stays may never have been granted, or is in doubt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsure: bool,
     /// What the site signed, in base64. `stillframe verify` checks the saved answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
@@ -151,7 +158,7 @@ pub struct Holdings {
 pub struct Holding {
     /// Null for a reservation of which the site has kept only a hash of the id.
     pub id: Option<String>,
-    /// What it holds now.
+    /// What it holds now. They leave out any period that the site no longer lists.
     pub legs: Vec<Leg>,
     /// `granted`, or `kept` for what stays of a grant. Sell nothing of one that is `unsure`, as all are
     /// after a restart until you repeat them.

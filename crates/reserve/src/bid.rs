@@ -8,6 +8,7 @@ use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::ids::Id;
 use stillframe_kernel::lattice::Round;
 
+use crate::holding::Leave;
 use crate::{Legs, Period, Place};
 
 /// A hash of a bid's id. It also orders rivals of one age, differently for each id.
@@ -87,13 +88,14 @@ pub struct Bid {
     pub stage: Stage,
     /// What it held before it was given back, in the same ranges. Only ledgers need it.
     pub(crate) first: Option<Legs>,
-    /// It was given back while it was unsure, so what stays may never have been granted.
+    /// The site's present key is not known to have granted it.
     pub(crate) is_unproven: bool,
+    pub(crate) leave: Option<Leave>,
     /// Periods that were no longer known may have been taken out of its legs.
     pub(crate) is_cut: bool,
     /// A give-back came after some of its periods were dropped, and no calendar said that those were over.
     pub(crate) has_late_give_back: bool,
-    /// Its caller gave the id, and so may repeat the call.
+    /// Its caller gave the id, and so may repeat the call. Of a cancellation: reservations may have its id.
     pub(crate) is_repeatable: bool,
     pub(crate) is_of_earlier_key: bool,
     /// It is higher for a bid that was made or given back later.
@@ -107,7 +109,8 @@ impl Bid {
             legs,
             stage,
             first: None,
-            is_unproven: false,
+            is_unproven: !matches!(stage, Stage::Granted | Stage::GivenBack),
+            leave: None,
             is_cut: false,
             has_late_give_back: false,
             is_repeatable: true,

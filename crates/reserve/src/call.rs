@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stillframe_kernel::NodeId;
 
-use crate::{Amount, Keep, Legs, Name, Place};
+use crate::{Amount, Bid, Keep, Legs, Name, Place};
 
 pub type CallId = u64;
 
@@ -45,13 +45,27 @@ impl Request {
         )
     }
 
-    /// Of a bid, or of the reservation in that `place`.
+    /// Of all that has the id, or of the reservation in that `place`.
     pub fn give_back(slot: NodeId, place: Option<Place>, id: &str, keep: Keep) -> Self {
         Self::new(slot, place, id, Action::GiveBack(keep))
     }
 
     fn new(slot: NodeId, place: Option<Place>, id: &str, action: Action) -> Self {
         Self { name: Name::of(slot, place, id), id: id.into(), action }
+    }
+
+    /// Whether this give-back at `slot` is one of that claim. One that names no place is for all with its id.
+    pub(crate) fn applies_to(&self, slot: NodeId, name: Name, bid: &Bid) -> bool {
+        name == self.name || self.name.place.is_none() && name.has_id(bid, slot, &self.id)
+    }
+
+    /// Whether this is a give-back that ends that `claim` while it is undecided.
+    pub(crate) fn cancels(&self, claim: &Self) -> bool {
+        let (Action::GiveBack(keep), Action::Claim { .. }) = (&self.action, &claim.action) else {
+            return false;
+        };
+        self.name == claim.name
+            || self.name.place.is_none() && self.id == claim.id && keep.concerns(claim.name.place)
     }
 
     /// The numbers of the pools that the site must be in. Some may come more than once.
@@ -84,7 +98,7 @@ pub enum Outcome {
     /// It rests on the view of the last [`Desk::advance`](crate::Desk::advance).
     Granted,
     Refused(Refusal),
-    /// The bid is saved, and holds so much in all its periods together.
+    /// The give-back is saved, and so much stays in all the periods that are still listed.
     Kept(Amount),
     /// The id is that of another bid, which holds so much.
     OtherAmount(Amount),

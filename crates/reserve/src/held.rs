@@ -32,7 +32,6 @@ impl Claims {
     }
 
     /// The places that the bid names, and in which it is not known.
-    #[allow(dead_code)]
     pub fn unknown<'a>(&'a self, bid: &'a Bid) -> impl Iterator<Item = Place> + 'a {
         let blank = bid.legs.places().filter(|(_, amount)| *amount == 0).map(|(place, _)| place);
         blank.filter(|place| self.held(bid, *place) == Some(Held::Unknown))

@@ -166,6 +166,11 @@ impl Keep {
     pub fn at(&self, place: Place) -> Amount {
         self.legs.at(place).unwrap_or(self.elsewhere)
     }
+
+    /// Whether it says anything of the reservation in that place. It always does of a bid, which has none.
+    pub(crate) fn concerns(&self, place: Option<Place>) -> bool {
+        place.is_none_or(|place| self.at(place) < Amount::MAX)
+    }
 }
 
 /// A liar's amounts can be any.

@@ -14,6 +14,7 @@
 //! | `short` | Where a bid does not fit | |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
 //! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
+//! | `holding` | What a site may sell, and what stays after a give-back | C9 |
 //! | `receipt` | What a site signs for a grant or a give-back | |
 //! | `usage`, `oversold`, `sold` | What operators are told of a pool | C5 |
 //! | `ledger` | What each site has claimed, given back and kept, over a series of views | C7 |
@@ -29,6 +30,7 @@ mod desk;
 mod dropped;
 mod forgotten;
 mod held;
+mod holding;
 pub mod ledger;
 mod legs;
 mod oversold;
@@ -45,7 +47,8 @@ mod usage;
 pub use bid::{Bid, Name, Stage};
 pub use call::{Action, CallId, Haste, Outcome, Refusal, Request};
 pub use claims::CLAIMS_A_PERIOD_MAX;
-pub use desk::{Desk, Edition};
+pub use desk::{Answer, Desk, Edition};
+pub use holding::{Holding, Remainder, Standing};
 pub use legs::{BID_PERIODS_MAX, Keep, LEGS_MAX, Leg, LegError, Legs, Place};
 pub use oversold::oversold;
 pub use queue::STALE_ROUNDS;

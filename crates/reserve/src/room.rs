@@ -57,6 +57,11 @@ struct Bearings {
 }
 
 impl Room<'_> {
+    /// The same, with so many bytes left free.
+    pub fn less(self, spare: usize) -> Self {
+        Self { bytes: self.bytes.saturating_sub(spare), ..self }
+    }
+
     pub fn holds(&self, claims: &Claims) -> bool {
         claims.fits(self.encoding, self.bytes)
     }
@@ -220,9 +225,11 @@ impl Room<'_> {
     /// Drops the lowest places that bids hold and that `may_go`, as few as make the claims fit. A bid
     /// leaves with its last.
     fn drop_from_bids(&self, claims: &mut Claims, may_go: impl Fn(Place) -> bool) -> bool {
+        // A bid that is decided may lose its past while a call waits for it, since that call may need the room.
         let is_awaited = |place| {
             claims.at(place).any(|(name, _, held)| {
-                (self.is_awaited)(*name) && (held > 0 || name.place.is_some())
+                let is_undecided = held > 0 && claims.bids[name].stage.since().is_some();
+                (self.is_awaited)(*name) && (is_undecided || name.place.is_some())
             })
         };
         let held = claims.named().flat_map(|(_, bid)| bid.legs.places()).filter(|it| it.1 > 0);

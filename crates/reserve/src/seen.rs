@@ -11,7 +11,8 @@ use stillframe_kernel::roster::pools::Pool;
 use stillframe_kernel::{NodeId, Roster, Snapshot};
 
 use crate::claims::{Claims, Encoding};
-use crate::{Bid, Name, Stage};
+use crate::holding::holdings;
+use crate::{Bid, Holding, Name, Stage};
 
 /// The hash of a list's bytes, and whether they are an earlier key's.
 pub(crate) type Trace = (Digest, bool);
@@ -147,12 +148,10 @@ impl Seen {
             .is_some_and(|it| it.stage == Stage::Granted)
     }
 
-    /// The bids that the slot lists, in the order in which it made them or gave them back, and then its
-    /// reservations. `None` if they were not read, or cannot be believed.
-    pub fn bids(&self, slot: NodeId) -> Option<Vec<(Name, &Bid)>> {
-        let mut bids = Vec::from_iter(self.claims(slot)?.bids.iter().map(|(name, it)| (*name, it)));
-        bids.sort_by_key(|(name, bid)| (name.place, bid.turn));
-        Some(bids)
+    /// What the slot lists, all of it unsure, as for a process that has had no call. `None` if that was not
+    /// read, or cannot be believed.
+    pub fn holdings(&self, slot: NodeId, now: u64) -> Option<Vec<Holding>> {
+        Some(holdings(self, slot, self.claims(slot)?, now))
     }
 
     /// That bid, as the slot lists it.

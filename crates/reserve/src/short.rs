@@ -1,7 +1,7 @@
 //! The periods in which a bid does not fit, and why.
 
 use stillframe_kernel::NodeId;
-use stillframe_kernel::roster::pools::Pool;
+use stillframe_kernel::roster::pools::{Pool, Pools};
 
 use crate::tally::{Count, Share};
 use crate::{Amount, Basis, Legs, Name, Period, Place, Refusal, Tallies, Tally};
@@ -20,6 +20,11 @@ pub fn off_sale(pool: &Pool, period: Period, now: u64) -> Option<Refusal> {
     let on_sale = pool.calendar?.on_sale(now);
     let why = if period < *on_sale.start() { Refusal::Over } else { Refusal::NotOpen };
     (!on_sale.contains(&period)).then_some(why)
+}
+
+/// Whether the pool has a calendar, by which the period has ended.
+pub(crate) fn is_over(pools: &Pools, (pool, period): Place, now: u64) -> bool {
+    pools.numbered(pool).is_some_and(|it| off_sale(it, period, now) == Some(Refusal::Over))
 }
 
 impl Tally {

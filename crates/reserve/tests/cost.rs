@@ -76,7 +76,7 @@ impl Seller {
         self.desk.handle_call(self.bids, Request::bid(0, &self.bids.to_string(), legs));
         loop {
             self.desk.advance(&self.seen());
-            if let Some((_, outcome)) = self.desk.poll_answer() {
+            if let Some(stillframe_reserve::Answer { outcome, .. }) = self.desk.poll_answer() {
                 assert_eq!(outcome, Outcome::Granted);
                 let megabytes = region.change().bytes_allocated >> 20;
                 println!("{lines} x {periods} periods: {megabytes} MB, {:?}", began.elapsed());

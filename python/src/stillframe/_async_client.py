@@ -293,8 +293,8 @@ class AsyncClient:
         """Frees all of a bid but `keep`, and cancels one that is yet to arrive.
 
         A number is the most that stays in each period. Legs say that for their own periods, and
-        leave the others as they are. It is safe to repeat. Sell no more than `keep` from the moment
-        that it is called, even if it raises.
+        leave the others as they are. So do periods that are over by the pool's calendar. It is safe
+        to repeat. Sell no more than `keep` from the moment that it is called, even if it raises.
         """
         request = {"legs": _listed(keep)} if isinstance(keep, Iterable) else {"keep": keep}
         path = f"v1/bids/{_segment(id)}/give-back"

@@ -56,9 +56,14 @@ class Remainder(msgspec.Struct, frozen=True, omit_defaults=True):
     slot: int
     id: str
     kept: int
-    """In all its periods together."""
+    """In all of `legs` together."""
     legs: tuple[Leg, ...]
+    """They leave out any period that the site no longer lists."""
     receipt: str | None = None
+    partial: bool = False
+    """More may have stayed in periods that the site no longer lists."""
+    unsure: bool = False
+    """What stays may never have been granted, or is in doubt."""
 
     def to_json(self) -> bytes:
         """The give-back as `stillframe verify` reads it."""

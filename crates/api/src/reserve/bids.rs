@@ -5,15 +5,16 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use stillframe_client::bids::{self as wire, Decision, Holding, Holdings, Remainder, Short};
 use stillframe_client::wire::Problem;
 use stillframe_core::{NodeId, Roster};
 use stillframe_reserve::{
-    Amount, Bid, Deal, Keep, Leg, Legs, Name, NamedLeg, Outcome, Refusal, Request, Seen, Shortfall,
-    Stage, Tallies, off_sale,
+    Amount, Deal, Keep, Leg, Legs, Name, NamedLeg, Outcome, Refusal, Request, Seen, Shortfall,
+    Tallies, off_sale,
 };
 
+use super::clerk::Answer;
+use super::conflict;
 use super::visit::{CallQuery, Visit, check_id, draw_id, now_ms, now_seconds, pool_in};
 use crate::app::App;
 use crate::failure::Failure;
@@ -49,7 +50,7 @@ pub(crate) async fn bid(
     }
     let request = Request::bid(slot, &id, legs.clone());
     let name = request.name;
-    let (outcome, sight) = visit.claim(&roster, &id, request).await?;
+    let Answer { outcome, sight, .. } = visit.claim(&roster, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
     let receipt = keys.and_then(|keys| {
@@ -101,42 +102,19 @@ pub(crate) async fn give_back_bid(
     let legs = legs.unwrap_or_default();
     let roster = visit.enter(&pool_names(&legs)).await?;
     let keep = Keep { legs: numbered(&roster, &legs)?, elsewhere };
-    // The id stands for all that the site lists under it, which is one bid or any number of reservations.
-    let mut names = Vec::new();
-    let requests = |fresh: &Seen| {
-        let listed = fresh.bids(slot).unwrap_or_default().into_iter();
-        let own = listed.filter(|(name, bid)| !bid.is_spent() && name.has_id(bid, slot, &id));
-        let mut places = Vec::from_iter(own.map(|(name, _)| name.place));
-        if places.is_empty() {
-            places.push(None);
-        }
-        let request = |place| Request::give_back(slot, place, &id, keep.clone());
-        let requests = Vec::from_iter(places.into_iter().map(request));
-        names.extend(requests.iter().map(|it| it.name));
-        requests
-    };
-    let answers = visit.call(&id, requests).await?;
-    let (mut legs, mut kept, mut round, mut receipt) = (Vec::new(), 0, 0, None);
-    for (name, (outcome, sight)) in names.into_iter().zip(answers) {
-        match outcome {
-            Outcome::Refused(why) => {
-                return Err(Failure::new(StatusCode::CONFLICT, why.code(), why));
-            }
-            Outcome::Kept(amount) => kept = amount.saturating_add(kept),
-            // A reservation that was undecided has been refused meanwhile.
-            _ => {}
-        }
-        let seen = &sight.seen;
-        legs.extend(
-            seen.bid(slot, name).into_iter().flat_map(|bid| named(&seen.roster, &bid.legs)),
-        );
-        round = seen.round.max(round);
-        receipt = app.handle.secret_keys().filter(|_| name.place.is_none()).and_then(|keys| {
-            let deal = |time_ms| deal(slot, &id, true, &legs, time_ms);
-            app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
-        });
+    let Answer { outcome, remainder, sight } =
+        visit.call(&id, Request::give_back(slot, None, &id, keep)).await?;
+    if let Outcome::Refused(why) = outcome {
+        return Err(conflict(why));
     }
-    Ok((visit.demand.naming(round), Json(Remainder { slot, id, kept, legs, receipt })))
+    let legs = named(&sight.seen.roster, &remainder.legs);
+    let receipt = app.handle.secret_keys().filter(|_| remainder.is_provable).and_then(|keys| {
+        let deal = |time_ms| deal(slot, &id, true, &legs, time_ms);
+        app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
+    });
+    let (kept, partial, unsure) = (remainder.total(), remainder.is_partial, remainder.is_unsure);
+    let answer = Remainder { slot, id, kept, legs, partial, unsure, receipt };
+    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
 }
 
 /// List the bids and reservations that this site still holds
@@ -159,33 +137,21 @@ pub(crate) async fn bids(
     if slot as usize >= app.handle.roster().slots() {
         app.handle.check_limits(0, query.limit()).await?;
     }
-    let seen = visit.scan(&Some(Arc::new([slot].into_iter().collect()))).await?.seen;
-    // C3: the view's marks may be those of an earlier process, and lack this one's last grants.
-    let granted = match app.reservations.clerk.get() {
-        Some(clerk) => clerk.granted().await,
-        None => Default::default(),
+    let fresh = visit.scan(&Some(Arc::new([slot].into_iter().collect()))).await?;
+    let round = fresh.seen.round;
+    let held = match app.reservations.clerk.get() {
+        Some(clerk) => clerk.holdings(fresh.into()).await,
+        None => fresh.seen.holdings(slot, now_seconds()),
     };
-    let why = Refusal::Lying;
-    let listed = seen.bids(slot).ok_or(Failure::new(StatusCode::CONFLICT, why.code(), why))?;
-    let (now, pools) = (now_seconds(), seen.roster.pools());
-    let is_over = |(pool, period)| {
-        pools.numbered(pool).is_some_and(|it| off_sale(it, period, now) == Some(Refusal::Over))
-    };
-    let holds = |bid: &Bid| bid.legs.places().any(|(place, amount)| amount > 0 && !is_over(place));
-    let held = listed.into_iter().filter(|(_, bid)| bid.stage.counts() && holds(bid));
-    let bids = held.map(|(name, bid)| Holding {
-        id: bid.id.as_deref().map(Into::into),
-        legs: named(&seen.roster, &bid.legs).collect(),
-        state: match bid.stage {
-            _ if !granted.contains(&name) => "unsure",
-            Stage::GivenBack => "kept",
-            _ => "granted",
-        }
-        .into(),
-        reservation: name.place.is_some(),
+    let roster = app.handle.roster();
+    let bids = held.ok_or_else(|| conflict(Refusal::Lying))?.into_iter().map(|it| Holding {
+        id: it.id.as_deref().map(Into::into),
+        legs: named(&roster, &it.legs),
+        state: it.standing.code().into(),
+        reservation: it.name.place.is_some(),
     });
-    let answer = Holdings { round: seen.round, slot, bids: bids.collect() };
-    Ok((visit.demand.naming(seen.round), Json(answer)))
+    let answer = Holdings { round, slot, bids: bids.collect() };
+    Ok((visit.demand.naming(round), Json(answer)))
 }
 
 fn pool_names(legs: &[wire::Leg]) -> Vec<&str> {
@@ -200,11 +166,12 @@ fn numbered(roster: &Roster, legs: &[wire::Leg]) -> Result<Legs, Failure> {
 }
 
 /// It leaves out any leg that a thief has listed for a pool which does not exist.
-fn named(roster: &Roster, legs: &Legs) -> impl Iterator<Item = wire::Leg> {
-    legs.iter().filter_map(|Leg { pool, from, amounts }| {
+fn named(roster: &Roster, legs: &[Leg]) -> Vec<wire::Leg> {
+    let named = legs.iter().filter_map(|Leg { pool, from, amounts }| {
         let pool = &roster.pools().numbered(*pool)?.terms.name;
         Some(wire::Leg::new(pool, *from, amounts.iter().copied()))
-    })
+    });
+    named.collect()
 }
 
 fn deal(slot: NodeId, id: &str, is_give_back: bool, legs: &[wire::Leg], time_ms: u64) -> Deal {

@@ -2,7 +2,7 @@
 //!
 //! It starts at the first call, so a fleet that reserves nothing pays nothing.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,7 +11,9 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use stillframe_core::lattice::{Body, seq_of};
 use stillframe_core::roster::number_at;
 use stillframe_core::{NodeId, Snapshot};
-use stillframe_reserve::{CallId, Desk, Edition, Haste, Name, Outcome, Request, Seen};
+use stillframe_reserve::{
+    CallId, Desk, Edition, Haste, Holding, Name, Outcome, Remainder, Request, Seen,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::patience::{self, Patience};
@@ -52,7 +54,13 @@ impl Sight {
 
 /// The views that acknowledge a light site's updates.
 type Updates = watch::Receiver<Option<Arc<Snapshot>>>;
-pub(super) type Answer = (Outcome, Arc<Sight>);
+
+pub(super) struct Answer {
+    pub outcome: Outcome,
+    /// What that view shows after a give-back.
+    pub remainder: Remainder,
+    pub sight: Arc<Sight>,
+}
 
 enum Letter {
     /// A view that the caller has scanned.
@@ -60,12 +68,13 @@ enum Letter {
     Call(CallId, Request, oneshot::Sender<Answer>, OwnedSemaphorePermit),
     Hurry(CallId, Name, Haste),
     Cancel(CallId, Name),
-    /// Asks which bids the desk has granted.
-    Granted(oneshot::Sender<BTreeSet<Name>>),
+    /// Asks what the site holds, by that scan or a later view.
+    List(Arc<Sight>, oneshot::Sender<Option<Vec<Holding>>>),
 }
 
 /// The server's end.
 pub(super) struct Clerk {
+    slot: NodeId,
     letters: mpsc::UnboundedSender<Letter>,
     places: Arc<Semaphore>,
     next_call: AtomicU64,
@@ -79,11 +88,16 @@ impl Clerk {
         receipts: Arc<Receipts>,
         updates: Updates,
     ) -> Self {
-        let (letters, inbox) = mpsc::unbounded_channel();
+        let ((letters, inbox), slot) = (mpsc::unbounded_channel(), handle.slot());
         tokio::spawn(async move {
             handle.while_member(run(&handle, fresh, &receipts, updates, inbox)).await
         });
-        Self { letters, places: Arc::new(Semaphore::new(CALLS_MAX)), next_call: AtomicU64::new(0) }
+        Self {
+            slot,
+            letters,
+            places: Arc::new(Semaphore::new(CALLS_MAX)),
+            next_call: AtomicU64::new(0),
+        }
     }
 
     /// The call has no effect until this returns. It begins from the last view shown, or a later one.
@@ -101,11 +115,13 @@ impl Clerk {
         self.send(Letter::Show(scanned));
     }
 
-    /// The bids of which all that they hold may be sold.
-    pub(super) async fn granted(&self) -> BTreeSet<Name> {
+    /// What the site holds and may sell, after a `fresh` scan of its slot. `None` if its claims cannot be
+    /// believed.
+    pub(super) async fn holdings(&self, fresh: Arc<Sight>) -> Option<Vec<Holding>> {
         let (reply, answer) = oneshot::channel();
-        self.send(Letter::Granted(reply));
-        answer.await.unwrap_or_default()
+        self.send(Letter::List(fresh.clone(), reply));
+        // A site that has been retired has no desk.
+        answer.await.unwrap_or_else(|_| fresh.seen.holdings(self.slot, now_seconds()))
     }
 
     fn send(&self, letter: Letter) {
@@ -170,6 +186,7 @@ async fn run(
             Ok(()) = newest.changed(), if !replies.is_empty() || !writes.is_empty() => {}
             Ok(()) = updates.changed(), if !answers.is_empty() => {}
         }
+        let mut lists = Vec::new();
         for letter in letters.drain(..) {
             match letter {
                 Letter::Call(call, request, reply, place) => {
@@ -177,7 +194,7 @@ async fn run(
                     desk.handle_call(call, request);
                 }
                 Letter::Show(view) => highest = higher(highest, view),
-                Letter::Granted(reply) => _ = reply.send(desk.granted()),
+                Letter::List(fresh, reply) => lists.push((fresh, reply)),
                 Letter::Hurry(call, name, haste) => {
                     replies.entry(call).and_modify(|it| it.2.haste = haste);
                     let calls = replies.values_mut().filter(|it| it.1 == name).map(|it| &mut it.2);
@@ -185,7 +202,7 @@ async fn run(
                 }
                 Letter::Cancel(call, name) => {
                     replies.remove(&call);
-                    if let Some((_, (_, sight))) = answers.remove(&call) {
+                    if let Some((_, Answer { sight, .. })) = answers.remove(&call) {
                         receipts.note_unanswered(sight);
                     }
                     desk.cancel(call, name);
@@ -206,7 +223,12 @@ async fn run(
         }
         desk.set_time(now_seconds());
         desk.advance(&sight.seen);
-        while let Some((call, outcome)) = desk.poll_answer() {
+        for (fresh, reply) in lists {
+            let later = std::cmp::max_by_key(&fresh, &sight, |it| it.snapshot.height());
+            reply.send(desk.holdings(&later.seen)).ok();
+        }
+        while let Some(stillframe_reserve::Answer { call, outcome, remainder }) = desk.poll_answer()
+        {
             let Some((_, name, ..)) = replies.get(&call) else { continue };
             // C8: with no takes, the first entry of a light site's new copy can erase a claim that is
             // saved only once.
@@ -215,11 +237,11 @@ async fn run(
                 && !sight.seen.roster.has_takes()
                 && !sight.seen.shows_mark(handle.slot(), *name);
             let after = if waits { desk.write_again() } else { 0 };
-            answers.insert(call, (after, (outcome, sight.clone())));
+            answers.insert(call, (after, Answer { outcome, remainder, sight: sight.clone() }));
         }
         // An update that was waiting is signed before the desk's next write, and serves as well.
         let update = updates.borrow_and_update().clone();
-        let is_due = |_: &_, (after, (_, sight)): &mut (Edition, Answer)| {
+        let is_due = |_: &_, (after, Answer { sight, .. }): &mut (Edition, Answer)| {
             *after <= saved || update.iter().any(|it| sight.is_saved_again_in(it, handle.slot()))
         };
         for (call, (_, answer)) in answers.extract_if(is_due) {

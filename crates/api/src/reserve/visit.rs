@@ -5,7 +5,6 @@ use std::sync::{Arc, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use axum::http::StatusCode;
-use futures_util::future::try_join_all;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use stillframe_client::pools::ID_CHARACTERS_MAX;
@@ -80,6 +79,10 @@ impl<'a> Visit<'a> {
         let wrong = |fault: &dyn std::fmt::Display| {
             Failure::bad_request(format!("the body is not the JSON that this call takes: {fault}"))
         };
+        // An array would be read as the fields in their order, so that `[]` gave a whole bid back.
+        if !text.trim_ascii_start().starts_with(b"{") {
+            return Err(wrong(&"it must be an object, such as {}"));
+        }
         let mut json = serde_json::Deserializer::from_slice(text);
         let request = serde_path_to_error::deserialize(&mut json).map_err(|it| wrong(&it))?;
         json.end().map(|()| request).map_err(|it| wrong(&it))
@@ -165,9 +168,11 @@ impl<'a> Visit<'a> {
             Vec::from_iter(request.pools().into_iter().flat_map(|it| roster.pools().numbered(it)));
         if pools.iter().any(|pool| pool.highest_rating(me) == 0) {
             let sites = Some(Arc::new(sites_of(roster, pools.into_iter())));
-            return Ok((Outcome::Refused(Refusal::Rating), Arc::new(self.scan(&sites).await?)));
+            let (outcome, sight) =
+                (Outcome::Refused(Refusal::Rating), self.scan(&sites).await?.into());
+            return Ok(Answer { outcome, remainder: Default::default(), sight });
         }
-        Ok(self.call(id, |_| vec![request]).await?.swap_remove(0))
+        self.call(id, request).await
     }
 
     /// Has the site's clerk, which this may start, go on from a `fresh` scan.
@@ -181,27 +186,23 @@ impl<'a> Visit<'a> {
         clerk
     }
 
-    /// An answer for each of the `requests`, which are chosen by a fresh view and have that `id`.
-    pub async fn call(
-        &mut self,
-        id: &str,
-        requests: impl FnOnce(&Seen) -> Vec<Request>,
-    ) -> Result<Vec<Answer>, Failure> {
+    /// The desk's answer to the `request`, which has that `id`.
+    pub async fn call(&mut self, id: &str, request: Request) -> Result<Answer, Failure> {
         let Self { app, start, limit, .. } = *self;
         let handle = &app.handle;
         // Every call begins from a fresh view. It is above the caller's floor, and shows what another
         // process with this key has been granted.
         let (asked, mut interest) = (Instant::now(), None);
         let fresh = self.scan_rivals(&mut interest).await?;
-        let (requests, roster, scan) = (requests(&fresh.seen), handle.roster(), asked.elapsed());
-        let pools = BTreeSet::from_iter(requests.iter().flat_map(Request::pools)).into_iter();
+        let (roster, scan) = (handle.roster(), asked.elapsed());
+        let pools = BTreeSet::from_iter(request.pools()).into_iter();
         let pools = pools.filter_map(|number| roster.pools().numbered(number));
         let contest = pools.map(|pool| patience::contest(&roster, pool, scan)).max();
         let steps = patience::steps(limit, contest.unwrap_or_default());
         handle.check_limits(0, limit).await?;
         let clerk = self.clerk_from(fresh);
-        let answers = async {
-            let hurried = try_join_all(requests.into_iter().map(|request| async move {
+        let answer = async {
+            let hurried = async move {
                 let mut call = clerk.call(request).await;
                 for (wait, haste) in steps {
                     match timeout_at(start + wait, &mut call.answer).await {
@@ -210,7 +211,7 @@ impl<'a> Visit<'a> {
                     }
                 }
                 (&mut call.answer).await
-            }));
+            };
             let looks = async {
                 let _turn = app.reservations.looking.lock().await;
                 loop {
@@ -225,10 +226,8 @@ impl<'a> Visit<'a> {
                 never = looks, if handle.is_guest() => never,
             }
         };
-        match timeout_at(start + limit, answers).await {
-            Ok(Ok(answers)) => {
-                answers.iter().find_map(|it| failure_of(it.0)).map_or(Ok(answers), Err)
-            }
+        match timeout_at(start + limit, answer).await {
+            Ok(Ok(answer)) => failure_of(answer.outcome).map_or(Ok(answer), Err),
             Ok(Err(_)) => {
                 let message = "the call may still take effect, but the node has stopped";
                 Err(Failure::new(StatusCode::GATEWAY_TIMEOUT, "stopped", message))

@@ -187,3 +187,18 @@ async fn a_repeat_gets_its_receipt_although_the_pool_has_filled_since_its_caller
     let answer = tokio::select! { it = calls => it, never = driver => never };
     assert!(answer.granted && answer.receipt.is_some(), "{answer:?}");
 }
+
+#[tokio::test]
+async fn a_body_that_is_no_object_is_refused() {
+    let (node, _) = with_a_pool().await;
+    for (path, body) in [
+        ("bids/day/give-back", "[]"),
+        ("bids/day/give-back", " [1]"),
+        ("reserve", r#"["line", 1, 1]"#),
+        ("give-back", r#"["line", 1, "a"]"#),
+    ] {
+        let head = format!("POST /v1/{path}?timeout_ms=300");
+        let (status, answer) = crate::fixture::ask(node.address, &head, body.as_bytes()).await;
+        assert_eq!(status, 400, "{path} {body}: {answer}");
+    }
+}

@@ -83,7 +83,7 @@ fn read_page(claims: &mut Claims, pool: u16, page: &Page, is_of_earlier_key: boo
             continue;
         }
         let bid = Bid::new(None, Legs::one(place, claim.amount), claim.stage);
-        let (is_repeatable, is_unproven) = (claim.is_repeatable, claim.stage == Stage::GivenBack);
+        let (is_repeatable, is_unproven) = (claim.is_repeatable, claim.stage != Stage::Granted);
         claims
             .bids
             .insert(name, Bid { is_repeatable, is_unproven, is_of_earlier_key, turn, ..bid });

@@ -206,23 +206,6 @@ fn many_rivals_for_ranges_all_end_and_no_refused_bid_fits() {
     }
 }
 
-/// A site that was told nothing asked for it, and the view that would have refused it never came.
-#[test]
-fn what_stays_of_an_unsure_bid_is_not_called_granted() {
-    let mut fleet = Fleet::of(start());
-    assert_eq!(fleet.call(bid(0, 2, &[(2, 1, &[4])])), Granted);
-    assert_eq!(fleet.call(keep(0, 2, Keep::everywhere(3))), Kept(3));
-    [own(), Step::Sign(0), Step::Certify(0), Crash(0)]
-        .into_iter()
-        .for_each(|it| _ = fleet.take(it));
-    assert_eq!(fleet.call(keep(0, 1, Keep::everywhere(1))), Kept(4));
-    fleet.take(Crash(0));
-    assert_eq!(fleet.call(own()), Refused(Refusal::GivenBack));
-    let is_granted =
-        |id| fleet.world.desk(0).granted().contains(&stillframe_reserve::Name::of_bid(0, id));
-    assert_eq!(["bid-1", "bid-2"].map(is_granted), [false, true]);
-}
-
 #[test]
 fn a_limit_for_a_range_reopens_no_period_that_was_closed_since() {
     let mut fleet = fleet();

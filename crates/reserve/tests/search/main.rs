@@ -9,6 +9,7 @@ mod limits;
 mod lists;
 mod orders;
 mod receipts;
+mod selling;
 mod waves;
 mod words;
 mod world;

@@ -11,8 +11,8 @@ use stillframe_kernel::roster::pools::{Calendar, PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, GuestEdit, Limits, Member};
 use stillframe_kernel::{NodeId, Roster};
 use stillframe_reserve::{
-    self as reserve, Action, Amount, Desk, Edition, Haste, Keep, Legs, Name, Outcome, Period,
-    Place, Seen, Tally,
+    self as reserve, Action, Amount, Desk, Edition, Haste, Holding, Keep, Legs, Name, Outcome,
+    Period, Place, Remainder, Seen, Tally,
 };
 
 /// What the operator signs.
@@ -36,10 +36,19 @@ pub enum Change {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
-    Reserve { amount: Amount, is_repeatable: bool },
-    GiveBack { keep: Amount },
+    Reserve {
+        amount: Amount,
+        is_repeatable: bool,
+    },
+    GiveBack {
+        keep: Amount,
+    },
     Bid(Legs),
     Keep(Keep),
+    /// A give-back of all reservations with the id.
+    KeepReserved(Keep),
+    /// One that has its own id.
+    Any(reserve::Request),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +71,8 @@ impl Call {
                 reserve::Request::give_back(site, Some(place), &id, Keep::everywhere(keep))
             }
             Request::Bid(legs) => reserve::Request::bid(site, &format!("bid-{id}"), legs),
+            Request::KeepReserved(keep) => reserve::Request::give_back(site, None, &id, keep),
+            Request::Any(request) => request,
             Request::Keep(keep) => {
                 reserve::Request::give_back(site, None, &format!("bid-{id}"), keep)
             }
@@ -208,6 +219,8 @@ pub struct World {
     backup: Arc<View>,
     sites: Vec<Site>,
     pub calls: BTreeMap<u64, (Call, Option<Outcome>)>,
+    /// What the last give-back was told.
+    pub remainder: Remainder,
     /// What callers were granted, and what they have asked to keep.
     granted: BTreeMap<(NodeId, Name), Legs>,
     kept: BTreeMap<(NodeId, Name), Vec<Keep>>,
@@ -273,7 +286,19 @@ impl World {
         let site = Site { process, paused: None, orphan: None, has_lost_first_key: false };
         let (calls, granted, kept, repeats, limits, granted_within, spoilt) = Default::default();
         let (backup, sites) = (view.clone(), vec![site; sites]);
-        Self { view, backup, sites, calls, granted, kept, repeats, limits, granted_within, spoilt }
+        Self {
+            view,
+            backup,
+            sites,
+            calls,
+            remainder: Remainder::default(),
+            granted,
+            kept,
+            repeats,
+            limits,
+            granted_within,
+            spoilt,
+        }
     }
 
     /// What the store can do next for this site, besides show it a view.
@@ -413,8 +438,11 @@ impl World {
         Ok(())
     }
 
-    pub fn desk(&self, id: NodeId) -> &Desk {
-        self.sites[id as usize].process.as_ref().unwrap().desk.as_ref().unwrap()
+    /// What the site's list of bids says, after a scan.
+    pub fn holdings(&self, id: NodeId) -> Vec<Holding> {
+        let (process, seen) = (self.sites[id as usize].process.as_ref().unwrap(), self.view.seen());
+        let desk = process.desk.as_ref();
+        desk.map_or_else(|| seen.holdings(id, process.now), |it| it.holdings(&seen)).unwrap()
     }
 
     fn process(&mut self, id: NodeId) -> &mut Process {
@@ -447,10 +475,15 @@ impl World {
             process.draft.take(update);
             (process.written, process.has_unsigned) = (edition, true);
         }
-        for (number, outcome) in Vec::from_iter(std::iter::from_fn(|| desk.poll_answer())) {
+        for reserve::Answer { call: number, outcome, remainder } in
+            Vec::from_iter(std::iter::from_fn(|| desk.poll_answer()))
+        {
             let (call, answer) = self.calls.get_mut(&number).unwrap();
             assert_eq!(answer.replace(outcome), None, "{call:?} was answered twice");
             let reserve::Request { name, action, .. } = call.request();
+            if matches!(outcome, Outcome::Kept(_)) {
+                self.remainder = remainder;
+            }
             if let (Outcome::Granted, Action::Claim { legs, .. }) = (outcome, action) {
                 self.granted.insert((id, name), legs.clone());
                 // A program that has no disk sells it, unless it has given it back since it asked.

@@ -9,7 +9,8 @@ use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot};
 use stillframe_reserve::{
-    Action, Amount, Desk, Edition, Haste, Keep, Leg, Legs, Name, Outcome, Period, Request, Seen,
+    Action, Amount, Answer, Desk, Edition, Haste, Keep, Leg, Legs, Name, Outcome, Period, Request,
+    Seen,
 };
 
 use crate::World;
@@ -100,7 +101,7 @@ impl Market {
             desk.hurry(request.name, Haste::Out);
         }
         desk.advance(&seen);
-        while let Some((call, outcome)) = desk.poll_answer() {
+        while let Some(Answer { call, outcome, .. }) = desk.poll_answer() {
             if let (Some((id, request)), Outcome::Granted) = (stall.calls.remove(&call), outcome)
                 && let Action::Claim { legs, .. } = request.action
             {

@@ -1,0 +1,276 @@
+//! C9: what a site may sell, and what its give-backs do, after restarts and disasters and at a full list.
+
+use stillframe_kernel::NodeId;
+use stillframe_kernel::roster::pools::Terms;
+use stillframe_reserve::Outcome::{Full, Granted, Kept, OtherAmount, Refused};
+use stillframe_reserve::Refusal::{GivenBack, Over, Unsure};
+use stillframe_reserve::{Amount, Keep, Name, Period, Request as Asked, Standing};
+
+use crate::waves::Fleet;
+use crate::world::Change::Disaster;
+use crate::world::Step::{self, Backup, Cancel, Certify, Change, Clock, Crash, Sign};
+use crate::world::{Call, Request, World};
+use crate::{bid, cancel, keep, legs, reserve};
+
+/// A period lasts a second, and the clocks are at 0.
+fn market() -> Fleet {
+    let mut fleet = Fleet::of(World::with_calendar(Terms::new("line", 1000, 600), 99_999, 99_999));
+    (0..3).for_each(|site| assert_eq!(fleet.call(cancel(site, 99)), Kept(0)));
+    fleet
+}
+
+fn take(fleet: &mut Fleet, steps: impl IntoIterator<Item = Step>) {
+    steps.into_iter().for_each(|it| _ = fleet.take(it));
+}
+
+fn close(site: NodeId, id: u32, from: Period, sold: &[Amount]) -> Step {
+    keep(site, id, Keep { legs: legs(&[(0, from, sold)]), elsewhere: Amount::MAX })
+}
+
+fn keep_reserved(id: u32, most: Amount) -> Step {
+    let request = Request::KeepReserved(Keep::everywhere(most));
+    Step::Call(Call { site: 0, period: 0, id, request })
+}
+
+/// What the list of site 0 says of its bid 1: its standing, its first period and its amounts.
+fn listed(fleet: &Fleet) -> Option<(Standing, Period, Vec<Amount>)> {
+    let own = fleet.world.holdings(0).into_iter().find(|it| it.name == Name::of_bid(0, "bid-1"))?;
+    Some((own.standing, own.legs[0].from, own.legs[0].amounts.clone()))
+}
+
+/// Fills the site's list with bids far ahead, until not even the shortest fits. Their ids begin at `first`.
+fn fill(fleet: &mut Fleet, site: NodeId, first: u32) {
+    let (uneven, mut id) = (Vec::from_iter((0..512).map(|it| 200 + it % 2)), first);
+    for length in [512, 32, 1] {
+        loop {
+            id += 1;
+            let from = 10_000 + Period::from(id % 100) * 600;
+            match fleet.call(bid(site, id, &[(0, from, &uneven[..length])])) {
+                Granted => {}
+                outcome => break assert_eq!(outcome, Full),
+            }
+        }
+    }
+}
+
+#[test]
+fn an_id_that_comes_back_with_other_periods_is_reused_although_a_part_was_given_back() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600; 2])])), Granted);
+    assert_eq!(fleet.call(close(0, 1, 6, &[450])), Kept(1050));
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 50, &[600; 2])])), OtherAmount(1200));
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600; 2])])), Refused(GivenBack));
+}
+
+#[test]
+fn what_was_kept_is_not_for_sale_after_a_disaster() {
+    let (mut fleet, day) = (market(), || bid(0, 1, &[(0, 5, &[600; 2])]));
+    assert_eq!([fleet.call(day()), fleet.call(close(0, 1, 5, &[450]))], [Granted, Kept(1050)]);
+    fleet.take(Backup);
+    assert_eq!(fleet.call(close(0, 1, 6, &[0])), Kept(450));
+    assert_eq!(fleet.call(bid(1, 1, &[(0, 6, &[600])])), Granted);
+    fleet.take(Change(Disaster, None));
+    assert_eq!(fleet.call(day()), Refused(GivenBack));
+    assert_eq!(listed(&fleet), Some((Standing::Unsure, 5, vec![450, 600])));
+}
+
+#[test]
+fn the_list_offers_nothing_that_is_being_given_back() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600; 2])])), Granted);
+    assert_eq!(listed(&fleet), Some((Standing::Granted, 5, vec![600; 2])));
+    take(&mut fleet, [close(0, 1, 6, &[100]), Cancel(0)]);
+    assert_eq!(listed(&fleet), Some((Standing::Kept, 5, vec![600, 100])));
+}
+
+#[test]
+fn the_list_offers_nothing_of_a_bid_that_is_cancelled_before_its_grant() {
+    let mut fleet = market();
+    take(&mut fleet, [bid(0, 1, &[(0, 5, &[600; 2])]), Sign(0), Certify(0), close(0, 1, 5, &[0])]);
+    assert_eq!(listed(&fleet), None);
+}
+
+#[test]
+fn what_stays_of_an_unsure_bid_is_sold_only_once_a_repeat_has_found_room_for_it() {
+    let (mut fleet, day) = (market(), || bid(0, 1, &[(0, 5, &[600; 2])]));
+    // The site was told nothing, and the view that would have refused it never came.
+    fleet.take(day());
+    take(&mut fleet, [bid(1, 1, &[(0, 6, &[600])]), Sign(1), Certify(1), Step::Hear(1)]);
+    take(&mut fleet, [Sign(0), Certify(0), Crash(0)]);
+    assert_eq!(fleet.call(close(0, 1, 5, &[450])), Kept(1050));
+    assert!(fleet.world.remainder.is_unsure);
+    assert_eq!(fleet.call(day()), Refused(GivenBack));
+    assert_eq!(listed(&fleet), Some((Standing::Unsure, 5, vec![450, 600])));
+    assert_eq!(
+        [fleet.call(close(0, 1, 6, &[400])), fleet.call(day())],
+        [Kept(850), Refused(GivenBack)]
+    );
+    assert_eq!(listed(&fleet), Some((Standing::Kept, 5, vec![450, 400])));
+    fleet.take(Crash(0));
+    assert_eq!(listed(&fleet), Some((Standing::Unsure, 5, vec![450, 400])));
+}
+
+/// Site 1 has dropped period 5, and counts there for 600.
+fn after_a_neighbour_has_dropped_a_period(fleet: &mut Fleet) {
+    fleet.take(Clock(1, 10));
+    fill(fleet, 1, 100);
+    assert_eq!(fleet.free(5), 0);
+}
+
+#[test]
+fn a_neighbours_dropped_past_spoils_no_grant() {
+    let (mut fleet, day) = (market(), || bid(0, 1, &[(0, 5, &[500; 20])]));
+    assert_eq!([fleet.call(day()), fleet.call(bid(1, 1, &[(0, 5, &[100])]))], [Granted; 2]);
+    after_a_neighbour_has_dropped_a_period(&mut fleet);
+    // The mark outlasts a process that has only written.
+    take(&mut fleet, [Crash(0), cancel(0, 98)]);
+    fleet.finish();
+    take(&mut fleet, [Crash(0), Clock(0, 10)]);
+    assert_eq!(fleet.call(day()), Granted);
+}
+
+#[test]
+fn a_clock_that_calls_a_period_over_grants_nothing_there() {
+    let (mut fleet, day) = (market(), || bid(0, 1, &[(0, 5, &[600; 20])]));
+    fleet.take(day());
+    take(&mut fleet, [bid(1, 1, &[(0, 5, &[600])]), Sign(1), Certify(1), Step::Hear(1)]);
+    take(&mut fleet, [Sign(0), Certify(0), Crash(0)]);
+    assert_eq!(fleet.call(day()), Refused(Unsure));
+    fleet.take(Clock(0, 10));
+    assert_eq!(fleet.call(day()), Refused(Over));
+    assert_eq!(listed(&fleet), Some((Standing::Kept, 6, vec![600; 19])));
+}
+
+/// Site 0 has sold periods 5 to 104, and has dropped those before 49.
+fn with_a_dropped_past() -> (Fleet, Step) {
+    let (mut fleet, amounts) = (market(), Vec::from_iter(200..300));
+    let day = bid(0, 1, &[(0, 5, &amounts)]);
+    assert_eq!(fleet.call(day.clone()), Granted);
+    fleet.take(Clock(0, 50));
+    fill(&mut fleet, 0, 100);
+    assert_eq!(listed(&fleet), Some((Standing::Granted, 49, Vec::from_iter(244..300))));
+    (fleet, day)
+}
+
+#[test]
+fn a_repeat_of_a_bid_that_has_lost_its_past_is_granted() {
+    let (mut fleet, day) = with_a_dropped_past();
+    take(&mut fleet, [Crash(0), Clock(0, 50)]);
+    assert_eq!(fleet.call(day), Granted);
+}
+
+#[test]
+fn a_give_back_tells_nothing_of_periods_that_are_no_longer_listed() {
+    let (mut fleet, _) = with_a_dropped_past();
+    assert_eq!(fleet.call(cancel(0, 1)), Kept(244));
+    let rest = &fleet.world.remainder;
+    assert_eq!((rest.legs[0].from, rest.is_partial, rest.is_provable), (49, true, true));
+    fleet.take(Clock(0, 500));
+    fill(&mut fleet, 0, 200);
+    assert_eq!(fleet.call(cancel(0, 1)), Kept(0));
+    let rest = &fleet.world.remainder;
+    assert_eq!((rest.legs.len(), rest.is_partial, rest.is_provable), (0, true, false));
+}
+
+#[test]
+fn no_give_back_rewrites_a_period_that_is_over() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[400; 4])])), Granted);
+    fleet.take(Clock(0, 7));
+    assert_eq!(fleet.call(keep(0, 1, Keep::everywhere(100))), Kept(1000));
+    // A caller may name the period that has just ended.
+    assert_eq!(fleet.call(close(0, 1, 5, &[0, 0])), Kept(600));
+    assert_eq!(fleet.world.remainder.legs[0].amounts, [400, 0, 100, 100]);
+}
+
+#[test]
+fn a_give_back_by_id_cancels_a_reservation_that_waits_or_is_yet_to_come() {
+    let mut fleet = market();
+    let waiting = fleet.take(reserve(0, 5, 1, 600));
+    assert_eq!(fleet.call(keep_reserved(1, 100)), Kept(0));
+    assert_eq!(fleet.world.calls[&waiting].1, Some(Refused(GivenBack)));
+    assert_eq!(fleet.call(keep_reserved(2, 0)), Kept(0));
+    assert_eq!(
+        [fleet.call(reserve(0, 5, 2, 600)), fleet.call(reserve(0, 5, 3, 1))],
+        [Refused(GivenBack), Granted]
+    );
+    assert_eq!(fleet.free(5), 999);
+}
+
+#[test]
+fn closing_a_period_cancels_no_reservation_for_another() {
+    let mut fleet = market();
+    let close = |id| {
+        let keep = Keep { legs: legs(&[(0, 5, &[100])]), elsewhere: Amount::MAX };
+        Step::Call(Call { site: 0, period: 0, id, request: Request::KeepReserved(keep) })
+    };
+    assert_eq!(fleet.call(reserve(0, 5, 1, 600)), Granted);
+    let waiting = fleet.take(reserve(0, 6, 1, 600));
+    assert_eq!(fleet.call(close(1)), Kept(100));
+    assert_eq!(fleet.world.calls[&waiting].1, Some(Granted));
+    assert_eq!([fleet.call(close(2)), fleet.call(reserve(0, 7, 2, 600))], [Kept(0), Granted]);
+}
+
+#[test]
+fn a_give_back_does_not_call_a_bid_cancelled_that_a_disaster_may_have_lost() {
+    let mut fleet = market();
+    fleet.take(Backup);
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600])])), Granted);
+    fleet.take(Change(Disaster, None));
+    assert_eq!(fleet.call(keep(0, 1, Keep::everywhere(400))), Kept(0));
+    assert!(fleet.world.remainder.is_partial && !fleet.world.remainder.is_provable);
+}
+
+#[test]
+fn a_give_back_shows_nothing_of_a_reservation_that_is_being_withdrawn() {
+    let mut fleet = market();
+    take(&mut fleet, [reserve(0, 5, 1, 600), Sign(0), Certify(0), Cancel(0)]);
+    assert_eq!(fleet.call(keep_reserved(1, 100)), Kept(0));
+    assert_eq!(fleet.world.remainder.legs, []);
+}
+
+#[test]
+fn a_give_back_of_many_reservations_at_a_full_list_has_all_of_its_effect() {
+    let mut fleet = market();
+    (5..100).chain([1000]).for_each(|period| _ = fleet.take(reserve(0, period, 1, 600)));
+    fleet.finish();
+    fill(&mut fleet, 0, 100);
+    fleet.take(Clock(0, 200));
+    assert!(matches!(fleet.call(keep_reserved(1, 200)), Kept(_)));
+    assert_eq!(fleet.free(1000), 800);
+}
+
+#[test]
+fn a_full_list_has_room_to_cancel_any_id() {
+    let (mut fleet, id) = (market(), "é".repeat(200));
+    fill(&mut fleet, 0, 100);
+    let cancel = Asked::give_back(0, None, &id, Keep::default());
+    let named =
+        |request| Step::Call(Call { site: 0, period: 0, id: 0, request: Request::Any(request) });
+    assert_eq!([fleet.call(named(cancel.clone())), fleet.call(named(cancel))], [Kept(0); 2]);
+    fleet.take(Crash(0));
+    assert_eq!(fleet.call(named(Asked::bid(0, &id, legs(&[(0, 5, &[1])])))), Refused(GivenBack));
+}
+
+#[test]
+fn a_long_bid_gives_up_its_own_past_for_its_give_backs() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 0, &[400; 4000])])), Granted);
+    fill(&mut fleet, 0, 100);
+    for now in (0..1000).step_by(20) {
+        fleet.take(Clock(0, now));
+        assert!(
+            matches!(fleet.call(close(0, 1, now, &Vec::from_iter(200..220))), Kept(_)),
+            "{now}"
+        );
+    }
+}
+
+#[test]
+fn a_give_back_waits_for_no_later_one() {
+    let mut fleet = market();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600])])), Granted);
+    let first = fleet.take(close(0, 1, 5, &[500]));
+    take(&mut fleet, [Sign(0), close(0, 1, 5, &[400]), Certify(0), Step::Hear(0)]);
+    assert_eq!(fleet.world.calls[&first].1, Some(Kept(500)));
+}

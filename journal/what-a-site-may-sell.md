@@ -1,0 +1,28 @@
+# One rule for what a site may sell
+
+## The problem
+
+Model testers sold 1,200 of 1,000 in three ways on 0.5.0, each by following the manual. The rule that judges a new bid held under every load. But `bids` had a rule of its own, which went by a bid's saved stage, and joined a view to the desk's later state. Other grants stayed `unsure` for good.
+The list's bytes could not change, since nodes of 0.5.0 must read them during a roll, and take a list with more bytes for a garbled one. A bid's flags had two bits that they ignore.
+
+## The options
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Trust a saved mark after a restart | A dead process's give-back can land after its successor has read the slot, and be overwritten. A rival can be granted that power in between |
+| Leave periods that are over out of the judgment | With a fast clock, a bid that was never granted would be granted in a period that is open, beside a rival's grant |
+| Drop the past periods that have no room | It blocks the site's whole rating there, and can make a full list longer |
+| **Leave to sell lives in the process, and the past needs a mark or is left out** | |
+
+## The rule
+
+A process has leave for a bid once one view has shown room for all that it holds, in each period. It never saves that. A period that is over, or that another site has dropped, needs no room if the bid was marked as granted and no doubt covers it.
+One that is over and has neither is left out: the repeat is refused, and `bids` shows the rest as `kept`. So an open period never waits on the past, and no clock sells anything.
+
+One of the spare bits keeps the mark of a grant while a bid is `unsure`. A process of 0.5.0 clears it, which only sends a repeat the stricter way.
+
+## What is left
+
+The mark is trusted in past periods. For that to oversell, a give-back must be overwritten as above, its caller must forget that it sent it, and the period must be open although the site's clock or a neighbour calls it past.
