@@ -1,4 +1,4 @@
-//! What a site may sell (C9). Grants, repeats, the list of its bids, give-backs and receipts all go by this.
+//! What a site may sell (C10). Grants, repeats, the list of its bids, give-backs and receipts all go by this.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

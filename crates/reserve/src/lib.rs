@@ -13,8 +13,8 @@
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `short` | Where a bid does not fit | |
 //! | `queue` | Which of several rivals goes first. It cannot change what is safe | |
-//! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3 |
-//! | `holding` | What a site may sell, and what stays after a give-back | C9 |
+//! | `desk`, `call` | One site's calls: when to write, to grant and to refuse | C2, C3, C11 |
+//! | `holding` | What a site may sell, and what stays after a give-back | C10 |
 //! | `receipt` | What a site signs for a grant or a give-back | |
 //! | `usage`, `oversold`, `sold` | What operators are told of a pool | C5 |
 //! | `ledger` | What each site has claimed, given back and kept, over a series of views | C7 |

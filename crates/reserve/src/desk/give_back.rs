@@ -1,4 +1,4 @@
-//! Give-backs. Each lowers all that its id stands for in one write, or nothing (C9).
+//! Give-backs. Each lowers all that its id stands for in one write, or nothing (C11).
 
 use super::{Answer, Arrival, Desk, Edition};
 use crate::claims::Claims;

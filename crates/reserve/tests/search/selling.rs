@@ -1,4 +1,4 @@
-//! C9: what a site may sell, and what its give-backs do, after restarts and disasters and at a full list.
+//! C10, C11: what a site may sell, and what its give-backs do, after restarts and disasters and at a full list.
 
 use stillframe_kernel::NodeId;
 use stillframe_kernel::roster::pools::Terms;
