@@ -360,6 +360,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-salvage-is-reset](large-salvage-is-reset.md) | A large salvage broke off on every try |
 | [large-scan-jams-thin-guest](large-scan-jams-thin-guest.md) | A large scan jammed a guest's thin line |
 | [liars-fill-memory](liars-fill-memory.md) | Nothing bounded the sum of waiting requests, or of pooled entries |
+| [long-bid-fills-memory](long-bid-fills-memory.md) | A long bid among 600 sellers took a voter past its memory |
 | [long-history](long-history.md) | A member that had missed over 1 MiB of changes never caught up |
 | [long-history-fills-memory](long-history-fills-memory.md) | A long history of ratings filled a voter's memory |
 | [many-grants-drop-open-periods](many-grants-drop-open-periods.md) | Four grants in each period drop the nearest ones |
@@ -374,6 +375,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [python-calls-starve](python-calls-starve.md) | The Python client collapsed past 100 calls at once |
 | [quiet-pool-keeps-its-past](quiet-pool-keeps-its-past.md) | A quiet pool kept its past while a busy one lost open periods |
 | [reader-blocks-upgrade](reader-blocks-upgrade.md) | The read-only token could block `roster version` |
+| [receipts-close-connections](receipts-close-connections.md) | Many grants with large receipts made a node close its connections |
 | [refusals-starve-writer](refusals-starve-writer.md) | A replaced program that went on sending made its successor's updates time out |
 | [refused-burst-drops-periods](refused-burst-drops-periods.md) | A burst of refused bids closed open periods |
 | [refused-entries-are-charged](refused-entries-are-charged.md) | One observer's refused entries stopped light sites' updates |

@@ -1,5 +1,6 @@
 //! The calls on pools. Those for a reservation, which is a bid of one period, are in this file.
 
+mod answer;
 pub(crate) mod bids;
 mod clerk;
 mod gauges;
@@ -14,10 +15,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
 use stillframe_client::pools::{Claim, GiveBack, Kept, Reservation};
 use stillframe_client::wire::Problem;
 use stillframe_reserve::{Grant, Keep, Outcome, Refusal, Request, Seen};
 
+use self::answer::with_receipt;
 use self::clerk::{Answer, Clerk};
 use self::receipts::Receipts;
 use self::visit::{CallQuery, Visit, check_id, draw_id, now_ms, pool_in};
@@ -25,6 +28,7 @@ use crate::app::App;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::request::{Params, Upload};
+use crate::stream::Reader;
 
 #[derive(Default)]
 pub(crate) struct Reservations {
@@ -54,8 +58,9 @@ pub(crate) async fn reserve(
     State(app): State<Arc<App>>,
     Params(query): Params<CallQuery>,
     demand: Demand,
+    reader: Reader,
     upload: Upload,
-) -> Result<(Naming, Json<Reservation>), Failure> {
+) -> Result<(Naming, Response), Failure> {
     let mut visit = Visit::admit(&app, demand, query.limit())?;
     let Claim { pool, period, amount, id, receipt } = visit.read(upload).await?;
     if amount == 0 {
@@ -76,8 +81,9 @@ pub(crate) async fn reserve(
     });
     let (reason, message) = refusal.map(|it| (it.code().into(), it.to_string())).unzip();
     let granted = outcome == Outcome::Granted;
-    let answer = Reservation { granted, slot, pool, period, amount, id, reason, message, receipt };
-    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
+    let answer =
+        Reservation { granted, slot, pool, period, amount, id, reason, message, receipt: None };
+    Ok((visit.demand.naming(sight.seen.round), with_receipt(&reader, answer, receipt)))
 }
 
 /// Give back what has not been sold of a claim

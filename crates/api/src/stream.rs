@@ -136,6 +136,16 @@ impl Reader {
         endless(content_type, items.flat_map(send))
     }
 
+    /// JSON of that length that is no view, and may be as large as one.
+    pub fn json(
+        &self,
+        length: usize,
+        chunks: impl Stream<Item = Bytes> + Send + 'static,
+    ) -> Response {
+        let outflow = (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow());
+        Outgoing { format: Format::Json, length, chunks: chunks.boxed(), outflow }.send()
+    }
+
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {
         let account = self.account.clone();
         let lent = Lent { _charge: account.charge_encoded(&encoded), encoded };

@@ -94,7 +94,11 @@ impl Count {
 
     fn add(&mut self, name: &Name, bid: &Bid, amount: Amount) {
         match bid.stage.since() {
-            Some(_) => self.undecided.push(Share { tag: name.tag, stage: bid.stage, amount }),
+            Some(_) => {
+                // Most sites have one, and there is a row for each rival in each period.
+                self.undecided.reserve_exact(usize::from(self.undecided.is_empty()));
+                self.undecided.push(Share { tag: name.tag, stage: bid.stage, amount });
+            }
             None => self.decided = sum([self.decided, amount]),
         }
     }
@@ -109,10 +113,18 @@ pub struct Tally {
     /// It is within the pool's horizon (C5).
     pub is_open: bool,
     /// The sites that list or have dropped anything in the period, in order. Few of a large pool's do.
+    /// A bid's tallies have only its own site and the rivals, since a row for each seller in each of
+    /// thousands of periods would fill a node's memory.
     pub counts: Vec<Count>,
-    /// What the others count for, each and together.
+    /// That of the site which is being added up.
+    open_row: Option<Count>,
+    bidder: Option<NodeId>,
+    /// What a site that lists nothing counts for.
     baseline: Arc<Baseline>,
-    others: Amount,
+    /// What the sites with no row count for together, and on which bases.
+    others: u128,
+    other_bases: Vec<Basis>,
+    takes_operators_word: bool,
 }
 
 impl Tally {
@@ -123,12 +135,13 @@ impl Tally {
 
     /// One for each of the `periods`, which must rise.
     pub fn over(seen: &Seen, pool: &Pool, periods: &[Period]) -> Vec<Self> {
-        Self::by(seen, &|slot| seen.claims(slot), pool, periods)
+        Self::by(seen, &|slot| seen.claims(slot), None, pool, periods)
     }
 
     fn by<'a>(
         seen: &'a Seen,
         claims_of: &dyn Fn(NodeId) -> Option<&'a Claims>,
+        bidder: Option<NodeId>,
         pool: &Pool,
         periods: &[Period],
     ) -> Vec<Self> {
@@ -141,8 +154,12 @@ impl Tally {
                 is_lost: baseline.is_lost,
                 is_open: pool.open_until.is_none_or(|until| *period <= until),
                 counts: Vec::new(),
+                open_row: None,
+                bidder,
+                others: baseline.total,
+                other_bases: baseline.bases.clone(),
                 baseline,
-                others: 0,
+                takes_operators_word: seen.takes_operators_word,
             }));
         for (slot, claims) in sites {
             // Listed claims count even if the operator has said that there are none.
@@ -150,41 +167,53 @@ impl Tally {
                 add_up(listed, &Count::blank(pool, slot), pool.number, &mut tallies);
             }
         }
-        tallies.iter_mut().for_each(|it| it.settle_upward(seen.takes_operators_word));
+        tallies.iter_mut().for_each(Self::close_row);
         tallies
     }
 
-    /// The row of the site that is being added up. Sites come in order, so that is the last.
+    /// Sites are added up one after another.
     fn row(&mut self, blank: &Count) -> &mut Count {
-        if self.counts.last().is_none_or(|it| it.slot != blank.slot) {
-            self.counts.push(blank.clone());
+        if self.open_row.as_ref().is_some_and(|it| it.slot != blank.slot) {
+            self.close_row();
         }
-        self.counts.last_mut().expect("it has a row")
+        self.open_row.get_or_insert_with(|| blank.clone())
     }
 
-    /// Raises each site whose list is not the whole truth to its full rating.
-    fn settle_upward(&mut self, takes_operators_word: bool) {
-        let mut others = self.baseline.total;
-        for count in &mut self.counts {
-            if let Some(unlisted) = self.baseline.count(count.slot) {
-                count.basis =
-                    if unlisted.basis == Basis::Listed { count.basis } else { unlisted.basis };
-                others -= u128::from(unlisted.amount());
-            }
-            if count.basis != Basis::Listed {
-                let full = self.baseline.full_rating(count);
-                let listed = if takes_operators_word { 0 } else { count.amount() };
-                (count.decided, count.undecided) = (full.max(listed), Vec::new());
-            }
+    /// A site whose list is not the whole truth is raised to its full rating.
+    fn close_row(&mut self) {
+        let Some(mut count) = self.open_row.take() else { return };
+        if let Some(unlisted) = find(&self.baseline.unbelieved, count.slot) {
+            count.basis = unlisted.basis;
+            self.others -= u128::from(unlisted.amount());
         }
-        self.others = others.try_into().unwrap_or(Amount::MAX);
+        if count.basis != Basis::Listed {
+            let full = self.baseline.full_rating(&count);
+            let listed = if self.takes_operators_word { 0 } else { count.amount() };
+            (count.decided, count.undecided) = (full.max(listed), Vec::new());
+        }
+        if self.tells_of(count.slot) || !count.undecided.is_empty() {
+            return self.counts.push(count);
+        }
+        self.others += u128::from(count.amount());
+        if count.basis != Basis::Listed
+            && count.amount() > 0
+            && !self.other_bases.contains(&count.basis)
+        {
+            self.other_bases.push(count.basis);
+        }
     }
 
+    fn tells_of(&self, slot: NodeId) -> bool {
+        self.bidder.is_none_or(|bidder| bidder == slot)
+    }
+
+    /// A bid's tallies tell only of its own site.
     pub fn count(&self, slot: NodeId) -> Option<&Count> {
-        find(&self.counts, slot).or_else(|| self.baseline.count(slot))
+        let count = find(&self.counts, slot).or_else(|| self.baseline.count(slot));
+        count.filter(|_| self.tells_of(slot))
     }
 
-    /// Each site that counts for anything, in order.
+    /// Each site that counts for anything, in order. A bid's tallies do not know them.
     pub fn holders(&self) -> Vec<&Count> {
         let others =
             self.baseline.unbelieved.iter().filter(|it| find(&self.counts, it.slot).is_none());
@@ -201,7 +230,7 @@ impl Tally {
     /// The same, if only some of the undecided bids counted.
     pub(crate) fn taken_by(&self, counts: impl Fn(&Count, &Share) -> bool) -> Amount {
         let listed = self.counts.iter().map(|site| site.amount_of(|it| counts(site, it)));
-        sum(listed.chain([self.others]))
+        sum(listed.chain([self.others.try_into().unwrap_or(Amount::MAX)]))
     }
 
     pub fn free(&self) -> Amount {
@@ -211,7 +240,7 @@ impl Tally {
     /// The worst reason for which a site counts for more than its claims.
     pub fn worst_basis(&self) -> Basis {
         let has = |basis: &Basis| {
-            self.baseline.bases.contains(basis) || self.counts.iter().any(|it| it.blocks(*basis))
+            self.other_bases.contains(basis) || self.counts.iter().any(|it| it.blocks(*basis))
         };
         [Basis::Dropped, Basis::InDoubt, Basis::Lying]
             .into_iter()
@@ -298,20 +327,21 @@ pub struct Tallies(pub Vec<Tally>);
 
 impl Tallies {
     /// `None` if the view's roster lacks one of the pools.
-    pub fn of(seen: &Seen, legs: &Legs) -> Option<Self> {
-        Self::by(seen, &|slot| seen.claims(slot), legs)
+    pub fn of(seen: &Seen, bidder: NodeId, legs: &Legs) -> Option<Self> {
+        Self::by(seen, &|slot| seen.claims(slot), bidder, legs)
     }
 
     pub(crate) fn by<'a>(
         seen: &'a Seen,
         claims_of: &dyn Fn(NodeId) -> Option<&'a Claims>,
+        bidder: NodeId,
         legs: &Legs,
     ) -> Option<Self> {
         let mut tallies = Vec::new();
         for held in legs.held().chunk_by(|(a, _), (b, _)| a.0 == b.0) {
             let pool = seen.roster.pools().numbered(held[0].0.0)?;
             let periods = Vec::from_iter(held.iter().map(|((_, period), _)| *period));
-            tallies.extend(Tally::by(seen, claims_of, pool, &periods));
+            tallies.extend(Tally::by(seen, claims_of, Some(bidder), pool, &periods));
         }
         Some(Self(tallies))
     }

@@ -11,7 +11,7 @@ use stillframe_kernel::lattice::{Body, Draft};
 use stillframe_kernel::roster::pools::{PoolEdit, Terms};
 use stillframe_kernel::roster::{Edit, GuestEdit, GuestKeys, Limits};
 use stillframe_kernel::{NodeId, Roster};
-use stillframe_reserve::{Desk, Leg, Legs, Outcome, Period, Request, Seen};
+use stillframe_reserve::{Desk, Leg, Legs, Outcome, Period, Request, Seen, Tallies};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -27,12 +27,18 @@ struct Seller {
     desk: Desk,
     draft: Draft,
     body: Bytes,
+    /// What each other site lists.
+    others: Bytes,
     bids: u64,
 }
 
 impl Seller {
     /// Its pools have a horizon, within which so many homes have been retired.
     fn among(retired: NodeId) -> Self {
+        Self::of(3, retired)
+    }
+
+    fn of(voters: NodeId, retired: NodeId) -> Self {
         let operator = SecretKeys::from_seed(&[0; 32]);
         let pool = |at| {
             let pool = format!("line{at}");
@@ -42,8 +48,8 @@ impl Seller {
             ]
         };
         let edits = (0..LINES).flat_map(pool).chain([Edit::Version(9)]).collect();
-        let mut roster = Roster::stand_in(3, 1).0.founded(edits, &operator).unwrap();
-        for homes in Vec::from_iter(3..3 + retired).chunks(5000) {
+        let mut roster = Roster::stand_in(voters as usize, 1).0.founded(edits, &operator).unwrap();
+        for homes in Vec::from_iter(voters..voters + retired).chunks(5000) {
             let keys = |id: &NodeId| GuestKeys::from(&SecretKeys::stand_in(*id, 0).public());
             let admit = GuestEdit::Admit(homes.iter().map(keys).collect(), Some(Limits::default()));
             for edit in [admit, GuestEdit::Retire(homes.into())] {
@@ -51,8 +57,8 @@ impl Seller {
                 roster = roster.follow(&[signed]).unwrap();
             }
         }
-        let (desk, draft, body, bids) = Default::default();
-        let mut seller = Self { roster: Arc::new(roster), desk, draft, body, bids };
+        let (desk, draft, body, others, bids) = Default::default();
+        let mut seller = Self { roster: Arc::new(roster), desk, draft, body, others, bids };
         seller.desk = Desk::open(0, &seller.seen());
         seller
     }
@@ -61,7 +67,7 @@ impl Seller {
         let round = self.roster.first_round();
         let mut seen = Seen::new(self.roster.clone(), round).unwrap();
         for slot in 0..self.roster.slots() as NodeId {
-            let body = if slot == 0 { Body::of(&self.body) } else { Body::default() };
+            let body = Body::of(if slot == 0 { &self.body } else { &self.others });
             seen.read(slot, round, Some(body), None);
         }
         seen
@@ -82,11 +88,15 @@ impl Seller {
                 println!("{lines} x {periods} periods: {megabytes} MB, {:?}", began.elapsed());
                 return megabytes;
             }
-            let (edition, update) = self.desk.poll_write().expect("it waits only for its writes");
-            self.draft.take(update);
-            self.body = self.draft.body(&self.roster, 0, self.roster.first_round(), &self.body);
-            self.desk.handle_saved(edition);
+            self.save();
         }
+    }
+
+    fn save(&mut self) {
+        let (edition, update) = self.desk.poll_write().expect("it waits only for its writes");
+        self.draft.take(update);
+        self.body = self.draft.body(&self.roster, 0, self.roster.first_round(), &self.body);
+        self.desk.handle_saved(edition);
     }
 }
 
@@ -104,6 +114,35 @@ fn making_room_for_a_long_bid_takes_few_tries() {
     let mut seller = Seller::among(0);
     let costs = Vec::from_iter((0..8).map(|at| seller.bid(LINES, NOW + 960 * at, 960)));
     assert!(costs.iter().all(|it| *it <= 6 * costs[3]), "{costs:?}");
+}
+
+/// The MB of a month's tallies among 200 sites with the same bid.
+fn tallies_among_sellers(are_decided: bool) -> usize {
+    let _alone = ALONE.lock();
+    let mut seller = Seller::of(200, 0);
+    seller.bid(1, NOW, 2880);
+    if are_decided {
+        seller.save();
+    }
+    seller.others = seller.body.clone();
+    let seen = seller.seen();
+    let legs = Legs::new(vec![Leg { pool: 0, from: NOW, amounts: vec![1; 2880] }]).unwrap();
+    let region = Region::new(ALLOCATOR);
+    let tallies = Tallies::of(&seen, 0, &legs).unwrap();
+    let megabytes = region.change().bytes_allocated >> 20;
+    assert!(tallies.0.iter().all(|it| it.taken() == 200 * 400));
+    megabytes
+}
+
+#[test]
+fn a_long_bid_keeps_no_row_for_each_seller() {
+    assert!(tallies_among_sellers(true) < 4);
+}
+
+#[test]
+#[should_panic = "a row for each rival"]
+fn known_issue_a_long_bid_among_many_undecided_rivals_fills_memory() {
+    assert!(tallies_among_sellers(false) < 4, "a row for each rival");
 }
 
 /// Run it with `--ignored --nocapture`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use axum::response::Response;
 use stillframe_client::bids::{self as wire, Decision, Holding, Holdings, Remainder, Short};
 use stillframe_client::wire::Problem;
 use stillframe_core::{NodeId, Roster};
@@ -13,6 +14,7 @@ use stillframe_reserve::{
     Tallies, off_sale,
 };
 
+use super::answer::with_receipt;
 use super::clerk::Answer;
 use super::conflict;
 use super::visit::{CallQuery, Visit, check_id, draw_id, now_ms, now_seconds, pool_in};
@@ -20,6 +22,7 @@ use crate::app::App;
 use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::request::{Params, Upload};
+use crate::stream::Reader;
 
 /// Bid for ranges of periods in one or more pools, all or nothing
 #[utoipa::path(
@@ -38,8 +41,9 @@ pub(crate) async fn bid(
     State(app): State<Arc<App>>,
     Params(query): Params<CallQuery>,
     demand: Demand,
+    reader: Reader,
     upload: Upload,
-) -> Result<(Naming, Json<Decision>), Failure> {
+) -> Result<(Naming, Response), Failure> {
     let mut visit = Visit::admit(&app, demand, query.limit())?;
     let wire::Bid { id, legs: asked, receipt } = visit.read(upload).await?;
     let (slot, id) = (app.handle.slot(), check_id(id.unwrap_or_else(draw_id))?);
@@ -71,8 +75,8 @@ pub(crate) async fn bid(
         ),
     });
     let (granted, reason) = (outcome == Outcome::Granted, refusal.map(|it| it.code().into()));
-    let answer = Decision { granted, slot, id, legs: asked, reason, message, short, receipt };
-    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
+    let answer = Decision { granted, slot, id, legs: asked, reason, message, short, receipt: None };
+    Ok((visit.demand.naming(sight.seen.round), with_receipt(&reader, answer, receipt)))
 }
 
 /// Give back what has not been sold of a bid, or cancel one that is yet to arrive
@@ -93,8 +97,9 @@ pub(crate) async fn give_back_bid(
     id: Result<Path<String>, PathRejection>,
     Params(query): Params<CallQuery>,
     demand: Demand,
+    reader: Reader,
     upload: Upload,
-) -> Result<(Naming, Json<Remainder>), Failure> {
+) -> Result<(Naming, Response), Failure> {
     let mut visit = Visit::admit(&app, demand, query.limit())?;
     let wire::Keep { keep, legs } = visit.read(upload).await?;
     let (slot, id) = (app.handle.slot(), check_id(id.map_err(Failure::bad_request)?.0)?);
@@ -113,8 +118,8 @@ pub(crate) async fn give_back_bid(
         app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
     });
     let (kept, partial, unsure) = (remainder.total(), remainder.is_partial, remainder.is_unsure);
-    let answer = Remainder { slot, id, kept, legs, partial, unsure, receipt };
-    Ok((visit.demand.naming(sight.seen.round), Json(answer)))
+    let answer = Remainder { slot, id, kept, legs, partial, unsure, receipt: None };
+    Ok((visit.demand.naming(sight.seen.round), with_receipt(&reader, answer, receipt)))
 }
 
 /// List the bids and reservations that this site still holds
@@ -192,7 +197,7 @@ fn short(seen: &Seen, slot: NodeId, name: Name, legs: &Legs) -> Option<Vec<Short
         Some(Shortfall { place, asked, free: 0, reason })
     }));
     let shortfalls = if closed.is_empty() {
-        Tallies::of(seen, legs)?.shortfalls(slot, name, legs)
+        Tallies::of(seen, slot, legs)?.shortfalls(slot, name, legs)
     } else {
         closed
     };

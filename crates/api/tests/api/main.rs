@@ -17,6 +17,7 @@ mod operations;
 mod parts;
 mod patience;
 mod queues;
+mod receipts;
 mod refusals;
 mod rekeyed;
 mod reservations;

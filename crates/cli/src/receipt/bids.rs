@@ -79,7 +79,7 @@ pub(super) fn explain(text: &str, roster: &Roster) -> Result<(String, serde_json
     }
     words += &view;
     let granted = receipt.act.legs(&seen.roster).filter(|_| !is_give_back);
-    let tallies = granted.and_then(|legs| Tallies::of(&seen, &legs)).map(|it| it.0);
+    let tallies = granted.and_then(|legs| Tallies::of(&seen, *slot, &legs)).map(|it| it.0);
     if let Some(tally) = tallies.iter().flatten().min_by_key(|it| it.free()) {
         let pool = seen.roster.pools().numbered(tally.place.0).context("it names no pool")?;
         let (pool, period, taken, limit) =

@@ -121,7 +121,7 @@ impl Act for Deal {
 
 /// C7: only a view that allows the grant by C2 proves it.
 fn check_grant(seen: &Seen, slot: NodeId, name: Name, legs: &Legs) -> Result<(), Flaw> {
-    let tallies = Tallies::of(seen, legs).filter(|_| !legs.is_nothing());
+    let tallies = Tallies::of(seen, slot, legs).filter(|_| !legs.is_nothing());
     match tallies.map_or(Verdict::Forbidden, |it| it.judge(seen, slot, name, legs)) {
         Verdict::Allowed => Ok(()),
         Verdict::Marked => Err(Flaw::OwnWord(slot)),

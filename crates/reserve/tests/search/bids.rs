@@ -170,7 +170,7 @@ fn a_bid_takes_one_acknowledgment_and_a_refusal_names_what_is_short() {
     assert_eq!(fleet.call(bid(1, 1, &asked)), Refused(Refusal::Limit));
     let (seen, asked) = (fleet.world.view.seen(), legs(&asked));
     let name = stillframe_reserve::Name::of_bid(1, "bid-1");
-    let short = Tallies::of(&seen, &asked).unwrap().shortfalls(1, name, &asked);
+    let short = Tallies::of(&seen, 1, &asked).unwrap().shortfalls(1, name, &asked);
     let short = Vec::from_iter(short.iter().map(|it| (it.place.1, it.free, it.reason)));
     assert_eq!(short, [(1, 4, Refusal::Limit), (3, 6, Refusal::Rating)]);
     assert_eq!(fleet.world.view.free_in((1, 0)), LIMIT);
