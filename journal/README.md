@@ -26,6 +26,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [rolling-upgrades](rolling-upgrades.md) | The roster names the wire version, and the operator switches it | Stands |
 | [bids](bids.md) | A claim is a bid over ranges of periods, and a full list refuses it | Stands |
 | [takes-under-test](takes-under-test.md) | What a model tester tried against takes and claims, and a second reading of the changed checks | Stands |
+| [what-a-site-may-sell](what-a-site-may-sell.md) | Leave to sell lives in the process, and a bid's past needs a mark or is left out | Stands |
 | [bids-and-roles-under-test](bids-and-roles-under-test.md) | What a model tester tried against bids, roles and paged views, and a run of every weakening | Stands |
 | [wire-9](wire-9.md) | A process takes its slot before it writes, and claims stay in the annex | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
@@ -72,6 +73,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [full-links](full-links.md) | A tracer behind each entry paces a small fleet to its links | Replaced by [tracers-both-ways](tracers-both-ways.md) |
 | [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers | Lost to [tracers-both-ways](tracers-both-ways.md) |
 | [allowances](allowances.md) | What a node spends on answers | Stands |
+| [decoding-budget](decoding-budget.md) | How to bound what a message decodes to | Each list pays from one budget, and edits stay encoded until they are seen to be signed |
 | [paged-views](paged-views.md) | Views and rosters lie in shared pages, and the log packs the values that settle | Stands |
 | [wide-ids](wide-ids.md) | How to pass 16,384 slots, and which of them a follower is fed | 32 bits in memory, and a long form only for new numbers. The main slots, or all |
 | **Node and clients** | | |

@@ -68,13 +68,17 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [free-ignores-the-calendar](free-ignores-the-calendar.md) | `free` offered power in periods that were not on sale |
+| [full-list-refuses-give-back](full-list-refuses-give-back.md) | A full list refused give-backs and cancellations |
+| [give-back-rewrites-the-past](give-back-rewrites-the-past.md) | A give-back lowered periods that were over, and `[]` gave a whole bid back |
 | [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back is granted again, 200 periods later |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
+| [grant-stays-unsure](grant-stays-unsure.md) | After a clean restart, a grant stayed `unsure` for good |
 | [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answered no scan after its voters were set back |
 | [hasty-repeat-ends-patient-call](hasty-repeat-ends-patient-call.md) | A repeat with a short timeout ended a patient call as `contested` |
 | [hidden-site-ignores-file](hidden-site-ignores-file.md) | A hidden site never dialled the addresses in a file with no certificate |
 | [hostile-guests-fail-correct-ones](hostile-guests-fail-correct-ones.md) | Hostile guests made a correct guest's calls fail |
 | [joined-site-as-second-voter](joined-site-as-second-voter.md) | A site that had run `join` could not become the second voter |
+| [kept-bid-outlives-disaster](kept-bid-outlives-disaster.md) | After a disaster, `bids` offered what had been given back |
 | [last-sites-wait-after-a-blackout](last-sites-wait-after-a-blackout.md) | The last sites' updates timed out after a blackout |
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
@@ -118,6 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [restart-passes-over-a-site](restart-passes-over-a-site.md) | A site that `begin` had refused followed the restart, and dropped its update |
 | [restarted-node-never-musters](restarted-node-never-musters.md) | A restarted node never mustered |
 | [restarted-thin-voter-stays-in](restarted-thin-voter-stays-in.md) | A voter that restarted on a thin link never served |
+| [reused-id-sells-old-amounts](reused-id-sells-old-amounts.md) | An id that came back got `given_back`, and the example agent sold last month's amounts |
 | [rival-cuts-lose-their-turns](rival-cuts-lose-their-turns.md) | Voters took rival cuts in different orders, and a bare quorum met on none |
 | [rivals-leapfrog](rivals-leapfrog.md) | A liar that held two signed rivals put the choice off for ever |
 | [search-waits-among-the-dead](search-waits-among-the-dead.md) | A member that was cut off as many died was not found for minutes |
@@ -137,6 +142,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [withdrawn-change-comes-into-force](withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
 | [withdrawn-restart-strands-site](withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
 | [words-that-nothing-can-check](words-that-nothing-can-check.md) | A wrong word of the operator's lets old disks vote |
+| [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
 
 ## The last copy was overwritten, or was not read
 
@@ -162,6 +168,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [unsaved-roster-is-never-saved](unsaved-roster-is-never-saved.md) | A node whose disk was briefly full never saved the new roster |
 | [write-covers-synced-bytes](write-covers-synced-bytes.md) | A power cut in mid-write destroyed records that had been synced |
 | [wrong-dns-answer](wrong-dns-answer.md) | One wrong DNS answer erased the addresses that worked |
+| [disaster-tools-ask-by-role](disaster-tools-ask-by-role.md) | A restart passed over demoted sites' logs, and could not begin at a promoted site |
 
 ## Steps were not atomic, or showed before they were saved
 
@@ -169,16 +176,19 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [early-signal-kills-node](early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-key-on-a-full-disk](empty-key-on-a-full-disk.md) | A full disk left an empty key file |
+| [give-back-in-many-parts](give-back-in-many-parts.md) | A give-back by id missed a reservation, showed legs that were never granted, or was refused and took effect |
 | [half-a-cluster](half-a-cluster.md) | An interrupted `init` or `up` left half a cluster that blocked the next |
 | [init-again-half-a-cluster](init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [interrupted-keygen](interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
+| [list-joins-two-moments](list-joins-two-moments.md) | `bids` said `granted` of what was being given back, or was never granted |
 | [mqtt-refused-write-loses-clearing](mqtt-refused-write-loses-clearing.md) | A refused write lost a clearing |
 | [parallel-changes-lose-one](parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
 | [ready-before-disk-is-sound](ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [shown-before-saved](shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [watch-begins-below-scan](watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
 | [withdrawn-admission-leaves-ratings](withdrawn-admission-leaves-ratings.md) | A new site got the rating of an admission that had been withdrawn |
+| [demoted-voters-leave-too-soon](demoted-voters-leave-too-soon.md) | Demoted voters left before anyone who stayed had the hand-over |
 
 ## Requests or processes raced, and nothing ordered them
 
@@ -243,6 +253,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
+| [dropped-period-reads-as-zero](dropped-period-reads-as-zero.md) | A dropped period was read as an amount of 0 |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
@@ -272,6 +283,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
+| [slot-named-twice-lowers-f](slot-named-twice-lowers-f.md) | A slot that `demote` named twice lowered f for good |
 
 ## A wait followed a stale measurement, or the wrong clock
 
@@ -346,6 +358,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
 | [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
+| [dense-messages-fill-memory](dense-messages-fill-memory.md) | One liar's dense messages filled the memory of voters and guests |
 | [failed-starts-leave-anchors](failed-starts-leave-anchors.md) | Each start on a full disk left one more file |
 | [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
 | [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
@@ -390,6 +403,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stocked-seals-split-ballots](stocked-seals-split-ballots.md) | A liar with a stock of seals held a round open for 100 round trips |
 | [stranger-shuts-guests-out](stranger-shuts-guests-out.md) | A stranger shut every guest out |
 | [stranger-takes-visitors-turn](stranger-takes-visitors-turn.md) | A stranger could keep a node from hearing a visitor's news |
+| [stranger-fills-memory](stranger-fills-memory.md) | A stranger's one message filled a voter's memory |
 | [unfinished-messages-fill-memory](unfinished-messages-fill-memory.md) | Guests' unfinished messages filled a voter's memory |
 | [unpolled-call-blocks-client](unpolled-call-blocks-client.md) | A Rust call that was not polled blocked its client |
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
