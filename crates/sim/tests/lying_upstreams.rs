@@ -4,6 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use stillframe_core::crypto::Digest;
+use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
 use stillframe_core::message::feed::{CellBody, Down, Up};
 use stillframe_core::message::{Frame, Tunnel};
 use stillframe_core::{Message, NodeId};
@@ -123,4 +125,25 @@ fn one_that_leaves_false_values_behind_spoils_no_further_view() {
     assert!(liar.is_left.get() && forged > 0, "it forged {forged} values");
     let scan = liar.world.scan(THIN as usize);
     assert!(liar.world.run_until(ms(5000), |it| it.clients.answer(scan).is_some()).unwrap());
+}
+
+#[test]
+fn one_that_shows_a_false_proof_is_left_at_once() {
+    let mut liar = Liar::among(16, 2048, 130_000);
+    let [first, second] = [1, 2].map(|byte| SignedEntry {
+        entry: Entry { slot: 0, seq: 4, digest: Digest([byte; 32]) },
+        signature: [byte; 64],
+    });
+    let id = liar.taken.borrow()[0].id;
+    let frame = Frame::Down(None, Down::Marks(vec![Equivocation(first, second)]));
+    liar.world.transport.log = Some(Vec::new());
+    liar.pass_on(Tunnel { id, frame });
+    let closing = Message::from(Tunnel { id, frame: Frame::Close });
+    let is_closed = |it: &World| it.transport.log.iter().flatten().any(|it| it.message == closing);
+    // All else that it sends is true.
+    for _ in 0..400 {
+        liar.taken.take().into_iter().for_each(|it| liar.pass_on(it));
+        liar.world.run_for(ms(5)).unwrap();
+    }
+    assert!(is_closed(&liar.world));
 }

@@ -7,7 +7,7 @@ use stillframe_kernel::{Chosen, Contents, Filled, Held};
 
 use super::difference::{Difference, dictionary};
 use crate::guest::can_hold;
-use crate::lattice::{Ballot, Part, Path, Published, is_annex};
+use crate::lattice::{Ballot, Part, Path, Published, is_annex, slot_of};
 use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
 use crate::spread::decompress;
 use crate::{Roster, fields};
@@ -75,7 +75,8 @@ impl Stream {
                 }
             };
             let is_next = self.cells.last().is_none_or(|last| last.cell < cell);
-            (is_next && can_hold(roster, cell, value.as_deref().unwrap_or_default()))
+            let is_chosen = self.chosen.as_ref().is_none_or(|it| it.contains(slot_of(cell)));
+            (is_next && is_chosen && can_hold(roster, cell, value.as_deref().unwrap_or_default()))
                 .then_some(())?;
             self.bytes =
                 self.bytes.saturating_sub(old.len()) + value.as_ref().map_or(0, |it| it.len());
@@ -123,4 +124,13 @@ fn views_that_outgrow_their_room_are_refused_however_many_they_take() {
         stream.add(&roster, vec![cell], 2500).and_then(|()| stream.end_view(&roster)).is_some()
     };
     assert_eq!([0, 1, 0, 2].map(&mut add), [true, true, true, false]);
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn a_part_holds_no_cell_of_another_slot_even_for_a_while() {
+    let roster = Roster::stand_in(4, 1).0;
+    let mut stream = Stream::from_base(None, Some([0, 1].into_iter().collect()));
+    let add = |cell| stream.add(&roster, vec![Cell { cell, seq: 5, body: CellBody::None }], 0);
+    assert_eq!([1, 2].map(add), [Some(()), None]);
 }

@@ -11,7 +11,8 @@ use crate::lattice::{Certificate, Equivocation, Height, Seq, may_cut};
 use crate::message::Proof;
 use crate::message::guest::MARKS_MAX;
 use crate::read::Board;
-use crate::{Message, NodeId, Output, Roster, Snapshot, Time};
+use crate::spread::convict;
+use crate::{NodeId, Output, Roster, Snapshot, Time};
 
 /// What the host keeps between calls.
 #[derive(Default)]
@@ -77,9 +78,9 @@ impl Host for Voter<'_> {
     }
 
     fn take_marks(&mut self, proofs: Vec<Equivocation>) -> Option<()> {
-        let (cx, proofs) = (&mut self.base.cx, proofs.into_iter().take(MARKS_MAX));
-        cx.send(cx.me, Message::Proofs(proofs.map(Proof::Equivocation).collect()));
-        Some(())
+        let mut proofs = proofs.into_iter().take(MARKS_MAX).map(Proof::Equivocation);
+        // A false one costs a check for every roster, so the first ends the link.
+        proofs.all(|it| self.base.peers.has(&it) || convict(self.base, it)).then_some(())
     }
 
     /// The read path makes scans for the kernel.

@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_kernel::budget::decode_weighed;
+
 use crate::Time;
+use crate::crypto::encode;
 use crate::message::feed::Down;
 use crate::read::LOOK_EVERY;
 
 /// A message that is overtaken by more than this has been lost.
 const GAP_MAX: Duration = LOOK_EVERY;
 const EARLY_MAX: u32 = 64;
+/// The memory that those may take together, which is twice that of as many usual pieces of a view.
+const EARLY_BYTES_MAX: usize = 2 << 20;
 /// A transport drops what waits for seconds. So no more is on its way than was acknowledged in this time,
 /// and the least window.
 const WINDOW_TIME: Duration = Duration::from_secs(1);
@@ -20,7 +26,8 @@ const UNACKNOWLEDGED_MAX: usize = 1 << 14;
 
 pub(super) struct Receiver<T> {
     pub taken: u32,
-    early: BTreeMap<u32, (Time, T)>,
+    /// When each came, and the memory that it takes.
+    early: BTreeMap<u32, (Time, usize, T)>,
 }
 
 impl<T> Default for Receiver<T> {
@@ -29,20 +36,24 @@ impl<T> Default for Receiver<T> {
     }
 }
 
-impl<T> Receiver<T> {
+impl<T: BorshSerialize + BorshDeserialize> Receiver<T> {
     /// Returns the messages whose turn has come. `None` if one has been lost.
     pub fn take(&mut self, now: Time, number: Option<u32>, message: T) -> Option<Vec<T>> {
         let Some(number) = number else { return Some(vec![message]) };
         let Some(ahead) = number.checked_sub(self.taken) else { return Some(Vec::new()) };
         (ahead < EARLY_MAX && number < u32::MAX).then_some(())?;
-        self.early.entry(number).or_insert((now, message));
+        // One whose turn has come is not kept.
+        let bytes = if ahead == 0 { 0 } else { decode_weighed::<T>(&encode(&message)).ok()?.1 };
+        let held: usize = self.early.values().map(|it| it.1).sum();
+        (held + bytes <= EARLY_BYTES_MAX).then_some(())?;
+        self.early.entry(number).or_insert((now, bytes, message));
         let next = || self.early.remove(&self.taken).inspect(|_| self.taken += 1);
-        Some(std::iter::from_fn(next).map(|(_, message)| message).collect())
+        Some(std::iter::from_fn(next).map(|(.., message)| message).collect())
     }
 
     /// When the message that it waits for counts as lost.
     pub fn lost_at(&self) -> Option<Time> {
-        self.early.values().map(|(at, _)| *at + GAP_MAX).min()
+        self.early.values().map(|(at, ..)| *at + GAP_MAX).min()
     }
 }
 
@@ -114,6 +125,19 @@ mod tests {
         );
         assert_eq!(take(Some(2 + EARLY_MAX)), None);
         assert_eq!(receiver.lost_at(), Some(now + GAP_MAX));
+    }
+
+    #[test]
+    fn early_messages_are_kept_only_while_they_take_little_memory() {
+        let kept = |count, body| {
+            let cells = vec![Cell { cell: 0, seq: 0, body }; count];
+            let (mut receiver, piece) = (Receiver::default(), Down::Cells { cells, receipt: None });
+            let is_kept = |at: &u32| receiver.take(Time::ZERO, Some(*at), piece.clone()).is_some();
+            (1..EARLY_MAX).take_while(is_kept).count()
+        };
+        assert_eq!(kept(8, CellBody::Whole(vec![0; 2048].into())), 63);
+        assert_eq!(kept(30_000, CellBody::None), 1);
+        assert_eq!(kept(1, CellBody::Whole(vec![0; 1_000_000].into())), 2);
     }
 
     #[test]

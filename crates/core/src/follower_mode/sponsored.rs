@@ -146,7 +146,7 @@ impl Sponsored {
                 voter.fresh_from(request.nonce).filter(|it| *it <= certificate.height())?;
                 voter.check(&certificate)?;
                 voter.board.notices().quorum_heard_at = Some(request.began_at);
-                voter.take_marks(marks);
+                voter.take_marks(marks)?;
                 request.view = Some((certificate, piece));
                 0..piece.min(WINDOW)
             }

@@ -142,7 +142,7 @@ impl Evidence {
 }
 
 /// Convicts the member if `proof` holds, and says whether it does.
-fn convict(base: &mut Base, proof: Proof) -> bool {
+pub(crate) fn convict(base: &mut Base, proof: Proof) -> bool {
     let holds = match &proof {
         Proof::Equivocation(pair) => base.kernel.convict(*pair),
         Proof::BadShare(share) => share.convicts(&base.cx.roster),
