@@ -1,11 +1,12 @@
 //! The lies between guests and their gateways, told by real processes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use stillframe_config::{Config, Loaded};
 use stillframe_core::message::guest::{Errand, ToGateway, ToGuest};
-use stillframe_core::{NodeId, SeatId, Time};
+use stillframe_core::{NodeId, Roster, SeatId, Time};
 use stillframe_liars::guests::{GatewayLie, GuestLie, LyingGateway};
 use stillframe_node::{Meddler, Meddlers};
 
@@ -53,4 +54,22 @@ pub(crate) fn run_lying_gateway(config: Config) -> Result<()> {
         config,
         Meddlers { gateway: Some(Box::new(liar)), feeder: None },
     )
+}
+
+/// It tells light sites and followers alike, and need not know which is which.
+struct Swelling(LyingGateway);
+
+impl<Guest> Meddler<Guest> for Swelling {
+    fn hear(&mut self, _: Guest, message: ToGateway) -> Vec<ToGateway> {
+        vec![message]
+    }
+
+    fn tell(&mut self, _: Guest, message: ToGuest) -> Vec<(Duration, ToGuest)> {
+        self.0.tell(Time::ZERO, 0, message)
+    }
+}
+
+pub(crate) fn swelling(roster: &Arc<Roster>) -> Meddlers {
+    let liar = || Box::new(Swelling(LyingGateway::new(GatewayLie::Swell, roster.clone())));
+    Meddlers { gateway: Some(liar()), feeder: Some(liar()) }
 }

@@ -12,6 +12,7 @@ use stillframe_core::{NodeId, Roster, Time};
 
 use super::feed::{FeedLie, LyingFeeder};
 use crate::Mutator;
+use crate::sieges::{dense_change, empty_cells};
 
 const DAWDLES_FOR: Duration = Duration::from_millis(1500);
 
@@ -36,6 +37,8 @@ pub enum GatewayLie {
     Garble,
     /// Changes the fields of some messages. Seeds do not deal this one.
     Mutate,
+    /// Answers truly, and adds the longest messages of empty cells or of the shortest edits. Seeds do not deal this one.
+    Swell,
     /// Lies only to those that it feeds.
     Feed(FeedLie),
 }
@@ -68,6 +71,7 @@ type AskId = (NodeId, u32);
 
 pub struct LyingGateway {
     lie: GatewayLie,
+    to_guest_bytes_max: usize,
     rng: fastrand::Rng,
     mutator: Option<Mutator>,
     feeder: Option<LyingFeeder>,
@@ -79,6 +83,7 @@ pub struct LyingGateway {
 impl LyingGateway {
     pub fn new(lie: GatewayLie, roster: Arc<Roster>) -> Self {
         Self {
+            to_guest_bytes_max: ToGuest::bytes_max(&roster),
             feeder: if let GatewayLie::Feed(lie) = lie {
                 Some(LyingFeeder::new(lie, roster))
             } else {
@@ -135,6 +140,16 @@ impl LyingGateway {
             (GatewayLie::Silent, _) => return Vec::new(),
             (GatewayLie::Garble, _) => message = super::garbled(&mut self.rng, message),
             (GatewayLie::Mutate, _) => return self.mutate(message),
+            (
+                GatewayLie::Swell,
+                ToGuest::Feed(Down::Pong(_)) | ToGuest::Slots { is_last: true, .. },
+            ) => {
+                let swollen = match self.rng.bool() {
+                    true => empty_cells(self.to_guest_bytes_max).into(),
+                    false => ToGuest::Change(dense_change(self.to_guest_bytes_max).into()),
+                };
+                return vec![message, swollen];
+            }
             (GatewayLie::Disown, _) => message = ToGuest::Unlisted(0),
             (GatewayLie::Stale, ToGuest::View { number, .. } | ToGuest::Slots { number, .. }) => {
                 return self.replay((guest, *number), message);
