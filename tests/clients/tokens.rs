@@ -228,3 +228,17 @@ fn the_packages_defaults_file_is_that_of_every_release() {
         STILLFRAME_SET=api.token_file=/etc/stillframe/api.token\n";
     assert_eq!(include_str!("../../deploy/debian/default"), released);
 }
+
+#[test]
+fn the_tarballs_steps_turn_on_the_token_that_they_make() {
+    let manual = include_str!("../../docs/operations.md");
+    let step = |words| manual.lines().find(|it| it.starts_with("sudo ") && it.contains(words));
+    let installed = step("deploy/debian/token.env").and_then(|it| it.rsplit(' ').next()).unwrap();
+    let unit = include_str!("../../deploy/stillframe.service");
+    assert!(unit.lines().any(|it| it == format!("EnvironmentFile=-{installed}")));
+    assert!(step("deploy/debian/postinst configure").is_some());
+    let made = include_str!("../../deploy/debian/postinst").lines();
+    let made = made.filter_map(|it| it.strip_prefix("token=")).next().unwrap();
+    let setting = format!("STILLFRAME_DEFAULT_TOKEN_FILE={made}");
+    assert!(include_str!("../../deploy/debian/token.env").lines().any(|it| it == setting));
+}

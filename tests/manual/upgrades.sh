@@ -19,7 +19,9 @@ set_up() {
 cp /usr/bin/stillframe .
 for site in $(<sites); do
     scp -qr stillframe old deploy "$site":
-    text_of docs/operations.md useradd | ssh "$site" bash -eux
+    text_of docs/operations.md postinst | ssh "$site" bash -eux
+    # A site that dates from 0.3.0 has no token.
+    ssh "$site" sudo rm /etc/stillframe/token.env
     # What stands in for systemd here keeps no status text, which the script reads by default.
     ssh "$site" sudo sh <<'END'
 echo 'READY=curl -sf http://127.0.0.1:7400/readyz' >/etc/upgrade
