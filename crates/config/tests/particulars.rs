@@ -65,11 +65,15 @@ fn what_could_be_misread_is_refused_with_its_cause() {
 fn no_row_is_skipped_in_silence() {
     let sound = "name,rating,_note\nMill 4,10,new inverter\nMill 5,10,\nMill 6,10,\n";
     for (text, said) in [
-        (sound.replace("new", "\"new"), "line 2 opens a quotation mark"),
-        (sound.replace("new", "\"new").replace("5,10,", "5,10,\"old\""), "line 2 opens"),
+        (sound.replace("new", "\"new"), "line 3 is inside a cell"),
+        (sound.replace("new", "\"new").replace("5,10,", "5,10,\"old\""), "line 3 is inside"),
         (sound.replace("Mill 6", "#N/A"), "line 4 could be a comment"),
         (sound.replace("Mill 6", "#3"), "line 4 could be a comment"),
         ("slot;rating\n4;10\n#REF!;10".into(), "line 3 could be a comment"),
+        ("slot,name,rating\n6,\"Farm,10\n7,\"Works\",900".into(), "line 3 is inside"),
+        (format!("name,feeder\nMill 7,x\n{}", sound.replace("_note", "region")), "line 1 is above"),
+        (format!("Mill 7,10\n{sound}"), "line 1 is above"),
+        (format!("{sound}#3 Mill,10"), "line 5 could be a comment"),
         (format!("Mill 7,10,\n{sound}"), "line 1 is above the headings"),
     ] {
         let error = read(&text, &["line"]).expect_err(&text);

@@ -119,10 +119,15 @@ pub fn parse(text: &str, pools: &Pools) -> Result<(Vec<Listed>, Vec<String>)> {
     let cells_min = body.iter().map(|(_, cells)| cells.len()).fold(headings.len(), usize::min);
     let is_row = |cells: &[String]| {
         let site = Listed { line: 0, host: None, slot: None, particulars: Particulars::default() };
-        cells.len() >= cells_min.max(2)
-            && cells.iter().skip(headings.len()).all(String::is_empty)
-            && cells[1..] != headings[1..]
-            && nodes(site, &own, cells, pools).is_ok()
+        let has_number = |it: &Listed| it.slot.is_some() || !it.particulars.ratings.is_empty();
+        let read = nodes(site, &own, cells, pools)
+            .ok()
+            .filter(|_| cells.len() > 1 && cells[1..] != headings[1..]);
+        read.is_some_and(|sites| {
+            sites.iter().any(has_number)
+                || cells.len() >= cells_min
+                    && cells.iter().skip(headings.len()).all(String::is_empty)
+        })
     };
     lost_rows::check(&text, separator, heading_line, &body, is_row)?;
     let mut read = labels::read(&others, &Vec::from_iter(body.iter().map(|it| &it.1[..])));

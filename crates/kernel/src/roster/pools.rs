@@ -253,9 +253,10 @@ impl Pool {
         self.limits.limit_in(period)
     }
 
-    /// Whether the operator has given a limit to a range that has this period.
-    pub fn has_own_limit(&self, period: Period) -> bool {
-        self.limits.has_range_with(period)
+    /// The periods that ranges have, in order, with their limits.
+    pub fn range_limits(&self) -> Vec<(RangeInclusive<Period>, Amount)> {
+        self.limits
+            .spans(|period| self.limits.has_range_with(period).then(|| self.limit_in(period)))
     }
 
     /// The ranges of periods whose limit is not that of the terms, in order.
@@ -273,7 +274,7 @@ impl Pool {
     /// The edits that give the pool these terms.
     ///
     /// Release 0.5.0 takes a cut to cap a range only if it goes below the limit that the pool had when
-    /// the range was signed. So any other range is signed again first, and the cut holds at every node.
+    /// the range was signed. So each range that is older than a rise is signed again first, and the cut holds at every node.
     pub fn setting(&self, terms: Terms) -> Vec<PoolEdit> {
         let again = self.limits.ranges_older_than_a_rise(terms.limit).into_iter();
         let again = again.filter(|_| terms.limit < self.terms.limit).map(|(periods, limit)| {
@@ -390,18 +391,22 @@ impl Pools {
         }
     }
 
-    /// The limits of each pool that a word among these edits names, for [`Pools::keep_settled_limits`].
+    /// The limits of each pool that these edits may repeat some of, for [`Pools::undo_repetitions`].
     pub(super) fn limits_before(&self, edits: &[Edit]) -> EarlierLimits {
         let named = edits.iter().filter_map(|edit| match edit {
-            Edit::Pool(PoolEdit::FreeFrom { pool, .. }) => self.named(pool),
+            Edit::Pool(PoolEdit::FreeFrom { pool, .. } | PoolEdit::Limit { pool, .. })
+                if edits.len() > 1 =>
+            {
+                self.named(pool)
+            }
             _ => None,
         });
         let pools = BTreeMap::from_iter(named.map(|pool| (pool.number, &pool.limits)));
         EarlierLimits(pools.into_iter().map(|(number, it)| (number, it.clone())).collect())
     }
 
-    /// C5: the limits that [`Pool::settling`] has signed again in the change to `roster` are no news.
-    pub(super) fn keep_settled_limits(&mut self, roster: u32, before: EarlierLimits) {
+    /// C9: what [`Pool::settling`] and [`Pool::setting`] have signed again in the change to `roster` is no news.
+    pub(super) fn undo_repetitions(&mut self, roster: u32, before: EarlierLimits) {
         for (number, limits) in before.0 {
             self.all[usize::from(number)].limits.undo_repetition(limits, roster);
         }

@@ -108,6 +108,22 @@ fn a_cut_caps_a_range_that_is_older_than_a_rise() {
 }
 
 #[test]
+fn a_cut_caps_a_range_until_the_limit_is_back_and_no_longer() {
+    let mut history = History::new(1000);
+    history.range(0, 0, 1800);
+    for (limit, from, wanted) in
+        [(2000, 0, 1800), (0, 0, 0), (1000, 0, 1000), (1700, 5, 1000), (1500, 0, 1000)]
+    {
+        history.set(limit, Some(from), false);
+        assert_eq!([history.limits()[0], history.old_limits()[0]], [wanted; 2], "{limit}");
+    }
+    history.bring_forward(0);
+    assert_eq!(history.limits()[0], 1500);
+    history.set(2000, Some(0), false);
+    assert_eq!(history.limits()[0], 1800);
+}
+
+#[test]
 fn settling_leaves_a_range_its_limit() {
     let mut history = History::new(1000);
     history.cast_a_doubt();
@@ -159,10 +175,9 @@ fn each_limit_is_what_the_operator_last_said() {
                 assert!(limit == wanted[at] || has_risen && limit > wanted[at], "{context}");
                 // A receipt of 0.5.0 stays valid, unless it was given past a cut.
                 assert!(limit >= old[at] || cuts[at].contains(&limit), "{context}");
-                assert!(
-                    limit == old[at] || history.pool().has_own_limit(at as Period),
-                    "{context}"
-                );
+                let has_range = history.old_ranges.iter().any(|it| it.0.contains(&(at as Period)));
+                assert!(limit == old[at] || has_range, "{context}");
+                assert!(is_old || old[at] <= limit, "{context}: a node of 0.5.0 sells more");
             }
         }
     }

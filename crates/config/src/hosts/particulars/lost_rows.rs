@@ -4,6 +4,7 @@
 
 use anyhow::{Result, ensure};
 
+use super::names_a_site;
 use crate::hosts::{Row, rows};
 
 /// `is_row` says whether some cells could stand below the headings.
@@ -31,21 +32,20 @@ pub(super) fn check(
                 // A spreadsheet saves a title with an empty cell for each further column.
                 let cells = cells(text)?;
                 ensure!(
-                    cells.iter().filter(|it| !it.is_empty()).count() < 2 || !is_row(&cells),
+                    cells.iter().filter(|it| !it.is_empty()).count() < 2
+                        || !is_row(&cells) && !cells.iter().any(|it| names_a_site(it)),
                     "line {line} is above the headings: move it below them, or begin it with \"# \" if \
                      it is no site"
                 );
             }
-            None => {}
-        }
-    }
-    for (line, row) in body {
-        for swallowed in row.iter().flat_map(|cell| cell.lines().skip(1)) {
-            ensure!(
-                !is_row(&cells(swallowed)?),
-                "line {line} opens a quotation mark, and its cell takes in {swallowed:?}: close that, \
-                 or write the cell on one line"
-            );
+            None if line == heading_line || body.binary_search_by_key(&line, |it| it.0).is_ok() => {
+            }
+            // Its own quotation marks may be what closes the cell.
+            None => ensure!(
+                !is_row(&cells(&text.replace('"', ""))?) && !is_row(&cells(text)?),
+                "line {line} is inside a cell that a quotation mark on an earlier line opens: close \
+                 that, or write the cell on one line"
+            ),
         }
     }
     Ok(())

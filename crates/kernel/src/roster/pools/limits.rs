@@ -14,9 +14,16 @@ struct Step {
     end: Option<Period>,
     /// The number of the roster that replaced it, by which a word can bring its end forward.
     replaced_by: Option<u32>,
+    /// It is a cut that caps the ranges until the pool's limit is back at the one before. The cuts of
+    /// release 0.5.0 are not, and the receipts that it gave after them stay valid.
+    is_lasting: bool,
 }
 
 impl Step {
+    fn new(limit: Amount) -> Self {
+        Self { limit, end: None, replaced_by: None, is_lasting: false }
+    }
+
     fn holds_in(&self, period: Period) -> bool {
         self.end.is_none_or(|end| period < end)
     }
@@ -41,7 +48,7 @@ pub(super) struct Limits {
 
 impl Limits {
     pub fn new(limit: Amount) -> Self {
-        Self { steps: vec![Step { limit, end: None, replaced_by: None }], ranges: Vec::new() }
+        Self { steps: vec![Step::new(limit)], ranges: Vec::new() }
     }
 
     /// The lowest limit that may hold in the period.
@@ -54,10 +61,16 @@ impl Limits {
             return holding.map(|it| it.limit).fold(Amount::MAX, Amount::min);
         };
         let steps = &self.steps[range.step..];
-        let caps = steps.iter().zip(&steps[1..]).filter(|(before, step)| {
-            step.holds_in(period) && step.limit < before.limit.max(steps[0].limit)
-        });
-        caps.map(|(_, step)| step.limit).fold(range.limit, Amount::min)
+        let (mut limit, mut whole_from) = (range.limit, steps[0].limit);
+        for (before, step) in steps.iter().zip(&steps[1..]) {
+            if step.is_lasting {
+                whole_from = whole_from.max(before.limit);
+            }
+            if step.holds_in(period) && step.limit < before.limit.max(whole_from) {
+                limit = limit.min(step.limit);
+            }
+        }
+        limit
     }
 
     fn range_with(&self, period: Period) -> Option<&Range> {
@@ -92,9 +105,9 @@ impl Limits {
         spans.filter_map(|((start, figure), end)| Some((*start..=end, (*figure)?))).collect()
     }
 
-    /// Where a range is above `cut` and was signed under a limit that was not, each with its present limit.
+    /// Where a range is above `cut` and was signed under a lower limit than the present, each with its present limit.
     pub fn ranges_older_than_a_rise(&self, cut: Amount) -> Vec<(RangeInclusive<Period>, Amount)> {
-        let is_missed = |it: &&Range| self.steps[it.step].limit <= cut && cut < it.limit;
+        let is_missed = |it: &&Range| self.steps[it.step].limit < self.present() && cut < it.limit;
         self.spans(|period| {
             self.range_with(period).filter(is_missed).map(|_| self.limit_in(period))
         })
@@ -115,7 +128,7 @@ impl Limits {
         let Some(last) = self.steps.last_mut().filter(|it| it.limit != limit) else { return };
         (last.end, last.replaced_by) =
             (if last.limit < limit { from } else { Some(0) }, Some(roster));
-        self.steps.push(Step { limit, end: None, replaced_by: None });
+        self.steps.push(Step::new(limit));
     }
 
     pub fn set_range(&mut self, periods: RangeInclusive<Period>, limit: Amount) {
@@ -136,9 +149,29 @@ impl Limits {
         unended.for_each(|step| step.end = end);
     }
 
-    /// Goes back to `before` if the change to `roster` has only signed its timetable again. Ranges would
-    /// otherwise take the repeated steps for cuts that came after them.
-    pub fn undo_repetition(&mut self, mut before: Self, roster: u32) {
+    /// Leaves out what the change to `roster` has only signed again. These were the limits `before` it.
+    pub fn undo_repetition(&mut self, before: Self, roster: u32) {
+        self.undo_repeated_ranges(&before);
+        self.undo_repeated_steps(before, roster);
+    }
+
+    /// Those ahead of a cut are for nodes of 0.5.0. Taken as news, they would keep an earlier cap for good.
+    fn undo_repeated_ranges(&mut self, before: &Self) {
+        let added =
+            self.ranges[before.ranges.len()..].iter().map(|it| (it.periods.clone(), it.limit));
+        let (added, cut) = (Vec::from_iter(added), self.present());
+        if let [step] = &mut self.steps[before.steps.len()..]
+            && cut < before.present()
+            && !added.is_empty()
+            && added == before.ranges_older_than_a_rise(cut)
+        {
+            step.is_lasting = true;
+            self.ranges.truncate(before.ranges.len());
+        }
+    }
+
+    /// Ranges would take a timetable that is signed again for cuts that came after them.
+    fn undo_repeated_steps(&mut self, mut before: Self, roster: u32) {
         let outline = |it: &Self| (it.present(), it.timetable(), it.ranges.len());
         if outline(self) == outline(&before) {
             // A later word names the number of the repetition, and must reach the steps that this hides too.
