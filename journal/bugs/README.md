@@ -359,6 +359,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
 | [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
 | [dense-messages-fill-memory](dense-messages-fill-memory.md) | One liar's dense messages filled the memory of voters and guests |
+| [early-messages-fill-memory](early-messages-fill-memory.md) | A tunnel's early messages had no bound in bytes |
 | [failed-starts-leave-anchors](failed-starts-leave-anchors.md) | Each start on a full disk left one more file |
 | [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
 | [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
@@ -404,6 +405,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stranger-shuts-guests-out](stranger-shuts-guests-out.md) | A stranger shut every guest out |
 | [stranger-takes-visitors-turn](stranger-takes-visitors-turn.md) | A stranger could keep a node from hearing a visitor's news |
 | [stranger-fills-memory](stranger-fills-memory.md) | A stranger's one message filled a voter's memory |
+| [tarball-has-no-token](tarball-has-no-token.md) | The tarball's service had no token |
+| [upstream-shows-false-proofs](upstream-shows-false-proofs.md) | A voter in follower mode checked false proofs without end |
 | [unfinished-messages-fill-memory](unfinished-messages-fill-memory.md) | Guests' unfinished messages filled a voter's memory |
 | [unpolled-call-blocks-client](unpolled-call-blocks-client.md) | A Rust call that was not polled blocked its client |
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
