@@ -71,7 +71,11 @@ pub fn run(args: &Args) -> ExitCode {
 
 /// Starts this command again in the same process, so that whatever supervises it sees no exit.
 fn replace_program() -> Result<()> {
-    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    // A new package may have replaced the file, and only the operator decides when that release runs.
+    let program = std::env::current_exe().ok().filter(|it| it.exists());
+    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let mut args = std::env::args_os();
+    let error = command.arg0(args.next().unwrap_or_default()).args(args).exec();
     Err(error).context("cannot start again in the new role: start the node again")
 }
 

@@ -1,11 +1,13 @@
 //! A site keeps its old duty until the fleet can do without it, and a disaster's tools go by what it holds.
 
 use std::fs;
+use std::process::Command;
 
 use stillframe_client::wire::Kind;
 use stillframe_config::{read_roster, replace_roster};
+use stillframe_store::format::{VERSION, recover};
 
-use crate::common::{Cluster, side_by_side};
+use crate::common::{Cluster, PROGRAM, Process, side_by_side, succeed, until};
 use crate::roles::running;
 use crate::rosters::assert_says;
 
@@ -48,6 +50,110 @@ async fn a_voter_answers_the_submission_of_its_own_demotion() {
     let file = fs::read_to_string(cluster.dir.path().join("roster.toml")).unwrap();
     assert_says(file, "\ncertificate = ");
     cluster.becomes(0, Kind::Follower).await;
+    // It is safe to repeat, and no later change is taken there.
+    cluster.operate(&format!("roster apply hosts.csv --node={}", cluster.url(0))).unwrap();
+    cluster.operate("roster set poll_gap_ms=9").unwrap();
+    assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "ask a voter");
+}
+
+#[tokio::test]
+async fn a_host_list_puts_a_follower_in_a_dead_voters_place() {
+    let mut cluster = running(&["voter", "voter", "voter", "voter", "follower"]).await;
+    cluster.kill(3);
+    cluster.list_roles(&["voter", "voter", "voter", "follower", "voter"]);
+    fs::create_dir(cluster.dir.path().join("keys")).unwrap();
+    cluster.copy("node-4/public.key", &format!("keys/127.0.0.1-{}.key", cluster.ports.peer(4)));
+    let node = cluster.url(0);
+    let apply = format!("roster apply hosts.csv --keys=keys --wait=90 --node={node}");
+    // A busy machine can keep the node from hearing a quorum, and then nothing is signed.
+    until("the list is applied", async || match cluster.operate(&apply) {
+        Err(said) if said.contains("hears no quorum") => false,
+        outcome => outcome.map(|_| true).unwrap(),
+    })
+    .await;
+    cluster.becomes(4, Kind::Voter).await;
+}
+
+#[tokio::test]
+async fn sites_that_were_off_learn_from_followers_where_the_votes_have_gone() {
+    let mut cluster = Cluster::empty(8);
+    let ports = cluster.ports.args().join(" ");
+    cluster.operate(&format!("init --dir=. --nodes=4 --followers=3 --light=1 {ports}")).unwrap();
+    cluster.start_all().await;
+    let absent = [(3, Kind::Follower), (6, Kind::Follower), (7, Kind::Light)];
+    cluster.kill_together(absent.map(|it| it.0));
+    cluster.operate("roster demote 3 --follower").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    for node in [4, 5] {
+        cluster.operate(&format!("roster promote {node} --key=node-{node}/public.key")).unwrap();
+        cluster.submit_once_all_are_heard(0).await;
+        cluster.becomes(node, Kind::Voter).await;
+    }
+    cluster.operate("roster demote 0-2 --follower").unwrap();
+    cluster.submit_once_all_are_heard(4).await;
+    for node in 0..3 {
+        cluster.becomes(node, Kind::Follower).await;
+    }
+    for (node, kind) in absent {
+        cluster.start(node);
+        cluster.becomes(node, kind).await;
+        cluster.update(node, "back").await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_takes_its_new_role_once_its_folder_takes_the_roster() {
+    let cluster = running(&["voter", "voter", "voter", "follower"]).await;
+    let file = cluster.folder(3).join("roster.toml");
+    fs::remove_file(&file).and_then(|()| fs::create_dir_all(file.join("in the way"))).unwrap();
+    cluster.operate("roster promote 3 --key=node-3/public.key").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.process(3).logs("cannot save the new roster").await;
+    fs::remove_dir_all(file).unwrap();
+    cluster.becomes(3, Kind::Voter).await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_roster_file_hangs_serves_under_the_next_roster() {
+    let cluster = running(&["voter", "voter", "voter", "follower"]).await;
+    let file = cluster.folder(3).join("roster.toml");
+    fs::remove_file(&file).unwrap();
+    succeed(Command::new("mkfifo").arg(file));
+    cluster.operate("roster set poll_gap_ms=9").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.update(3, "under roster 1").await;
+}
+
+#[tokio::test]
+async fn a_node_whose_program_has_been_replaced_takes_its_new_role() {
+    let mut cluster = running(&["voter"; 4]).await;
+    let program = cluster.dir.path().join("stillframe");
+    succeed(Command::new("cp").arg(PROGRAM).arg(&program));
+    cluster.kill(3);
+    let node = Process::spawn(Command::new(&program).args(cluster.command(3).get_args()));
+    cluster.ready(3).await;
+    fs::remove_file(program).unwrap();
+    cluster.operate("roster demote 3 --follower").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    node.logs("role=\"follower\"").await;
+    cluster.update(3, "as a follower").await;
+}
+
+#[tokio::test]
+async fn the_tools_keep_a_log_in_the_format_that_shuts_the_last_release_out() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.update(0, "one").await;
+    cluster.salvage(0, "0.json").unwrap();
+    cluster.kill(0);
+    let log = cluster.folder(0).join("data/log");
+    let format = || recover(&fs::read(&log).unwrap()).unwrap().version;
+    cluster.operate("trust-copy --dir=node-0").unwrap();
+    assert_eq!(format(), VERSION);
+    cluster.operate("roster restart 0.json").unwrap();
+    cluster.begin(0, " 0.json").unwrap();
+    assert_eq!(format(), VERSION);
+    cluster.operate("first-start --dir=node-0").unwrap();
+    assert_eq!(format(), VERSION);
 }
 
 #[tokio::test]

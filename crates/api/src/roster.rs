@@ -60,13 +60,22 @@ pub(crate) async fn submit(
     Params(query): Params<RosterQuery>,
     upload: Upload,
 ) -> Result<Json<Status>, Failure> {
-    app.handle.check_votes()?;
     let deadline = Instant::now() + query.timeout_ms.0;
     let upload = upload.of_change(app.handle.roster().change_bytes_max());
     let body = timeout_at(deadline, upload.receive()).await.map_err(|_| {
         Failure::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", "the change did not arrive")
     })??;
-    let signed: SignedChange = budget::decode(&body)
+    let signed = budget::decode::<SignedChange>(&body);
+    // The change may be the very one that has demoted this node.
+    if app.handle.is_guest()
+        && let Ok(signed) = &signed
+        && app.handle.in_force().is_some()
+        && app.handle.roster().changes().contains(signed)
+    {
+        return confirm(&app, signed.change.number).await;
+    }
+    app.handle.check_votes()?;
+    let signed = signed
         .map_err(|_| conflict("the body is not a signed change: use `stillframe roster submit`"))?;
     let (number, current) = (signed.change.number, app.handle.roster());
     let _open = app.handle.await_roster();
@@ -93,6 +102,10 @@ pub(crate) async fn submit(
     if !app.handle.roster().changes().contains(&signed) {
         return Err(conflict(format!("another roster number {number} came into force first")));
     }
+    confirm(&app, number).await
+}
+
+async fn confirm(app: &App, number: u32) -> Result<Json<Status>, Failure> {
     let certificate = app.handle.in_force().map(|it| hex::encode(encode(&it)));
     // A 503 would say that the change has had no effect.
     let status = app.status().await.map_err(|_| {

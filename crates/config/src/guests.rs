@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::ids;
+use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::{Follower, GuestEdit, GuestKeys, Limits, Location};
 use stillframe_core::{NodeId, Roster, Tuning};
 
@@ -16,6 +17,8 @@ use crate::{ApiSettings, Folder};
 pub struct GuestConfig {
     /// The last that the file proves to be in force, or else the one that brings this guest's key.
     pub roster: Arc<Roster>,
+    /// The file's certificate of that one.
+    pub proof: Option<Certificate>,
     /// The file's very last.
     pub last_signed: Arc<Roster>,
     pub me: NodeId,

@@ -16,6 +16,11 @@ use stillframe_store::format::{VERSION, WIRE_8_VERSION};
 use crate::daemon::lower_priority;
 use crate::metrics::DiskMetrics;
 
+/// Release 0.4.1 would take records that it cannot read for an empty disk, and write over them.
+pub fn format_under(wire_version: u16) -> u32 {
+    if wire_version > FIRST_WIRE_VERSION { VERSION } else { WIRE_8_VERSION }
+}
+
 /// A stop waits this long for the log to be closed, since the disk may hang.
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -138,12 +143,7 @@ fn commit_all(
         let is_restarted = std::mem::take(&mut mailbox.is_restarted);
         drop(mailbox);
 
-        // Release 0.4.1 would take records that it cannot read for an empty disk, and write over them.
-        log.set_version(if first.wire_version > FIRST_WIRE_VERSION {
-            VERSION
-        } else {
-            WIRE_8_VERSION
-        });
+        log.set_version(format_under(first.wire_version));
         let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
         let kept = if is_restarted { log.keep_before_restart() } else { Ok(()) };
         let outcome =

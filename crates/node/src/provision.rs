@@ -28,6 +28,7 @@ use stillframe_kernel::Kernel;
 use stillframe_store::format::Identity;
 use stillframe_store::{Held, Locked, Log};
 
+use crate::disk::format_under;
 use crate::evidence;
 use crate::old_log::{self, Records};
 use crate::staging::{Stage, TABLE_FILE, paths};
@@ -71,10 +72,10 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
     let identity = Identity { cluster: roster.listing().cluster, member: keys.public().signing };
     let data = Locked::take(&folder.data())?;
     // A log of `keygen`'s stays fit for any cluster.
-    let (identity, records) = match data.read(identity)? {
+    let (identity, version, records) = match data.read(identity)? {
         Held::Whole(mut found) if !found.records.is_empty() => {
             mark_if_unused(&mut found);
-            (found.header.identity, found.records)
+            (found.header.identity, found.version, found.records)
         }
         _ => bail!(
             "{shown} was not changed, for its data/ lacks the log that `keygen`, `init` or `roster \
@@ -92,7 +93,7 @@ pub fn permit_first_start(folder: &Folder, roster: &Roster, again: bool) -> Resu
          belongs there, mount it"
     );
     usage.check_permit()?;
-    Log::create(data, identity, &unused.with(&usage.permit())).map(|_| true)
+    Log::create(data.in_format(version), identity, &unused.with(&usage.permit())).map(|_| true)
 }
 
 /// R12: takes the operator's word that a stopped node may vote from its log, though that may be a
@@ -116,7 +117,7 @@ pub fn trust_copy(config: &Config) -> Result<bool> {
     );
     found.records.push(Kernel::trusted_record());
     let records = Vec::from_iter(found.records.iter().map(Vec::as_slice));
-    Log::create(data, identity, &records).map(|_| true)
+    Log::create(data.in_format(found.version), identity, &records).map(|_| true)
 }
 
 fn identity_of(config: &Config) -> Identity {
@@ -143,7 +144,8 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Nothing => {}
     }
     let records = [&record[..], &unused_under(roster.digest()), &usage.permit()];
-    Log::create(data, identity, &records).map(|_| true)
+    Log::create(data.in_format(format_under(roster.wire_version())), identity, &records)
+        .map(|_| true)
 }
 
 /// H8: the checks of [`begin_restart`], for a site that has no vote in `roster` but may have kept a log.

@@ -87,6 +87,12 @@ impl Locked {
         }
     }
 
+    /// The next log has that format, or format 5 in place of an earlier one.
+    pub fn in_format(mut self, version: u32) -> Self {
+        self.version = version.max(WIRE_8_VERSION);
+        self
+    }
+
     pub fn has_log(path: &Path) -> bool {
         path.join(LOG).exists()
     }

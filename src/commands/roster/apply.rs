@@ -50,12 +50,9 @@ pub struct Apply {
 impl Apply {
     /// It asks the voters afresh, since a status takes seconds to miss one.
     pub async fn survey(&self, client: &Client, status: &Status) {
-        let mut live = Vec::new();
-        if self.retire {
-            let sites =
-                client.signed_fleet(keys::random()).await.into_iter().flat_map(|it| it.sites);
-            live.extend(sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot)));
-        }
+        let sites = client.signed_fleet(keys::random()).await.into_iter().flat_map(|it| it.sites);
+        let live =
+            Vec::from_iter(sites.flat_map(|site| site.own_word?.signature.map(|_| site.slot)));
         // A node that hears no quorum may be cut off itself, and knows of no death.
         self.fleet.get_or_init(|| (status.slot, Some(live).filter(|it| it.len() >= status.quorum)));
     }
@@ -69,14 +66,15 @@ impl Apply {
     pub fn order(&self, roster: &Roster, edits: &mut [Edit]) -> Result<()> {
         let Some((asked, live)) = self.fleet.get() else { return Ok(()) };
         ensure!(
-            live.is_some() || !edits.iter().any(|it| matches!(it, Edit::Retire(_))),
+            live.is_some() || !edits.iter().any(|it| unseated_by(roster, it).is_some()),
             "nothing was changed: the node hears no quorum, so it cannot tell which sites are dead. \
              Run the same command again once it serves"
         );
+        let is_dead = |slot| live.as_ref().is_some_and(|it| !it.contains(&slot));
         edits.sort_by_key(|edit| match edit {
             _ if unseated_by(roster, edit) == Some(*asked) => 2,
             Edit::Replace(slot, new) if slot == asked && roster.keys(*slot) != Some(&new.keys) => 2,
-            Edit::Retire(slot) if live.as_ref().is_some_and(|it| !it.contains(slot)) => 0,
+            _ if unseated_by(roster, edit).is_some_and(is_dead) => 0,
             _ => 1,
         });
         Ok(())

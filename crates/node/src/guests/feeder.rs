@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use stillframe_api::Clock;
 use stillframe_core::lattice::BODY_BYTES_MAX;
 use stillframe_core::message::feed::KNOCK;
-use stillframe_core::message::guest::{ToGateway, ToGuest};
+use stillframe_core::message::guest::{self, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use stillframe_core::{Feeder, GatewayOutput, SeatId};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -24,6 +24,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::gateway::{Bell, Door, Porch, SILENCE_MAX};
 use super::mischief::{FeedMeddler, Meddling};
+use super::signpost::Signpost;
 use super::{Positions, frames};
 use crate::metrics::{PeerMetrics, add};
 use crate::transport::Tls;
@@ -61,6 +62,7 @@ pub struct FeederThread {
     /// How many it may hold. A fifth are for those that have yet to show a key.
     sockets: usize,
     meddler: Option<FeedMeddler>,
+    signpost: Option<Signpost>,
     pub positions: Positions,
 }
 
@@ -80,11 +82,15 @@ impl FeederThread {
         let bell = Arc::<Bell>::default();
         let feeder = make(bell.clone().into()).with_seats(sockets - sockets / 5);
         let (tls, meddler, positions) = (tls.server.into(), None, Positions::default());
-        Self { feeder, bell, tls, metrics, gauges, sockets, meddler, positions }
+        Self { feeder, bell, tls, metrics, gauges, sockets, meddler, signpost: None, positions }
     }
 
     pub fn meddled(self, meddler: Option<FeedMeddler>) -> Self {
         Self { meddler, ..self }
+    }
+
+    pub(super) fn with_signpost(self, signpost: Option<Signpost>) -> Self {
+        Self { signpost, ..self }
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
@@ -109,6 +115,7 @@ impl FeederThread {
             gauges: [connections, subscribers],
             sockets,
             meddler,
+            signpost,
             positions,
         } = self;
         let (events, mut arrivals) = mpsc::channel(EVENTS_MAX);
@@ -117,6 +124,7 @@ impl FeederThread {
             events,
             metrics,
             meddling: Meddling::new(meddler),
+            signpost,
         });
         links.porch.set_shares(HANDSHAKE_SHARES);
         let (mut tasks, mut seats) = (JoinSet::new(), HashMap::new());
@@ -182,6 +190,7 @@ struct Links {
     events: mpsc::Sender<(SeatId, Event)>,
     metrics: PeerMetrics,
     meddling: Meddling,
+    signpost: Option<Signpost>,
 }
 
 impl Links {
@@ -196,11 +205,26 @@ impl Links {
     }
 
     async fn converse(&self, id: SeatId, socket: std::net::TcpStream) -> Result<()> {
-        let stream = self.porch.greet(id, socket).await?;
+        let others: &[_] = if self.signpost.is_some() { &[None, Some(guest::KNOCK)] } else { &[] };
+        let (knock, mut stream) = self.porch.greet_any(id, socket, others).await?;
         let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
+        let first = match (self.signpost.as_ref().and_then(|it| it.admit(key)), knock) {
+            (Some(call), None) => return call.answer_voter(&mut stream).await,
+            (Some(call), Some(_)) => match call.answer_guest(&mut stream).await? {
+                None => return Ok(()),
+                first => first,
+            },
+            (None, _) => None,
+        };
+        if knock != Some(KNOCK) {
+            return Err(Error::other("it dialled a voter"));
+        }
         let ((outbox, unsent), (_stays, must_go)) =
             (mpsc::channel(UNSENT_TURNS_MAX), oneshot::channel());
         self.tell(id, Event::Seated(key, Seat { outbox, _stays })).await;
+        for message in first.into_iter().flat_map(|it| self.meddling.hear(key, it)) {
+            self.tell(id, Event::Message(message)).await;
+        }
         let (input, output) = tokio::io::split(stream);
         let outcome = tokio::select! {
             biased;

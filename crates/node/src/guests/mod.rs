@@ -19,7 +19,9 @@ mod marks;
 mod mischief;
 mod old;
 mod positions;
+mod roster_saver;
 mod routes;
+mod signpost;
 mod start;
 
 pub use self::admission::await_admission;

@@ -5,13 +5,15 @@
 //! for it. Nothing else that a visitor sends is read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use stillframe_core::Roster;
 use stillframe_core::crypto::encode;
-use stillframe_core::handover::Note;
+use stillframe_core::handover::{Note, Progress};
 use stillframe_core::kernel::budget;
 use stillframe_core::lattice::Certificate;
 use stillframe_core::roster::{CHANGE_BYTES_MAX, SignedChange, SigningKey, number_at};
 
-use super::hello::Hello;
+use super::hello::{self, Hello};
+use super::lineage::Lineage;
 use super::{Fault, Sink, Stage, Transport, history, lineage};
 
 /// Tells a word from the messages that the end that dialled may have sent before it knew better.
@@ -32,6 +34,33 @@ enum Word {
     /// Changes for which that has no room. The next visit carries on from them.
     Part(#[borsh(deserialize_with = "budget::list")] Vec<SignedChange>),
     Outline(#[borsh(deserialize_with = "budget::list")] Vec<String>),
+}
+
+impl Word {
+    /// For the sender of `hello`, whose roster is an earlier one.
+    fn leading_to(roster: &Roster, proof: &Certificate, hello: &Hello) -> Self {
+        match history::part(roster, hello.lineage.number, hello.ahead) {
+            part @ [.., last] if last.change.number < roster.number() => Self::Part(part.into()),
+            part => Self::Proof(part.into(), proof.clone().into()),
+        }
+    }
+}
+
+/// If the voter that has sent the hello in `frame` is behind `roster`: the number of its own, and the hello and the
+/// word that a site with no transport answers.
+pub(crate) fn answer_for_former_voter(
+    roster: &Roster,
+    proof: &Certificate,
+    frame: &[u8],
+) -> Option<(u32, [Vec<u8>; 2])> {
+    let (cluster, lineage) = (&roster.listing().cluster, Lineage::of(roster));
+    let theirs = hello::check(cluster, frame).ok()?;
+    (theirs.lineage.number < lineage.number && lineage.agrees_with(&theirs.lineage))
+        .then_some(())?;
+    let progress = Progress::UNKNOWN;
+    let own = Hello { is_bulk: false, cards: None, lineage, progress, ahead: None };
+    let word = encode(&(MARK, Some(Word::leading_to(roster, proof, &theirs))));
+    Some((theirs.lineage.number, [hello::encode(cluster, own), word]))
 }
 
 pub struct Visit {
@@ -62,12 +91,7 @@ impl Transport {
             let theirs = hello.lineage.number;
             let owed = self.tidings.in_force.as_ref().filter(|_| !is_served);
             let owed = owed.filter(|(it, _)| it.number() > theirs && it.has_ever_listed(visitor));
-            owed.map(|(roster, proof)| match history::part(roster, theirs, hello.ahead) {
-                part @ [.., last] if last.change.number < roster.number() => {
-                    Word::Part(part.into())
-                }
-                part => Word::Proof(part.into(), proof.clone().into()),
-            })
+            owed.map(|(roster, proof)| Word::leading_to(roster, proof, hello))
         } else {
             is_listed.then(|| Word::Outline(lineage::outline(&directory.roster)))
         };

@@ -22,6 +22,11 @@ use tokio_rustls::server::TlsStream;
 use super::budgets::Turns;
 use crate::guests::frames::{self, PATIENCE};
 
+pub type Knock = Option<[u8; 2]>;
+
+/// The first byte of a TLS handshake.
+const TLS_HANDSHAKE: u8 = 22;
+
 /// Which connection a full room loses, of those from the address that has the most there.
 #[derive(Clone, Copy)]
 enum Loses {
@@ -125,30 +130,46 @@ impl Porch {
         id: SeatId,
         socket: std::net::TcpStream,
     ) -> Result<TlsStream<TcpStream>> {
+        Ok(self.greet_any(id, socket, &[]).await?.1)
+    }
+
+    /// It also takes those whose knock is among `others`, and says which knock it was. A voter has none.
+    pub async fn greet_any(
+        &self,
+        id: SeatId,
+        socket: std::net::TcpStream,
+        others: &[Knock],
+    ) -> Result<(Knock, TlsStream<TcpStream>)> {
         let caller = (source_of(socket.peer_addr()?.ip()), id);
         // Most have sent their greeting with the knock, and so cannot be displaced by those who stay silent.
         let has_spoken = socket.peek(&mut [0; 3]).is_ok_and(|it| it > self.knock.len());
         let handshake = async {
             let mut socket = TcpStream::from_std(socket)?;
-            match has_spoken {
-                true => hear_knock(&mut socket, self.knock).await?,
-                false => self.silent.stay(caller, hear_knock(&mut socket, self.knock)).await??,
-            }
+            let heard = hear_knock(&mut socket, self.knock, others);
+            let knock = match has_spoken {
+                true => heard.await?,
+                false => self.silent.stay(caller, heard).await??,
+            };
             self.line.stay(caller, self.turns.take()).await?;
             frames::prepare(&socket)?;
-            self.shaking.stay(caller, self.tls.accept(socket)).await?
+            Ok((knock, self.shaking.stay(caller, self.tls.accept(socket)).await??))
         };
         timeout(PATIENCE, handshake).await?
     }
 }
 
 /// Reads the knock, and waits for what follows it.
-async fn hear_knock(socket: &mut TcpStream, knock: [u8; 2]) -> Result<()> {
-    if socket.read_u16().await?.to_be_bytes() != knock {
+async fn hear_knock(socket: &mut TcpStream, own: [u8; 2], others: &[Knock]) -> Result<Knock> {
+    let mut first = [0];
+    if others.contains(&None) && socket.peek(&mut first).await? > 0 && first == [TLS_HANDSHAKE] {
+        return Ok(None);
+    }
+    let knock = Some(socket.read_u16().await?.to_be_bytes());
+    if knock != Some(own) && !others.contains(&knock) {
         return Err(Error::other("it speaks another version"));
     }
     match socket.peek(&mut [0]).await? {
         0 => Err(Error::other("it only knocked")),
-        _ => Ok(()),
+        _ => Ok(knock),
     }
 }
