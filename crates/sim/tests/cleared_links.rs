@@ -77,3 +77,11 @@ fn no_update_stalls_in_a_bare_quorum_whose_links_clear() {
         assert_in_time(&mut fill_and_clear(setup, 4, 500_000, 22_000), 4);
     });
 }
+
+/// The seeds of `known_issue_very_far_links_stay_slow_after_they_clear`, and the count that it allows.
+#[test]
+#[should_panic(expected = "more seeds are late")]
+fn known_issue_very_far_links_are_slower_under_wire_version_9() {
+    let count = stalls_once_values_are_small(Setup::new(13), 600, 96).len();
+    assert!(count <= 12, "more seeds are late, {count} in all");
+}

@@ -74,3 +74,21 @@ fn hot_slots_large_values_and_bids_at_one_instant_slow_the_others_by_a_quarter_a
         assert!(waits.iter().zip(calm).all(|(wait, calm)| *wait <= calm * 5 / 4), "{shape}");
     }
 }
+
+/// The limit of `a_lone_update_takes_four_round_trips_and_two_syncs_at_most`, with no write beforehand.
+#[test]
+#[should_panic(expected = "a first update takes")]
+fn known_issue_a_lone_first_update_takes_over_four_round_trips() {
+    let longest = [4, MEMBERS].map(|members| {
+        let mut world = quiet(members);
+        let waits = (0..20).map(|turn| {
+            let request = world.update(turn * 11 % members);
+            world.run_for(ms(2000)).unwrap();
+            world.clients.operations[request as usize].wait()
+        });
+        waits.max().unwrap()
+    });
+    let most = ROUND_TRIP * 4 + Setup::new(4).disk_latency * 2;
+    assert!(longest.iter().all(|it| *it <= most * 3), "the known issue has grown to {longest:?}");
+    assert!(longest.iter().all(|it| *it <= most), "a first update takes {longest:?}");
+}

@@ -96,3 +96,21 @@ fn cutters_that_fail_their_turns_soon_slow_updates_no_more_than_dead_ones() {
         assert!(lying.update_p99() < dead.update_p99() * 1.25, "{lie}\n{}{}", dead.0, lying.0);
     }
 }
+
+/// The limit of `no_wave_waits_for_owners_that_have_nothing_new`, with no write beforehand.
+#[test]
+#[should_panic(expected = "the p99 is")]
+fn known_issue_first_updates_wait_for_over_two_rounds() {
+    let p99 = ["", "--busy 30%"].map(|traffic| Report::of(traffic).update_p99());
+    assert!(p99.iter().all(|it| *it < 130.0), "the p99 is {p99:?} ms");
+}
+
+/// The seeds and the limit of `a_load_that_begins_at_once_soon_makes_whole_waves`, with no write beforehand.
+#[test]
+#[should_panic(expected = "the bundles are")]
+fn known_issue_first_updates_that_begin_at_once_make_small_waves() {
+    let onset = "-n 64 --scans 0.1 --warm-up 0s --span 250ms --work 2 --round-trip-near 4ms";
+    let report = |seed| Report::of(&format!("{onset} --jitter 2ms --seed {seed}"));
+    let bundles = [1, 2, 3].map(|seed| report(seed).figure(" Bundle ", 1));
+    assert!(bundles.iter().all(|it| *it < 240.0), "the bundles are {bundles:?} a second");
+}

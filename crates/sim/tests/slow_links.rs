@@ -440,3 +440,25 @@ fn the_status_names_the_quick_voters_only_while_they_are_a_quorum() {
     world.run_for(ms(6000)).unwrap();
     assert!(world.status(1).unwrap().quick.is_empty());
 }
+
+/// The seeds and the limits of `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips`.
+#[test]
+#[should_panic(expected = "too many round trips")]
+fn known_issue_a_quorum_that_needs_the_slow_members_takes_more_round_trips() {
+    let has_a_late_call = |seed: &u64| {
+        let (mut world, pids) =
+            with_a_slow_third_after(Setup { seed: *seed, ..Setup::new(16) }, |_| {});
+        pids[5..10].iter().for_each(|pid| world.set_paused(*pid, true));
+        let end = world.now() + ms(25_000);
+        world.run_for(ms(25_000)).unwrap();
+        world.check_history().unwrap();
+        let span = end - ms(15_000)..end - ms(5000);
+        let calls = world.clients.operations.iter().filter(|op| span.contains(&op.start));
+        calls.filter(|op| !pids[5..10].contains(&op.pid)).any(|op| {
+            let wait = op.answer.as_ref().map_or(end, |answer| answer.at) - op.start;
+            wait >= SLOW_ROUND_TRIP * if op.value.is_some() { 10 } else { 5 }
+        })
+    };
+    let seeds: Vec<_> = (0..24).into_par_iter().filter(has_a_late_call).collect();
+    assert!(seeds.is_empty(), "a call takes too many round trips in seeds {seeds:?}");
+}

@@ -419,3 +419,12 @@ fn no_call_times_out_when_a_load_begins() {
         assert!(longest < ms(4750), "seed {seed}: a first call took {longest:?}");
     });
 }
+
+/// The seeds and the limit of `repeats_do_not_keep_a_link_full_that_has_just_become_thin_in_a_bare_quorum`.
+#[test]
+#[should_panic(expected = "an operation took")]
+fn known_issue_a_link_that_has_just_become_thin_stalls_a_bare_quorum() {
+    let wait = |seed| longest_wait(&mut needed_from_the_start(seed), ms(3000), |pid| pid < 11);
+    let longest = (0..6).into_par_iter().map(wait).max().unwrap();
+    assert!(longest < ms(5000), "an operation took {longest:?}");
+}

@@ -53,3 +53,12 @@ fn it_does_on_far_links_with_the_least_caps() {
 fn it_does_where_values_are_relayed() {
     with_seeds(0..16, &spread_out(13, 4, 60), owner_behind_a_twin);
 }
+
+/// The seeds of `it_does_on_far_links_with_the_least_caps`.
+#[test]
+#[should_panic(expected = "the cutter did not stand")]
+fn known_issue_a_cutter_with_a_twin_does_not_stand_on_far_links() {
+    let mut setup = spread_out(4, 4, 147);
+    setup.tuning.least_caps = true;
+    with_seeds(0..6, &setup, owner_behind_a_twin);
+}

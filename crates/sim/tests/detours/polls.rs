@@ -358,3 +358,18 @@ fn voters_that_wake_to_old_questions_cause_few_reports() {
     let reports = fleet.watch(1000).into_iter().filter(is_old).count();
     assert!(reports * 2 < nonces.len(), "{reports} reports for {} polls", nonces.len());
 }
+
+/// The seed and the limit of `a_calm_fleet_asks_one_hub_a_block_and_shares_the_work`.
+#[test]
+#[should_panic(expected = "go to further hubs")]
+fn known_issue_a_calm_fleet_asks_further_hubs_now_and_then() {
+    let (mut fleet, _) = scanning(2);
+    let mut hubs = BTreeMap::<_, usize>::new();
+    for parcel in fleet.watch(2000) {
+        if let Message::Read(Read::Poll(poll)) = &parcel.message {
+            *hubs.entry(poll.request.nonce.0).or_default() += 1;
+        }
+    }
+    let further = hubs.values().filter(|it| **it > fleet.grid.blocks()).count();
+    assert!(further == 0, "{further} of {} polls go to further hubs", hubs.len());
+}

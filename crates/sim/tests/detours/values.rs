@@ -243,3 +243,22 @@ fn gaps_in_a_wave_are_fetched_though_only_its_seal_shows_them() {
     assert!(fetches(&log) > 0 && views_wanted(&log, X) == 0);
     fleet.finish();
 }
+
+/// The seed and the limit of `where_every_hop_is_slow_a_member_that_no_relay_reaches_costs_the_rest_little`.
+#[test]
+#[should_panic(expected = "the median update takes")]
+fn known_issue_a_cutter_that_no_relay_reaches_slows_the_rest() {
+    let mut fleet = Fleet::busy();
+    fleet.world.network.lag.fill(ms(15));
+    fleet.watch(6000);
+    let (calm, cutter) = (fleet.median_update(2000), fleet.line()[0]);
+    let mates = fleet.grid.row_members(fleet.grid.row_of(cutter)).to_vec();
+    fleet.drop_if(move |from, to, message| match message {
+        Message::Bundle(_) => to == cutter && !mates.contains(&from),
+        Message::Supply { .. } => to == cutter,
+        _ => false,
+    });
+    fleet.world.watch.dishonest.insert(cutter);
+    let median = fleet.median_update(2000);
+    assert!(median < calm * 5 / 4, "the median update takes {median:?}, against {calm:?}");
+}
