@@ -10,7 +10,7 @@
 
 **A failed attempt.** Holding each sync until the others had made 12 rounds cured only one run of 12.
 
-**What is left.** With syncs of 1.2 s or more, a disk counts as hung now and then, and is then only under `not_voting`.
+**What is left.** With syncs of 1.2 s or more, a disk counts as hung now and then, and is then only under `not_voting`. `known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow` shows that.
 
 **Cost.** None.
 

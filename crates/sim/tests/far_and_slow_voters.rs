@@ -1,0 +1,57 @@
+//! A voter that is far, or has a slow disk, among quick ones. These bugs are open.
+//!
+//! Each test first runs a control, which panics with other words. Times are simulated.
+
+use std::time::Duration;
+
+use stillframe_sim::load::Load;
+use stillframe_sim::network::Geography;
+use stillframe_sim::{Setup, World, ms};
+
+const LAST: usize = 3;
+
+fn busy(setup: Setup) -> World {
+    let mut world = World::new(setup);
+    world.clients.loads.fill(Load { updates_per_second: 30.0, ..Load::default() });
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    world
+}
+
+#[test]
+#[should_panic(expected = "it is listed as slow in only")]
+fn known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow() {
+    let listings = |sync: Duration| {
+        let mut world = busy(Setup::new(4));
+        world.set_disk(LAST, sync, false);
+        world.run_for(ms(30_000)).unwrap();
+        let is_listed = |_: &usize| {
+            world.run_for(ms(500)).unwrap();
+            world.status(0).unwrap().slow.contains(&(LAST as _))
+        };
+        (0..60).filter(is_listed).count()
+    };
+    assert_eq!(listings(ms(700)), 60, "in the control");
+    let count = listings(ms(2000));
+    assert!(count == 60, "it is listed as slow in only {count} of 60 looks");
+}
+
+/// Three voters end rounds sooner than the fourth can fetch their views.
+#[test]
+#[should_panic(expected = "it never votes")]
+fn known_issue_a_far_voter_with_the_least_caps_never_votes() {
+    let votes = |least_caps, (round_trip, lag)| {
+        let geography =
+            Geography { regions: 1, round_trip_near: ms(round_trip), ..Geography::default() };
+        let mut setup = Setup { geography, ..Setup::new(4) };
+        setup.tuning.least_caps = least_caps;
+        let mut world = busy(setup);
+        world.network.lag[LAST] = ms(lag);
+        world.run_for(ms(5000)).unwrap();
+        let outcome = world.check_all_vote(&[LAST]);
+        outcome.inspect_err(|it| assert_eq!(it.kind, "absent", "{it}")).is_ok()
+    };
+    let links = [(8, 110), (15, 110), (8, 200)];
+    assert!(links.iter().all(|it| votes(false, *it)), "in the control");
+    assert!(links.iter().all(|it| votes(true, *it)), "it never votes");
+}
