@@ -1,5 +1,7 @@
 # What the promises assume
 
+Six of the rows that this moved [are known issues again](bugs/bugs-were-listed-as-assumptions.md).
+
 **Problem.** The known issues had 29 rows of lost data or wrong answers. Rules have ended half of them. Patches for the rest had been tried again and again, and each had stranded an intact fleet or slowed every call.
 Listed as bugs, they hid the real ones, and told an operator nothing of what to do.
 

@@ -50,4 +50,4 @@ The probe now saves as a proof is saved: `dying_disk_loses_a_mark`.
 ## A folder that is lost
 
 A guest that has lost its folder, or has an old copy, cannot be told from a new one: `guest_loses_a_mark_with_its_folder`. Only the first or the third cure would help it.
-So both cases are [an assumption](../../docs/assumptions.md#disks-and-clocks-are-honest).
+So both cases stay [open](../../docs/limits.md#lost-updates-and-wrong-answers).

@@ -11,6 +11,13 @@ from harness.steps import CONTROL, REPO
 
 HERE = Path(__file__).resolve().parent
 STATES: dict[str, str] = tomllib.loads((HERE / "cases.toml").read_text())
+# Every other Rust test that must panic shows a bug, whatever its name.
+PANIC_BY_DESIGN = {
+    "a_roster_is_not_entered_without_proof",
+    "nor_on_a_ballot_that_names_it_and_has_no_quorum",
+    "a_roster_is_not_entered_twice",
+    "a_roster_is_not_entered_on_an_unnamed_certificate_alone",
+}
 
 
 class BrokenPromise(Exception):
@@ -65,12 +72,12 @@ def test_the_known_issues_name_just_the_expected_failures() -> None:
         *REPO.glob("crates/*/src/**/*.rs"),
         *REPO.glob("tests/cluster/*.rs"),
     ]:
-        for name in re.findall(
-            r"#\[should_panic.*\s+(?:async )?fn (\w+)", file.read_text()
-        ):
-            if file.stem == "known_issues" or name.startswith("known_issue_"):
-                expected.add(name)
+        panics = r"#\[should_panic.*\s+(?:async )?fn (\w+)"
+        expected |= set(re.findall(panics, file.read_text())) - PANIC_BY_DESIGN
     issues = (REPO / "docs/limits.md").read_text()
     issues += (REPO / "docs/assumptions.md").read_text()
     # Names of tests have at least four words, unlike those of errors and settings.
     assert set(re.findall(r"`((?:[a-z0-9]+_){3,}[a-z0-9]+)`", issues)) == expected
+    for file in [*REPO.glob("python/tests/*.py"), *REPO.glob("tests/web/*.py")]:
+        is_linked = f"(../{file.relative_to(REPO)})" in issues
+        assert is_linked == ("mark.xfail" in file.read_text()), file.name

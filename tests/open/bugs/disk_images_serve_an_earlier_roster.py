@@ -1,4 +1,4 @@
-"""A correct node gives no stale scan, even if over f voters of an earlier roster are on old disks.
+"""With at most f faulty members, a correct node gives no stale scan.
 
 Steps: of five founders, three have their disks imaged, and one is switched off. The fleet grows to ten (f = 3),
 and saves a value. After a blackout the three are put back on their images. They and the one that was off start first.

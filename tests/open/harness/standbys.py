@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.fleet import Site, on_lines, start, value
+from harness.fleet import Site, on_lines, roster, start, submit, value
 from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach
 
@@ -13,17 +13,30 @@ def put(site: Site, text: str) -> int:
     return site.call("PUT", "/v1/slot?timeout_ms=60000", text.encode())[0]
 
 
+def switch(version: int, at: Site) -> None:
+    """Puts that wire version in force, though one voter may be silent."""
+    words = "version", version, "--leave-behind=1"
+    reach(lambda: roster(*words, at=at).returncode == 0, "the switch is signed")
+    submit(at)
+
+
 def early_update(
     is_light: bool,
     peers_restart: bool = False,
     has_written: bool = True,
     update: Callable[[Site, str], int] = put,
+    versions: tuple[int, int] = (9, 9),
 ) -> Verdict:
-    """Site 3 gets an update before it has ever caught up, and its standby then saves another."""
+    """Site 3 gets an update before it has ever caught up, and its standby then saves another.
+
+    The first of the wire `versions` is in force until then, and the second when the site's line comes back.
+    """
     *lines, spare = (Line(it) for it in range(5))
     sites = on_lines(lines[:3], light=lines[3:]) if is_light else on_lines(lines)
     original, standby = sites[3], Site(4, spare.host)
     start(sites)
+    if versions[0] != 9:
+        switch(versions[0], sites[0])
     if has_written:
         original.save(b"before")
         update(original, "before")
@@ -38,6 +51,8 @@ def early_update(
             standby.start()
             standby.save(b"later")
             standby.kill()
+        if versions[1] != versions[0]:
+            switch(versions[1], sites[0])
         if peers_restart:
             for peer in sites[:3]:
                 peer.kill()

@@ -1,0 +1,21 @@
+# Open bugs that have no expected failure
+
+Every open bug should have [a test that is expected to fail](../docs/dev/testing.md#open-bugs). These have none. The first column is short for the bug's row in [the known issues](../docs/limits.md#known-issues), or for the page that is named.
+
+| Bug | Why it has none |
+|---|---|
+| A restart's `lost` misses an update of which no salvage has a seal ([assumptions](../docs/assumptions.md)) | One try failed. A site that was cut off for that update had the value in its salvage once it had caught up |
+| A liar's salvage has a slot marked `lost` (the same page) | It needs a forged salvage. Not tried |
+| A full list forgets ids, drops open periods in a pool with no calendar, or loses a claim's first amount under version 8 ([reservations](../docs/reservations.md), [archive](../docs/archive.md)) | Not tried. These are not among the known issues yet |
+| The archive lacks the very view of a sale, shows a grant as `undecided` after a crash, or believes its node's first roster ([archive](../docs/archive.md)) | The same |
+| The bridge misses a dropped message, or loses a topic's present value on a busy link ([mqtt-reports](mqtt-reports.md)) | The same |
+| A guest with no writable disk never serves where the public sites are no quorum ([failing-closed](failing-closed.md)) | The same |
+| A standby's take that never landed stops the holder, and a start on an old disk passes for a standby ([takes-under-test](takes-under-test.md)) | The same |
+| Those that need 0.4.1 or an earlier release: a light site's forged value in a roll, a guest that was off at the switch, a folder or a seller after going back, a thin voter in a roll, a receipt of 0.4.0, an upgrade during a restart, saturated weights | The check of open bugs builds no old release. Only the folder, the thin voter and the receipt have rows |
+| 100,000 homes beside 600 sites, their restart, mass admissions, 65,000 slots, 1,200 voters or more | They need a large fleet. `late_homes` has two of their causes |
+| Guests' calls that stall with the least caps | Only 23 seeds in 100,000 show it, and any change to the core gives those another course |
+| A bare quorum whose round jams on rival cuts | It was last seen before 0.4.0 |
+| A follower whose view takes over 5 s, and liars that keep a follower behind, fill the hubs or cost checks | They were only read, and no lie does the last three yet |
+| A role's change ends open calls | Its length is a time on real processes, which CI's load would decide |
+| The Rust client's unknown outcome for the empty value | It needs a server that closes between a request's head and its end. Not tried |
+| The rows marked "seen" or "read" that are not above | Not tried again |

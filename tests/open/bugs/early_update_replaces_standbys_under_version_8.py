@@ -1,0 +1,14 @@
+"""An update does not undo one that was begun later, under wire version 8 too.
+
+Steps: under wire version 8, a voter starts while it is cut off, and gets an update with a long timeout.
+Its standby saves a value and stops. The peers restart, and the line comes back.
+Got: the update replaces the standby's value. See journal/bugs/late-update-undoes-standbys.md.
+Control: no standby runs, and the update must be saved.
+"""
+
+from harness.standbys import early_update
+from harness.steps import Verdict
+
+
+def case() -> Verdict:
+    return early_update(is_light=False, peers_restart=True, versions=(8, 8))
