@@ -2,14 +2,15 @@
 //!
 //! Views that share a link all end late, so only a few are sent at a time. The newest scan goes first:
 //! its caller has the most time left, and lacks the fewest values. One that has waited too long is
-//! refused, so no view is begun just before its caller gives up.
+//! refused, so no view is begun just before its caller gives up. So are the oldest in a line that
+//! **stands**: they would take up all of the connection's streams, and newer scans would wait in the client.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::failure::Failure;
@@ -20,6 +21,10 @@ const MOVING_MAX: usize = 4;
 const SENDING_MAX: usize = 32;
 /// A view of which nothing has been taken for this long holds up no other.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// A line stands once it has not been empty for this part of a scan's patience, and more scans come.
+const STANDING_DIVISOR: u32 = 10;
+/// How many of the newest stay in it then.
+const STANDING_MAX: usize = 32;
 
 #[derive(Clone, Default)]
 pub(crate) struct Outflow(Arc<Mutex<Line>>);
@@ -28,9 +33,17 @@ pub(crate) struct Outflow(Arc<Mutex<Line>>);
 #[derive(Default)]
 struct Line {
     next_number: u64,
-    waiting: BTreeMap<u64, Arc<Notify>>,
+    waiting: BTreeMap<u64, Waiter>,
+    /// When a view last found none waiting.
+    empty_at: Option<Instant>,
     /// When each last moved.
     sending: HashMap<u64, Instant>,
+}
+
+/// Dropping it refuses the view.
+struct Waiter {
+    admission: oneshot::Sender<()>,
+    patience: Duration,
 }
 
 /// A view's place in the line, until it has been sent.
@@ -40,6 +53,21 @@ pub(crate) struct Place {
 }
 
 impl Line {
+    fn push(&mut self, waiter: Waiter) -> u64 {
+        let (now, number) = (Instant::now(), self.next_number);
+        self.empty_at.take_if(|_| self.waiting.is_empty());
+        let stood = now - *self.empty_at.get_or_insert(now);
+        self.next_number += 1;
+        self.waiting.insert(number, waiter);
+        if let Some(&last_spare) = self.waiting.keys().nth_back(STANDING_MAX) {
+            self.waiting.retain(|number, it| {
+                *number > last_spare || stood <= it.patience / STANDING_DIVISOR
+            });
+        }
+        self.advance();
+        number
+    }
+
     /// Lets in the newest views that wait, while there is room.
     fn advance(&mut self) {
         let now = Instant::now();
@@ -49,7 +77,7 @@ impl Line {
             && let Some((number, waiter)) = self.waiting.pop_last()
         {
             self.sending.insert(number, now);
-            waiter.notify_one();
+            waiter.admission.send(()).ok();
         }
     }
 }
@@ -59,29 +87,29 @@ impl Outflow {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    /// Waits until the connection can take one more view.
-    pub async fn join(self) -> Place {
-        let waiter = Arc::new(Notify::new());
-        let number = {
-            let mut line = self.line();
-            let number = line.next_number;
-            line.next_number += 1;
-            line.waiting.insert(number, waiter.clone());
-            line.advance();
-            number
-        };
+    /// Waits until the connection can take one more view. `None` if others have pushed it out.
+    async fn wait(self, patience: Duration) -> Option<Place> {
+        let (admission, mut admitted) = oneshot::channel();
+        let number = self.line().push(Waiter { admission, patience });
         let place = Place { outflow: self, number };
-        // Nothing tells of a view that stalls.
-        while timeout(STALLED_AFTER / 2, waiter.notified()).await.is_err() {
-            place.outflow.line().advance();
+        loop {
+            match timeout(STALLED_AFTER / 2, &mut admitted).await {
+                Ok(outcome) => return outcome.is_ok().then_some(place),
+                // Nothing tells of a view that stalls.
+                Err(_) => place.outflow.line().advance(),
+            }
         }
-        place
+    }
+
+    /// Waits until the connection can take one more view, however long that takes.
+    pub async fn join(self) -> Place {
+        self.wait(Duration::MAX).await.expect("no line stands for that long")
     }
 
     /// The same, for a scan that has that deadline. It keeps half of its time for the sending.
     pub async fn join_by(self, deadline: Instant) -> Result<Place, Failure> {
         let patience = deadline.saturating_duration_since(Instant::now()) / 2;
-        timeout(patience, self.join()).await.map_err(|_| {
+        timeout(patience, self.wait(patience)).await.ok().flatten().ok_or_else(|| {
             let message = "this connection has asked for more views than can be sent in time: scan \
                            less often, or choose fewer slots";
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
@@ -133,6 +161,21 @@ mod tests {
         let places = tokio::select! { biased; it = waits => it, never = link => never };
         assert_eq!(Vec::from_iter(places.iter().map(Result::is_ok)), [false, true]);
         assert_eq!(start.elapsed().as_secs(), 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_waits_whole_and_a_line_that_stands_keeps_only_its_newest_scans() {
+        let (outflow, deadline) = (Outflow::default(), Instant::now() + Duration::from_secs(5));
+        let _sending = filled(&outflow).await;
+        let scan = || tokio::spawn(outflow.clone().join_by(deadline));
+        let update = tokio::spawn(outflow.clone().join());
+        let burst = Vec::from_iter((0..1000).map(|_| scan()));
+        sleep(STALLED_AFTER / 3).await;
+        assert!(!burst.iter().any(|it| it.is_finished()));
+        let _later = scan();
+        sleep(STALLED_AFTER / 3).await;
+        let refused = burst.iter().take_while(|it| it.is_finished()).count();
+        assert_eq!((1001 - refused, update.is_finished()), (STANDING_MAX, false));
     }
 
     #[tokio::test(start_paused = true)]
