@@ -450,3 +450,33 @@ def test_an_observer_is_refused(tmp_path: Path) -> None:
             [fleet.program, "mqtt", *flags], capture_output=True, timeout=PATIENCE
         )
     assert (ended.returncode, b"is an observer" in ended.stderr) == (1, True)
+
+
+def test_a_follower_is_filled_up_to_its_own_limit(tmp_path: Path) -> None:
+    ports, claims = claim_ports(2)
+    with claims, Cluster(tmp_path / "cluster", 1, "--followers=1", guests=1).serving() as cluster:
+        cluster.change(0, "limit", "1", "--value-bytes=2048")
+        site = Site(tmp_path, cluster, ports)
+        try:
+            site.start(BROKER)
+            for number in range(31):
+                site.publish(f"site/cell/{number:02}", b'{"volts":3.30}', "-s", "--retain")
+            site.start(BRIDGE)
+            site.value_once(lambda value: len(value["topics"]) == 27)
+        finally:
+            site.kill_all()
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_light_sites_gap_is_waited_out_and_is_no_fault(site: Site) -> None:
+    site.cluster.change(0, "limit", "1", "--gap-ms=8000")
+    site.connect(BROKER, BRIDGE)
+    seqs = set()
+    with site.cluster.client(0) as voter:
+
+        def has_used_up_its_savings() -> bool:
+            seqs.add(voter.scan().slots[1].seq)
+            return len(seqs) > 5
+
+        wait_for("writes that wait for the gap", has_used_up_its_savings)
+    assert "write again" not in site.said()

@@ -62,3 +62,23 @@ def test_every_kind_of_node_leaves_out_a_site_that_has_stopped_writing(tmp_path:
 
                 wait_for("a stale slot", counts_only_the_live_site)
                 assert node.total("/kw").total == 107
+
+
+def test_a_watch_keeps_its_interval_after_a_slow_total() -> None:
+    async def scenario() -> None:
+        clock = asyncio.get_running_loop().time
+        answered_at: list[float] = []
+
+        async def total(*_: object) -> stillframe.Totals:
+            await asyncio.sleep(0 if answered_at else 0.4)
+            answered_at.append(clock())
+            return stillframe.Totals(round=1, total=0, counted=0, invalid=0)
+
+        async with stillframe.AsyncClient(save_floors=False) as node:
+            vars(node)["_total"] = total
+            watch = node.watch_total("", interval=0.2)
+            await anext(watch)
+            await anext(watch)
+        assert answered_at[1] - answered_at[0] >= 0.19
+
+    asyncio.run(scenario())

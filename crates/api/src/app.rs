@@ -70,7 +70,9 @@ impl App {
             report.warnings.clear();
         }
         let [scans, updates] = [&self.scans, &self.updates].map(|it| it.latency(since_boot()));
-        Ok(Status { scans, updates, ..report })
+        let pause = self.handle.pause().as_micros().div_ceil(1000) as u64;
+        let writes_again_in_ms = (pause > 0).then_some(pause);
+        Ok(Status { scans, updates, writes_again_in_ms, ..report })
     }
 }
 

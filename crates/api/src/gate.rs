@@ -91,6 +91,8 @@ struct Queued {
     awaited: Vec<Weak<usize>>,
     /// The value's digest, once it has been queued again.
     repeated: Arc<OnceLock<Digest>>,
+    /// The last update that was queued only saves the value again, so it must renew no value's age.
+    is_repeat: bool,
 }
 
 /// Dropping it notes that an update has failed. If the node has not caught up by then, a standby may
@@ -255,7 +257,7 @@ impl Gate {
         let is_used = rank.fence.is_some_and(|fence| self.fences.check(fence).is_err());
         if is_used && self.fences.is_stuck_in(newest.round()) {
             // This update will be refused, and the next scan must show a fence that is free.
-            self.save_again(position.run).await?;
+            self.save_again(position.run, true).await?;
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
@@ -331,8 +333,10 @@ impl Gate {
         }
     }
 
-    async fn save_again(&self, run: Run) -> Result<Saved, Stopped> {
-        let (handle, queued) = (&self.handle, self.queued().await);
+    /// Unless it `is_repeat`, this is as much news as the last update was, which readers may not get to see.
+    async fn save_again(&self, run: Run, is_repeat: bool) -> Result<Saved, Stopped> {
+        let (handle, mut queued) = (&self.handle, self.queued().await);
+        queued.is_repeat |= is_repeat;
         let pending = handle.during(run, queued.repeat(handle)).await?;
         drop(queued);
         handle.during(run, pending.answer()).await
@@ -357,7 +361,7 @@ impl Queued {
 
     async fn repeat<'a>(&self, handle: &'a Handle) -> Result<Pending<'a, Saved>, Stopped> {
         self.repeated.get_or_init(|| digest(&self.value));
-        handle.update(self.value.clone()).await
+        handle.update(self.value.clone(), self.is_repeat).await
     }
 }
 
@@ -423,9 +427,11 @@ impl<'a> Admitted<'a> {
                 Ok(()) if !queued.is_refused => {}
                 _ => return Err(stale()),
             }
+            queued.is_repeat = true;
             (handle.during(run, queued.repeat(handle)).await?, None)
         } else {
-            let pending = handle.during(run, handle.update(value.clone())).await?;
+            let pending = handle.during(run, handle.update(value.clone(), keeps)).await?;
+            queued.is_repeat = keeps;
             (queued.value, queued.repeated, queued.is_refused) = (value, Arc::default(), false);
             queued.highest = queued.highest.max(position);
             queued.values.fetch_add(1, Ordering::SeqCst);
@@ -479,7 +485,7 @@ impl Passed<'_> {
             stamps.open(stamp, saved.seq);
             // A light site admitted the opening on the wait for one entry.
             let _credit = gate.handle.choose(Purpose::Credit, &chosen::none()).await?;
-            stamps.reach(gate.save_again(run).await?.seq);
+            stamps.reach(gate.save_again(run, false).await?.seq);
             stamps.give_out(stamp, saved.seq);
         }
         Ok(saved)

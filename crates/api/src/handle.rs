@@ -21,6 +21,7 @@ use stillframe_core::roster::{GuestKeys, SignedChange, SigningKey, number_at};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot, Status, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
+pub(crate) use self::ages::is_no_news;
 use self::ages::{Ages, Fresh};
 use self::bell::{Bell, Ear, bell};
 pub(crate) use self::guests::Interest;
@@ -166,6 +167,7 @@ pub fn channel(
         next_request: AtomicU64::new(0),
         own_scan: Arc::new(Semaphore::new(1)),
         scanned: Mutex::default(),
+        refusals: guests::Refusals::default(),
         newest: newest.subscribe(),
         expected: expected.subscribe(),
         roster: roster.subscribe(),
@@ -400,6 +402,7 @@ struct Shared {
     own_scan: Arc<Semaphore>,
     /// The highest view that a scan has returned, which may have overtaken `newest`.
     scanned: Mutex<Height>,
+    refusals: guests::Refusals,
     newest: watch::Receiver<Newest>,
     expected: watch::Receiver<Vec<Arc<Filled>>>,
     halted: Arc<OnceLock<String>>,
@@ -486,9 +489,18 @@ impl Handle {
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
 
-    /// The update has no effect unless this returns `Ok`.
-    pub(crate) async fn update(&self, value: Bytes) -> Result<Pending<'_, Saved>, Stopped> {
-        self.write(Body::setting_value(value)).await
+    /// The update has no effect unless this returns `Ok`. A value that `is_repeat` is no news to totals.
+    pub(crate) async fn update(
+        &self,
+        value: Bytes,
+        is_repeat: bool,
+    ) -> Result<Pending<'_, Saved>, Stopped> {
+        self.write(if is_repeat {
+            Body::repeating_value(&value)
+        } else {
+            Body::setting_value(value)
+        })
+        .await
     }
 
     /// `value` is a [`Body`] that sets either the slot's value or its claims.

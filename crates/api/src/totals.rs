@@ -118,18 +118,17 @@ pub(crate) async fn watch_total(
     mut demand: Demand,
     Reader { account, .. }: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let (question, began) = (query.question()?, Instant::now());
+    let question = query.question()?;
     let interval = query.interval_ms.map_or(INTERVAL_DEFAULT, |gap| gap.0);
     let (round, first) = answer(&app, &question, query.after, &mut demand, &account).await?;
     let naming = demand.naming(round);
-    let state = (app, question, demand, account.clone(), round, began);
+    let state = (app, question, demand, account.clone(), round, Instant::now());
     let later = stream::unfold(state, move |state| async move {
-        let (app, question, mut demand, account, last, began) = state;
-        sleep_until(began + interval).await;
-        let began = Instant::now();
+        let (app, question, mut demand, account, last, answered_at) = state;
+        sleep_until(answered_at + interval).await;
         let (round, text) =
             answer(&app, &question, Some(last), &mut demand, &account).await.ok()?;
-        Some((text, (app, question, demand, account, round, began)))
+        Some((text, (app, question, demand, account, round, Instant::now())))
     });
     let chunks =
         stream::iter([first]).chain(later).flat_map(move |text| slices(text, account.clone()));

@@ -66,23 +66,24 @@ pub struct TotalWatch {
     client: Client,
     query: TotalQuery,
     interval: Duration,
-    /// When the last call began.
-    began: Option<Instant>,
+    /// When the last total came, or a later call began.
+    last: Option<Instant>,
 }
 
 impl TotalWatch {
     pub(crate) fn new(client: Client, query: TotalQuery, interval: Duration) -> Self {
-        Self { client, query, interval, began: None }
+        Self { client, query, interval, last: None }
     }
 
     /// Waits for a later round, or for half of the timeout, and gives a total that is as fresh as a
     /// scan. Safe to cancel, and to call again after an error.
     pub async fn next(&mut self) -> Result<Totals, Error> {
-        if let Some(began) = self.began {
-            sleep_until(began + self.interval).await;
+        if let Some(last) = self.last {
+            sleep_until(last + self.interval).await;
         }
-        self.began = Some(Instant::now());
+        self.last = Some(Instant::now());
         let totals = self.client.total(&self.query).await?;
+        self.last = Some(Instant::now());
         self.query.0.insert("after", totals.round.to_string());
         Ok(totals)
     }

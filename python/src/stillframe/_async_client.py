@@ -258,8 +258,8 @@ class AsyncClient:
     async def _follow_total(self, query: Query, interval: float) -> AsyncGenerator[Totals, None]:
         clock = asyncio.get_running_loop().time
         while True:
-            due = clock() + interval
             totals = await self._total(query, None)
+            due = clock() + interval
             yield totals
             query = {**query, "after": totals.round}
             await asyncio.sleep(due - clock())

@@ -1,11 +1,12 @@
 //! What differs when the node is a light site or an observer, which holds only the slots that its
 //! clients ask for.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use stillframe_core::roster::FIRST_OBSERVER;
-use stillframe_core::{RequestId, Roster};
+use stillframe_core::{RequestId, Roster, Time};
 use tokio::time::{Instant, timeout};
 
 use super::{Command, Handle, Inbox, Letter, Reply, Stopped};
@@ -29,12 +30,44 @@ pub enum Purpose {
 /// A refusal waits for word of a later roster for this much of its request's time.
 const ROSTER_SHARE: f64 = 0.75;
 
+/// An idle light site polls this often anyway.
+const POLL_GAP_MAX: Duration = Duration::from_secs(60);
+
 /// A [`Command::Choose`] that lasts until this is dropped.
 pub(crate) struct Interest(Handle, RequestId);
 
 impl Drop for Interest {
     fn drop(&mut self) {
         self.0.0.send(Letter::Cancel(self.1)).ok();
+    }
+}
+
+/// Spaces out the polls that come before refusals in one gap, since a client may try again at any pace, and the
+/// link may be metered.
+#[derive(Default)]
+pub(super) struct Refusals(Mutex<Gap>);
+
+#[derive(Default)]
+struct Gap {
+    first_refused_at: Time,
+    poll_from: Time,
+    ends_at: Time,
+}
+
+impl Refusals {
+    /// For an update that comes `pause` too early. The time since the first refusal doubles from poll to
+    /// poll, up to a limit.
+    fn is_poll_due(&self, now: Time, pause: Duration) -> bool {
+        let mut gap = self.0.lock().expect("nothing panics under this lock");
+        if now >= gap.ends_at {
+            (gap.first_refused_at, gap.poll_from) = (now, now);
+        }
+        gap.ends_at = now + pause;
+        let is_due = now >= gap.poll_from;
+        if is_due {
+            gap.poll_from = now + POLL_GAP_MAX.min(now - gap.first_refused_at);
+        }
+        is_due
     }
 }
 
@@ -107,6 +140,11 @@ impl Handle {
         rosters.wait_for(|it| self.check_length(it, bytes).is_err()).await.ok();
     }
 
+    /// How long the roster's rate has this light site wait before its next entry.
+    pub(crate) fn pause(&self) -> Duration {
+        self.0.newest.borrow().paused_until.saturating_sub(since_boot())
+    }
+
     /// Refuses an update of that many bytes, which waits for `limit`, if this node cannot save it.
     pub(crate) async fn check_limits(&self, bytes: usize, limit: Duration) -> Result<(), Failure> {
         let slot = self.slot();
@@ -118,12 +156,12 @@ impl Handle {
             return Err(Failure::new(StatusCode::FORBIDDEN, "no_slot", message));
         }
         self.by_roster(limit, |roster| self.check_length(roster, bytes)).await?;
-        let pause = || self.0.newest.borrow().paused_until.saturating_sub(since_boot());
-        if pause() >= limit {
+        let pause = self.pause();
+        if pause >= limit && self.0.refusals.is_poll_due(since_boot(), pause) {
             // A later roster may have cut the gap. The refusal is not final, so it needs no quorum.
             timeout(limit.mul_f64(ROSTER_SHARE), self.scan_of(&chosen::none())).await.ok();
         }
-        let wait = pause();
+        let wait = self.pause();
         let newest = self.0.newest.borrow();
         if newest.evidence.iter().any(|proof| proof.0.entry.slot == slot) {
             let message = "this light site's key has signed two values for one seq, so the voters \

@@ -14,6 +14,7 @@ use stillframe_totals::Exclusion;
 
 use super::adder::Scan;
 use crate::clock::since_boot;
+use crate::handle::is_no_news;
 
 /// When the value at one seq took effect.
 #[derive(Clone, Copy, Default)]
@@ -32,8 +33,7 @@ struct Record {
     current_at: Option<Time>,
     /// When `newest.seq` was first noted.
     noted_at: Time,
-    /// Hashes of the value and of the claims. Under wire version 8 a reservation raises the seq, and
-    /// renews no value.
+    /// Hashes of the value and of the claims. A higher seq need not renew the value.
     parts: [u64; 2],
 }
 
@@ -52,12 +52,12 @@ impl Dates {
                 *record = Record::default();
             }
             if seq > record.newest.seq {
-                let (value, claims) = Body::split(snapshot.body(slot));
-                let (old, parts) = (*record, [value, claims].map(hash));
-                let has_only_claimed = parts[0] == old.parts[0]
-                    && parts[1] != old.parts[1]
-                    && !Body::of(snapshot.body(slot)).points_to_annex();
-                let newest = match has_only_claimed {
+                let (old, body) = (*record, snapshot.body(slot));
+                let Body { value, claims, .. } = Body::of(body);
+                let parts = [value.unwrap_or_default(), claims].map(hash);
+                let keeps_value =
+                    parts[0] == old.parts[0] && is_no_news(body, parts[1] != old.parts[1]);
+                let newest = match keeps_value {
                     true => Date { seq, ..old.newest },
                     false => Date { seq, after: old.current_at, before: now },
                 };

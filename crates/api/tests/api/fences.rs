@@ -62,7 +62,7 @@ pub async fn drive<T>(
             match node.inbox.recv().await.unwrap() {
                 Command::Scan { request } => node.inbox.scanned(request, nth(node, *seq)),
                 Command::Update { request, value } => {
-                    queued.push(value);
+                    queued.push(crate::fixture::without_flag(value));
                     *seq += 1;
                     node.inbox.updated(request, *seq, false, nth(node, *seq));
                 }

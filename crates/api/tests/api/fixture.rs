@@ -10,7 +10,7 @@ use stillframe_client::{Client, FloorKeeping, Slot, View};
 use stillframe_core::NodeId;
 use stillframe_core::crypto::{Digest, SecretKeys};
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::{Entry, Equivocation, SignedEntry};
+use stillframe_core::lattice::{Body, Entry, Equivocation, SignedEntry};
 use stillframe_core::{RequestId, Roster, Snapshot, Status};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -71,7 +71,7 @@ impl Served {
 
     pub async fn next_update(&mut self) -> (RequestId, Bytes) {
         match self.inbox.recv().await {
-            Some(Command::Update { request, value }) => (request, value),
+            Some(Command::Update { request, value }) => (request, without_flag(value)),
             other => panic!("expected an update, and got {other:?}"),
         }
     }
@@ -132,6 +132,11 @@ impl Served {
             never = answer => never,
         }
     }
+}
+
+/// An update that only saves a value again, as that value.
+pub fn without_flag(update: Bytes) -> Bytes {
+    if Body::is_repeat(&update) { update.slice_ref(Body::split(&update).0) } else { update }
 }
 
 pub fn healthy() -> Status {

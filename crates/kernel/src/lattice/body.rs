@@ -1,6 +1,6 @@
 //! What an entry's bytes hold: the slot's value, and after it the site's claims on pools.
 //!
-//! A body with no claims is the bare value, as in every release. Any other is the value and then a
+//! A new value with no claims is the bare value, as in every release. Any other body is the value and then a
 //! **tail**: the claims, their length, a byte of flags and [`MARK`]. The kernel only carries claims
 //! on (C1). `stillframe-reserve` reads them.
 
@@ -36,6 +36,8 @@ const TAKE_BYTES: usize = 16;
 
 const HAS_VALUE: u8 = 1;
 const IS_OF_EARLIER_KEY: u8 = 2;
+/// Releases that do not know this flag ignore it.
+const IS_REPEAT: u8 = 4;
 
 /// Any bytes are a body, since a liar may sign any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -122,9 +124,19 @@ impl<'a> Body<'a> {
         digest.0.starts_with(&CLAIMS_MARK[..TAIL_MARK_BYTES])
     }
 
+    /// Whether the body's value was only saved again. It is then no news, unless the slot had another.
+    pub fn is_repeat(bytes: &[u8]) -> bool {
+        Body::split(bytes).1.iter().rev().nth(MARK.len()).is_some_and(|it| it & IS_REPEAT != 0)
+    }
+
     pub fn encode(self) -> Bytes {
+        self.encode_as(false)
+    }
+
+    fn encode_as(self, is_repeat: bool) -> Bytes {
         let Self { value, claims, is_of_earlier_key } = self;
         let flags = (u8::from(value.is_some()) * HAS_VALUE)
+            | (u8::from(is_repeat) * IS_REPEAT)
             | (u8::from(is_of_earlier_key) * IS_OF_EARLIER_KEY);
         let length = (claims.len() as u16).to_le_bytes();
         [value.unwrap_or_default(), claims, &length, &[flags], MARK].concat().into()
@@ -136,6 +148,11 @@ impl<'a> Body<'a> {
             true => Body { value: Some(&value), ..Body::default() }.encode(),
             false => value,
         }
+    }
+
+    /// The same, for a value that is only [saved again](Body::is_repeat).
+    pub fn repeating_value(value: &[u8]) -> Bytes {
+        Body { value: Some(value), ..Body::default() }.encode_as(true)
     }
 
     /// The update that replaces the slot's claims, and leaves its value. They must build on what the
@@ -169,7 +186,7 @@ fn marked(hasher: &Hasher) -> Digest {
 /// The newest claims that this process was given, and its newest value until that is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Draft {
-    /// As [`Body::setting_value`] gave it.
+    /// As [`Body::setting_value`] or [`Body::repeating_value`] gave it.
     value: Option<Bytes>,
     /// With the number of the only roster under which they are signed.
     claims: Option<(u32, Bytes)>,
@@ -237,7 +254,9 @@ impl Draft {
     pub fn with(&self, claims: Body) -> Bytes {
         match &self.value {
             Some(value) if claims.claims.is_empty() => value.clone(),
-            Some(value) => Body { value: Body::of(value).value, ..claims }.encode(),
+            Some(value) => {
+                Body { value: Body::of(value).value, ..claims }.encode_as(Body::is_repeat(value))
+            }
             None => claims.encode(),
         }
     }
