@@ -9,7 +9,7 @@ import pytest
 from harness import PATIENCE, Cluster
 
 from stillframe import AsyncClient, OutcomeUnknown, Refused, Unavailable
-from stillframe._lanes import CALLS_MAX, SCANS_MAX
+from stillframe._lanes import CALLS_MAX
 
 pytestmark = pytest.mark.anyio
 
@@ -95,7 +95,7 @@ async def test_scans_share_only_a_view_that_was_asked_for_after_them(
         return answer
 
     vars(client._transport)["exchange"], paths = held, count_requests(client)
-    early = await begin(client.scan() for _ in range(SCANS_MAX))
+    early = await begin(client.scan() for _ in range(CALLS_MAX))
     for _ in early:
         await answered.acquire()
     with cluster.client(1) as other:
@@ -104,7 +104,7 @@ async def test_scans_share_only_a_view_that_was_asked_for_after_them(
     release.set()
     assert {view.slots[1].value for view in await asyncio.gather(*early)} == {None}
     assert {view.slots[1].value for view in await asyncio.gather(*late)} == {b"news"}
-    assert len(paths) == SCANS_MAX + 1
+    assert len(paths) == CALLS_MAX + 1
 
 
 async def test_the_node_judges_each_waiting_update_that_it_may_refuse(client: AsyncClient) -> None:

@@ -189,8 +189,8 @@ impl Client {
 
     /// A view that shows every update acknowledged before the call began.
     ///
-    /// Two scans of the same slots are at the node at most. Further calls wait, and share the view of
-    /// one that is sent after they began.
+    /// While two scans of a large view are at the node, further calls wait a little, and share the view
+    /// of one that is sent after they began.
     pub async fn scan(&self) -> Result<View, Error> {
         self.scan_shared(|client| async move {
             if client.takes_values_ahead() {

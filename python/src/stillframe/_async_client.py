@@ -17,11 +17,12 @@ from ._choice import Slots, spell
 from ._deadline import SECONDS_MAX, Deadline, node_timeout_ms
 from ._errors import Refused, Unavailable
 from ._floors import named_in
-from ._lanes import SCANS_MAX, Lane
+from ._lanes import Lane
 from ._newest import NewestView
 from ._order import Order
 from ._pools import Kept, Reservation, Room, reservation_in
 from ._scans import Scans
+from ._stock import is_large
 from ._totals import Totals, total_query
 from ._transport import FilePath, Query, Transport
 from ._types import Ack, Issued, Status, UpdatedAnswer, View
@@ -68,7 +69,7 @@ class AsyncClient:
         self.timeout = timeout
         self._order = Order()
         self._fetch = Scans(self._transport, values_ahead).fetch
-        self._updates, self._scans, self._statuses = Lane(), Lane(SCANS_MAX), Lane()
+        self._updates, self._scans, self._statuses = Lane(), Lane(is_large), Lane()
         self._claims, self._rooms, self._totals = Lane(), Lane(), Lane()
         self._last_stamp, self._rising_steps = (0, 0), object()
 

@@ -17,28 +17,41 @@ T = TypeVar("T")
 CALLS_MAX = 100
 """Each holds a connection, of which a node takes 1,024."""
 
-SCANS_MAX = 2
-"""Of the same slots. Each that is out is sent every value that has changed since the last one
-ended, so scans that piled up after a pause would cost ever more, and stay late."""
+LARGE_CALLS_MAX = 2
+"""With the same key. Each scan that is out is sent every value that has changed since the last one
+ended, so scans of large views that piled up after a pause would cost ever more, and stay late."""
+
+# Those may be slow, stuck or too hasty to succeed, so a call waits only so long for one of them.
+_PATIENCE_SHARE = 0.2
+_PATIENCE_SECONDS_MAX = 1.0
+# Past this, a lane forgets which keys have large answers.
+_LARGE_KEYS_MAX = 64
+
+
+@dataclass
+class _Call:
+    turn: asyncio.Future[Any]
+    """It gets a later call's answer, or `None` for a place."""
+    deadline: float
 
 
 @dataclass
 class _Group:
     """Calls of which a later one can answer for an earlier one, by their rising numbers."""
 
-    waiting: dict[int, asyncio.Future[Any]] = field(default_factory=dict)
-    """Each future gets a later call's answer, or `None` for a place."""
-    sent: set[int] = field(default_factory=set)
+    waiting: dict[int, _Call] = field(default_factory=dict)
+    sent: dict[int, _Call] = field(default_factory=dict)
     failure: Unavailable | None = None
     """Why the last call that failed could not be served."""
 
 
 class Lane:
-    def __init__(self, calls_per_key: int = CALLS_MAX) -> None:
-        self._calls_per_key = calls_per_key
+    def __init__(self, is_large: Callable[[Any], bool] = lambda _: False) -> None:
         self._numbers = itertools.count()
         self._groups: dict[Hashable, _Group] = {}
         self._places = CALLS_MAX
+        self._is_large = is_large
+        self._large_keys: set[Hashable] = set()
 
     async def run(
         self,
@@ -49,23 +62,16 @@ class Lane:
     ) -> T:
         """The answer of `call`, or `shared` of a later call's with the same `key`.
 
-        It waits `seconds` at most for either a place or that answer. Failures are never shared.
+        It waits `seconds` at most for either a place or that answer. No failure ends another call.
         """
+        loop = asyncio.get_running_loop()
         number, group = next(self._numbers), self._groups.setdefault(key, _Group())
-        turn = group.waiting[number] = asyncio.get_running_loop().create_future()
-        earlier_failure = group.failure
+        own = group.waiting[number] = _Call(loop.create_future(), loop.time() + seconds)
         try:
             self._admit()
-            if not turn.done():
-                # Unlike a plain `await`, this never cancels the future, which others may still set.
-                await asyncio.wait([turn], timeout=seconds)
-            if not turn.done():
-                message = f"the call was not sent in {seconds:g} s: others still await the node"
-                if (failure := group.failure) and failure is not earlier_failure:
-                    raise Unavailable(failure.code, f"{message}, and one failed: {failure}")
-                raise Unavailable("no_answer", message)
-            if turn.result() is not None:
-                return shared(turn.result())
+            await self._wait(key, group, number, own, seconds)
+            if own.turn.result() is not None:
+                return shared(own.turn.result())
             try:
                 answer = await call()
             except Unavailable as error:
@@ -73,16 +79,49 @@ class Lane:
                 if error.code != "no_answer":
                     group.failure = Unavailable(error.code, error.message)
                 raise
+            self._note_size(key, answer)
             for earlier in list(itertools.takewhile(number.__gt__, group.waiting)):
-                group.waiting.pop(earlier).set_result(answer)
+                group.waiting.pop(earlier).turn.set_result(answer)
             return answer
         finally:
             self._leave(key, group, number)
 
+    async def _wait(
+        self, key: Hashable, group: _Group, number: int, own: _Call, seconds: float
+    ) -> None:
+        earlier_failure, is_large = group.failure, key in self._large_keys
+        patience = min(seconds * _PATIENCE_SHARE, _PATIENCE_SECONDS_MAX) if is_large else seconds
+        while not own.turn.done() and (left := own.deadline - _now()) > 0:
+            # Unlike a plain `await`, this never cancels the future, which others may still set.
+            await asyncio.wait([own.turn], timeout=min(left, patience))
+            if is_large and left > patience and not own.turn.done():
+                self._insist(group, number)
+        if own.turn.done():
+            return
+        message = f"the call was not sent in {seconds:g} s: others still await the node"
+        if (failure := group.failure) and failure is not earlier_failure:
+            raise Unavailable(failure.code, f"{message}, and one failed: {failure}")
+        raise Unavailable("no_answer", message)
+
+    def _insist(self, group: _Group, number: int) -> None:
+        """Sends the call, or a later one with at least its time, unless such a one is out."""
+        deadline = group.waiting[number].deadline
+        later = (call for other, call in group.sent.items() if other > number)
+        if self._places and not any(it.deadline >= deadline for it in later):
+            newest = next(reversed(group.waiting))
+            self._send(group, newest if group.waiting[newest].deadline >= deadline else number)
+
+    def _note_size(self, key: Hashable, answer: object) -> None:
+        if not self._is_large(answer):
+            self._large_keys.discard(key)
+        elif len(self._large_keys) < _LARGE_KEYS_MAX:
+            self._large_keys.add(key)
+        elif key not in self._large_keys:
+            self._large_keys = {key}
+
     def _leave(self, key: Hashable, group: _Group, number: int) -> None:
         group.waiting.pop(number, None)
-        if number in group.sent:
-            group.sent.remove(number)
+        if group.sent.pop(number, None):
             self._places += 1
         if not group.waiting and not group.sent and self._groups.get(key) is group:
             del self._groups[key]
@@ -90,20 +129,26 @@ class Lane:
 
     def _admit(self) -> None:
         while self._places:
-            ready = (item for item in self._groups.items() if self._needs_place(item[1]))
+            ready = (item for item in self._groups.items() if self._needs_place(*item))
             if (found := next(ready, None)) is None:
                 return
             key, group = found
-            number, turn = group.waiting.popitem()
-            group.sent.add(number)
-            self._places -= 1
-            turn.set_result(None)
+            self._send(group, next(reversed(group.waiting)))
             # Groups take turns.
             self._groups[key] = self._groups.pop(key)
 
-    def _needs_place(self, group: _Group) -> bool:
+    def _send(self, group: _Group, number: int) -> None:
+        call = group.sent[number] = group.waiting.pop(number)
+        self._places -= 1
+        call.turn.set_result(None)
+
+    def _needs_place(self, key: Hashable, group: _Group) -> bool:
         """Whether a call waits for which no later one has been sent, and may be sent itself."""
-        if not group.waiting or len(group.sent) >= self._calls_per_key:
+        if not group.waiting or (key in self._large_keys and len(group.sent) >= LARGE_CALLS_MAX):
             return False
         newest: int = next(reversed(group.waiting))
         return newest > max(group.sent, default=-1)
+
+
+def _now() -> float:
+    return asyncio.get_running_loop().time()

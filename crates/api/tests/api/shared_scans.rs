@@ -1,131 +1,92 @@
-//! The Rust client's scans that overlap share answers.
+//! The Rust client's scans that overlap share answers. The client's own tests have the timing.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use stillframe_api::Command;
-use stillframe_client::{Client, Error, FloorKeeping, Format, View};
-use stillframe_core::lattice::Part;
-use stillframe_core::{RequestId, Snapshot};
-use tokio::task::JoinHandle;
+use stillframe_client::{Client, FloorKeeping, Format};
+use stillframe_core::Snapshot;
 
 use crate::fixture::{Served, assert_shows};
 use crate::snapshots::refilled;
 
-type Scan = JoinHandle<Result<View, Error>>;
+const VALUE_BYTES: usize = 20_000;
 
-/// Returns once the call waits, or is at the node.
-async fn begin(client: &Client) -> Scan {
-    let own = client.clone();
-    let scan = tokio::spawn(async move { own.scan().await });
-    client.metrics().await.unwrap();
-    scan
-}
-
-/// Two scans that are at the node.
-async fn fill(node: &mut Served, client: &Client) -> [(Scan, RequestId); 2] {
-    [(begin(client).await, node.next_scan().await), (begin(client).await, node.next_scan().await)]
+/// A node whose client knows that its views are large.
+async fn with_a_large_view(client: impl Fn(Client) -> Client) -> (Served, Client, Arc<Snapshot>) {
+    let mut node = Served::start(4).await;
+    let (client, view) = (client(node.client.clone()), refilled(&node.genesis, VALUE_BYTES));
+    node.inbox.advanced(view.clone());
+    node.showing(&view, client.scan()).await.unwrap();
+    (node, client, view)
 }
 
 #[tokio::test]
 async fn scans_share_only_a_view_that_was_asked_for_after_them() {
+    const SCANS: usize = 100;
     for format in [Format::Cbor, Format::Json] {
-        let mut node = Served::start(4).await;
-        let (client, mut view) =
-            (node.client.clone().with_format(format), refilled(&node.genesis, 20_000));
-        node.inbox.advanced(view.clone());
-        let [(first, request), (second, stuck)] = fill(&mut node, &client).await;
-        let (mut scans, mut request) = (vec![first], request);
-        for _ in 0..3 {
-            let mut later = Vec::new();
-            for _ in 0..20 {
-                later.push(begin(&client).await);
+        let (mut node, client, old) = with_a_large_view(|it| it.with_format(format)).await;
+        let (scanner, new) = (client.scanner(), refilled(&old, VALUE_BYTES));
+        let begin = || {
+            let scanner = scanner.clone();
+            tokio::spawn(async move { scanner.scan().await.unwrap() })
+        };
+        let early = [(begin(), node.next_scan().await), (begin(), node.next_scan().await)];
+        let (later, mut sent) = (join_all((0..SCANS).map(|_| begin())), 0);
+        client.metrics().await.unwrap();
+        for (scan, request) in early {
+            node.inbox.scanned(request, old.clone());
+            assert_shows(&scan.await.unwrap(), &old);
+        }
+        let driver = async {
+            loop {
+                if let Some(Command::Scan { request }) = node.inbox.recv().await {
+                    sent += 1;
+                    node.inbox.scanned(request, new.clone());
+                }
             }
-            assert!(node.inbox.try_recv().is_none());
-            node.inbox.scanned(request, view.clone());
-            for scan in std::mem::replace(&mut scans, later) {
-                assert_shows(&scan.await.unwrap().unwrap(), &view);
-            }
-            (request, view) = (node.next_scan().await, refilled(&view, 20_000));
-        }
-        // It began before those that wait, so its view is not theirs.
-        node.inbox.scanned(stuck, node.genesis.clone().into());
-        assert_eq!(second.await.unwrap().unwrap().round, 0);
-        node.inbox.scanned(request, view.clone());
-        for scan in scans {
-            assert_shows(&scan.await.unwrap().unwrap(), &view);
-        }
-        assert!(node.inbox.try_recv().is_none());
+        };
+        let views = tokio::select! { it = later => it, never = driver => never };
+        views.into_iter().for_each(|view| assert_shows(&view.unwrap(), &new));
+        assert!(sent < SCANS / 2, "{sent}");
     }
-}
-
-#[tokio::test]
-async fn a_scan_that_waits_has_its_own_timeout_and_outlives_a_later_one_that_is_dropped() {
-    let mut node = Served::start(4).await;
-    let (client, view) = (node.client.clone(), refilled(&node.genesis, 1));
-    let [(_, request), _stuck] = fill(&mut node, &client).await;
-    let (patient, dropped) = (begin(&client).await, begin(&client).await);
-    let hasty = client.clone().with_timeout(Duration::from_millis(50));
-    assert!(matches!(hasty.scan().await, Err(Error::TimedOut(_))));
-    node.inbox.scanned(request, node.genesis.clone().into());
-    node.next_scan().await;
-    dropped.abort();
-    loop {
-        if let Some(Command::Scan { request }) = node.inbox.recv().await {
-            break node.inbox.scanned(request, view.clone());
-        }
-    }
-    assert_shows(&patient.await.unwrap().unwrap(), &view);
 }
 
 #[tokio::test]
 async fn scans_that_nobody_polls_hold_up_no_other() {
-    let mut node = Served::start(4).await;
-    let (client, view) = (node.client.clone(), refilled(&node.genesis, 1));
+    let (mut node, client, view) = with_a_large_view(|it| it).await;
     let (mut first, mut second) = (pin!(client.scan()), pin!(client.scan()));
     assert!(first.as_mut().now_or_never().or(second.as_mut().now_or_never()).is_none());
     assert_shows(&node.serving(&view, client.scan()).await.unwrap(), &view);
 }
 
 #[tokio::test]
-async fn scans_that_differ_in_what_they_may_show_share_nothing() {
-    let mut node = Served::start(4).await;
-    let client = node.client.clone();
-    let _stuck = fill(&mut node, &client).await;
-    for other in [
+async fn a_scan_shares_no_view_of_another_kind() {
+    let (mut node, client, view) = with_a_large_view(|it| it).await;
+    let kinds = [
         client.clone().with_proofs(true),
-        client.clone().with_earlier_values(true),
-        client.clone().with_slots("1".parse().unwrap()),
-        client.clone().with_floors(FloorKeeping::InMemory),
-        client.clone().with_token("another").unwrap(),
-    ] {
-        node.showing(&refilled(&node.genesis, 1), other.scan()).await.unwrap();
+        client.clone().with_slots("1-3".parse().unwrap()),
+        client,
+    ];
+    for _ in 0..2 {
+        let scans = join_all(kinds.iter().cycle().take(30).map(Client::scan));
+        for (number, view) in node.serving(&view, scans).await.into_iter().enumerate() {
+            let (view, kind) = (view.unwrap(), number % 3);
+            assert_eq!((view.proof.is_some(), view.chosen.is_some()), (kind == 0, kind == 1));
+        }
     }
 }
 
 #[tokio::test]
 async fn no_scan_shares_a_view_below_its_floor() {
-    let mut node = Served::start(4).await;
-    let client = node.client.clone().with_floors(FloorKeeping::InMemory);
-    let old = refilled(&node.genesis, 1);
-    node.showing(&refilled(&old, 1), client.scan()).await.unwrap();
+    let (mut node, forgetful, old) = with_a_large_view(|it| it).await;
+    let client = forgetful.clone().with_floors(FloorKeeping::InMemory);
+    node.showing(&refilled(&old, VALUE_BYTES), client.scan()).await.unwrap();
     let client = client.with_timeout(Duration::from_secs(1));
-    let scans = futures_util::future::join_all((0..10).map(|_| client.scan()));
-    assert!(node.serving(&old, scans).await.iter().all(Result::is_err));
-}
-
-#[tokio::test]
-async fn a_scan_that_was_never_sent_says_why_another_failed_meanwhile() {
-    let mut node = Served::start(4).await;
-    let client = node.client.clone();
-    let [(first, request), _stuck] = fill(&mut node, &client).await;
-    let unsent = begin(&client.clone().with_timeout(Duration::from_secs(10))).await;
-    let _newest = begin(&client).await;
-    let part = Part { slots: Default::default(), path: Default::default() };
-    node.inbox
-        .scanned(request, Snapshot { part: Some(part.into()), ..node.genesis.clone() }.into());
-    for scan in [first, unsent] {
-        assert!(matches!(scan.await.unwrap(), Err(Error::Refused { status: 503, .. })));
-    }
+    let scans = join_all([&client; 10].into_iter().chain([&forgetful]).map(Client::scan));
+    let mut outcomes = node.serving(&old, scans).await;
+    assert!(outcomes.pop().unwrap().is_ok() && outcomes.iter().all(Result::is_err));
 }

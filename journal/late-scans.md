@@ -1,0 +1,37 @@
+# What a late scan costs
+
+**The problem.** A scan is sent the values that have changed since its client's last scan *ended*. Prompt scans so get each round's values once. Once scans overlap, each gets its own copy, which makes them later still. After a pause of 2 s, a load that had taken 135 MB a second took 1,467, and 40% of it still failed 30 s later. [The bug's entry](bugs/late-scans-stay-late.md) has how it showed.
+
+A node cannot merge such scans, since each answer must make sense by itself. So the clients share scans, and the node holds for clients that do not.
+
+## At the node
+
+| Change | Why |
+|---|---|
+| A scan's token is kept while the scan is open | A later scan could delete it, and the earlier one then got every value. It also showed with no fault: 700 scans a second took 86 MB a second, and with these changes 7 |
+| No guesses for a scan that a round has passed by, or on a connection with over two scans open | Four scans at a time each got up to four views that they never returned |
+| Four views at a time on a connection, the newest scan's first | 32 that share a link all end late. The newest has the freshest token, so it is the cheapest, and its end makes the next ones cheaper |
+| A scan is refused after half of its time in that line | It used to be begun just before its caller gave up |
+| A line that stands keeps only its newest 32 | See below |
+
+A view that has not moved for a second counts no more among the four, up to 32 in all, so an unread answer blocks no other. One of 8 KiB or less skips the line. An update-then-scan is never refused there, since its update has been saved.
+
+**The first try lacked the last change,** and failed at 1,400 scans a second: 26% of the scans, in 1,119 MB a second, with a median of 2 s. The scans that waited had taken all 1,024 streams. Newer ones waited in the client with the token of the moment when they were called, so "the newest" was 2 s old. With the change, the same client recovered at 1,400, 2,000 and 2,800. These are single runs on a crowded machine.
+
+A fixed short wait, such as 250 ms, would also refuse a burst of patient scans that the link can carry. A line for the whole node would let one client's slow readers hold up another's scans. Scans on separate HTTP/1.1 connections therefore have no line: a turn of the server's thread sends until the socket is full, and `backlog.rs` sheds scans that lie unread. That was read and not measured.
+
+## In the clients
+
+A scan that is sent after a call began is fresh enough for that call, and carries floors that are as high. Two may be out. When one ends, the newest call that waits is sent, and its view goes to all earlier ones. No failure ends another call, but a call that times out unsent reports the node's last refusal.
+
+**The first try was only that rule,** and a model tester broke it in three ways at a healthy node:
+
+1. Scans with a timeout too short to succeed kept both places, and starved those with a long one.
+2. The third of three scans failed whenever a scan took over half of the timeout, even with tiny views.
+3. Two scans on dead connections blocked all others until their own timeouts.
+
+So only views of 48 KiB or more are shared, since a node sends smaller ones whole anyway. And a call waits for a fifth of its timeout, or 1 s at most, unless a later one with at least its time is out.
+
+It was also tried to send a call itself once that later one had been out for as long. With too little time left, it then failed where the later one would have answered it.
+
+**Cost.** A third overlapping scan of a large view waits. At 700 scans a second from one client, the median went from 15 to 32 ms. Such scans can also fail if they take over four fifths of their timeout.
