@@ -88,6 +88,11 @@ class Site:
         """An update that the set-up needs, which is repeated until it is acknowledged."""
         return reach(lambda: self.update(value), f"site {self.number} saves a value")
 
+    def post(self, path: str, **fields: object) -> Any:
+        """A call that the set-up needs, which is repeated until it is answered."""
+        body = json.dumps(fields).encode()
+        return reach(lambda: self.ask("POST", path, body), f"{path} is answered")
+
     def view(self, query: str = "") -> Any:
         """A scan that the set-up needs, which is repeated until it is answered."""
         return reach(lambda: self.scan(query), f"site {self.number} answers a scan")
