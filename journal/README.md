@@ -19,7 +19,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [twins](twins.md) | How two processes with one key find each other | Stands |
 | [roster-changes](roster-changes.md) | Voters close a roster and hand its view over | Stands |
 | [restarts](restarts.md) | Starting again when too few sites have their data | Stands |
-| [assumptions](assumptions.md) | Which cases lie outside the promises, and why | Stands |
+| [assumptions](assumptions.md) | Which cases lie outside the promises, and why | Six rows went back to the known issues |
+| [untested-issues](untested-issues.md) | Which open bugs have no expected failure, and why | Stands |
 | [failing-closed](failing-closed.md) | A lost slot shows no value, and a node that can save nothing waits | Stands |
 | [reservations](reservations.md) | The node keeps claims beside the value, and only the operator ends a doubt | Stands |
 | [joining](joining.md) | A new site knocks until it is listed, and `apply` signs its whole plan first | Stands |

@@ -143,6 +143,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [withdrawn-restart-strands-site](withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
 | [words-that-nothing-can-check](words-that-nothing-can-check.md) | A wrong word of the operator's lets old disks vote |
 | [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
+| [apply-promotes-before-it-demotes-the-dead](apply-promotes-before-it-demotes-the-dead.md) | `apply` could not put a follower in a dead voter's place |
+| [tools-write-the-old-log-format](tools-write-the-old-log-format.md) | `trust-copy`, `begin` and `first-start` wrote a log in the format of wire version 8 |
 
 ## The last copy was overwritten, or was not read
 
@@ -284,6 +286,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 | [slot-named-twice-lowers-f](slot-named-twice-lowers-f.md) | A slot that `demote` named twice lowered f for good |
+| [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
+| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
+| [unlanded-take-stops-holder](unlanded-take-stops-holder.md) | A take that never landed stops the holder (open) |
 
 ## A wait followed a stale measurement, or the wrong clock
 
@@ -337,13 +342,19 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
+| [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sends a thin voter more, so f empty disks stop updates (open) |
+| [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down (open) |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
+| [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late (open) |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
 | [mqtt-limit-by-trial](mqtt-limit-by-trial.md) | At a full light site the bridge wrote every 25 s |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
+| [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter starts in the rounds after a blackout, and lags (open) |
+| [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that missed a region's word drop its entries (open) |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
+| [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site (open) |
 
 ## Something shared had no bound, or no fair turns
 
@@ -422,6 +433,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dead-source-is-kept](dead-source-is-kept.md) | A node kept a dead source of values |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
+| [diskless-guest-needs-public-quorum](diskless-guest-needs-public-quorum.md) | A guest with no disk never serves where the public sites are no quorum (open) |
 | [frozen-disk-stalls-clients](frozen-disk-stalls-clients.md) | A frozen state folder stopped the clients |
 | [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive named an open gap, and then found a view in it |
 | [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |
@@ -453,6 +465,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [submit-at-leaving-site](submit-at-leaving-site.md) | `submit` never learnt that a change was in force |
 | [version-leaves-relay-behind](version-leaves-relay-behind.md) | A new wire version left the only public site behind |
 | [withheld-certificates](withheld-certificates.md) | A scanner from which its whole region keeps certificates is slower by over half |
+| [absent-site-misses-new-voters](absent-site-misses-new-voters.md) | A site that was off while all its voters were demoted never found the new ones |
+| [hung-disk-stops-follower](hung-disk-stops-follower.md) | A follower whose disk hung stopped serving at the next change of the roster |
 
 ## A liar's word was believed
 
@@ -482,6 +496,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
 | [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
+| [status-page-hides-followers-trouble](status-page-hides-followers-trouble.md) | The status page shows a frozen follower as following (open) |
+| [status-page-misstates-pools](status-page-misstates-pools.md) | The status page's figures for pools cannot be compared (open) |
 | [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that was cut off looked quiet |
 | [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
 | [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
@@ -576,12 +592,15 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [root-locks-the-node-out](root-locks-the-node-out.md) | A command run as root locked the node out of its log |
 | [setting-turns-token-off](setting-turns-token-off.md) | Any `--set` turned the package's token off |
 | [upgrade-stops-at-prompt](upgrade-stops-at-prompt.md) | The token's fix stopped unattended upgrades |
+| [role-change-needs-the-programs-file](role-change-needs-the-programs-file.md) | A change of role ended a node whose program had been replaced |
 
 ## A test or a document was at fault
 
 | Entry | What went wrong |
 |---|---|
 | [blackout-fixes-untested](blackout-fixes-untested.md) | The fixes for a blackout of 600 had no test |
+| [bounds-missed-under-version-9](bounds-missed-under-version-9.md) | Eleven bounds were checked only under wire version 8, or after a first write (open) |
+| [bugs-were-listed-as-assumptions](bugs-were-listed-as-assumptions.md) | Open bugs were listed as assumptions and limits |
 | [chance-failures-in-ci](chance-failures-in-ci.md) | Five checks failed by chance |
 | [documents-disagree](documents-disagree.md) | The documents contradicted each other in 24 places |
 | [hub-tests-weakened](hub-tests-weakened.md) | Two tests of hubs faulted only a fixed third of them |
