@@ -109,18 +109,22 @@ fn a_cut_caps_a_range_that_is_older_than_a_rise() {
 
 #[test]
 fn a_cut_caps_a_range_until_the_limit_is_back_and_no_longer() {
-    let mut history = History::new(1000);
-    history.range(0, 0, 1800);
-    for (limit, from, wanted) in
-        [(2000, 0, 1800), (0, 0, 0), (1000, 0, 1000), (1700, 5, 1000), (1500, 0, 1000)]
-    {
-        history.set(limit, Some(from), false);
-        assert_eq!([history.limits()[0], history.old_limits()[0]], [wanted; 2], "{limit}");
+    // Each has a limit, the period from which it holds, and what the range then has.
+    for steps in [
+        &[(2000, 0, 1800), (0, 0, 0), (1000, 0, 1000), (1700, 5, 1000), (1500, 0, 1000)][..],
+        &[(0, 0, 0), (2000, 5, 0), (1500, 0, 0)],
+    ] {
+        let mut history = History::new(1000);
+        history.range(0, 0, 1800);
+        for &(limit, from, wanted) in steps {
+            history.set(limit, Some(from), false);
+            assert_eq!([history.limits()[0], history.old_limits()[0]], [wanted; 2], "{limit}");
+        }
+        history.bring_forward(0);
+        assert_eq!(history.limits()[0], 1500);
+        history.set(2000, Some(0), false);
+        assert_eq!(history.limits()[0], 1800);
     }
-    history.bring_forward(0);
-    assert_eq!(history.limits()[0], 1500);
-    history.set(2000, Some(0), false);
-    assert_eq!(history.limits()[0], 1800);
 }
 
 #[test]
