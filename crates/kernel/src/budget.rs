@@ -11,7 +11,9 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io::{Error, ErrorKind, Read, Result};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::encode;
 
 /// The lists of a long true message take at most this many times its length.
 const BYTES_PER_BYTE: usize = 2;
@@ -43,6 +45,11 @@ pub fn decode_weighed<T: BorshDeserialize>(bytes: &[u8]) -> Result<(T, usize)> {
     let _outer = Restore(LEFT.replace(Some(budget)));
     let item = borsh::from_slice(bytes)?;
     Ok((item, bytes.len().max(budget - LEFT.get().unwrap_or_default())))
+}
+
+/// What [`decode_weighed`] says of the item's encoding. `None` if that is beyond the budget.
+pub fn weight_of<T: BorshSerialize + BorshDeserialize>(item: &T) -> Option<usize> {
+    decode_weighed::<T>(&encode(item)).ok().map(|(_, bytes)| bytes)
 }
 
 /// Whether this thread is inside [`decode`]. Otherwise the bytes are the node's own.
@@ -89,7 +96,6 @@ pub struct List<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::encode;
 
     /// One byte on the wire, and a kibibyte in memory.
     type Large = Option<[u8; 1023]>;

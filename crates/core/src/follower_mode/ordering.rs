@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stillframe_kernel::budget::decode_weighed;
+use stillframe_kernel::budget::weight_of;
 
 use crate::Time;
-use crate::crypto::encode;
 use crate::message::feed::Down;
 use crate::read::LOOK_EVERY;
 
@@ -43,7 +42,7 @@ impl<T: BorshSerialize + BorshDeserialize> Receiver<T> {
         let Some(ahead) = number.checked_sub(self.taken) else { return Some(Vec::new()) };
         (ahead < EARLY_MAX && number < u32::MAX).then_some(())?;
         // One whose turn has come is not kept.
-        let bytes = if ahead == 0 { 0 } else { decode_weighed::<T>(&encode(&message)).ok()?.1 };
+        let bytes = if ahead == 0 { 0 } else { weight_of(&message)? };
         let held: usize = self.early.values().map(|it| it.1).sum();
         (held + bytes <= EARLY_BYTES_MAX).then_some(())?;
         self.early.entry(number).or_insert((now, bytes, message));

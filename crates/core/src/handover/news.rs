@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use stillframe_kernel::budget::weight_of;
+
 use super::node::Whole;
 use super::site::Ground;
 use super::stubs::{Stubs, abridged};
@@ -21,6 +23,12 @@ const DOUBLINGS_MAX: u32 = 5;
 const HISTORY_BYTES_PER_SECOND: u32 = 128 << 10;
 const EARLY_MAX: usize = 64;
 const EARLY_BYTES_MAX: usize = 128 << 10;
+
+/// Whether a message of the next roster may be kept. A true one takes at most twice its length in memory.
+fn is_small(message: &Message) -> bool {
+    borsh::object_length(message).is_ok_and(|bytes| bytes <= EARLY_BYTES_MAX)
+        && weight_of(message).is_some_and(|bytes| bytes <= 2 * EARLY_BYTES_MAX)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Favour {
@@ -143,8 +151,7 @@ impl Site {
             return self.tell(from, theirs);
         }
         self.ask(from);
-        let is_small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_BYTES_MAX);
-        if theirs == number + 1 && self.kernel().closing_change().is_some() && is_small {
+        if theirs == number + 1 && self.kernel().closing_change().is_some() && is_small(&message) {
             if self.news.early.len() == EARLY_MAX {
                 self.news.early.pop_front();
             }
@@ -324,4 +331,18 @@ impl Site {
             self.send(peers.into_iter().flatten().collect(), chosen);
         }
     }
+}
+
+#[test]
+fn a_short_message_that_is_large_in_memory_is_not_kept_for_the_next_roster() {
+    use crate::message::feed::{Cell, CellBody, Down};
+    use crate::message::{Frame, Tunnel};
+
+    let is_kept = |(count, body)| {
+        let down =
+            Down::Cells { cells: vec![Cell { cell: 0, seq: 0, body }; count], receipt: None };
+        is_small(&Tunnel { id: 0, frame: Frame::Down(None, down) }.into())
+    };
+    let values = (120, CellBody::Whole(vec![0; 1000].into()));
+    assert_eq!([values, (30_000, CellBody::None)].map(is_kept), [true, false]);
 }
