@@ -75,6 +75,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [link-room](link-room.md) | Measuring a link's queue by acknowledgments, which lost to tracers | Lost to [tracers-both-ways](tracers-both-ways.md) |
 | [allowances](allowances.md) | What a node spends on answers | Stands |
 | [decoding-budget](decoding-budget.md) | How to bound what a message decodes to | Each list pays from one budget, and edits stay encoded until they are seen to be signed |
+| [overflow-checks](overflow-checks.md) | Whether a release checks for overflow | In the three crates that answers rest on |
 | [paged-views](paged-views.md) | Views and rosters lie in shared pages, and the log packs the values that settle | Stands |
 | [wide-ids](wide-ids.md) | How to pass 16,384 slots, and which of them a follower is fed | 32 bits in memory, and a long form only for new numbers. The main slots, or all |
 | **Node and clients** | | |
