@@ -6,6 +6,9 @@
 
 **Cause.** A claim steps back before it is refused, so that its amount is free by the time its caller hears. But it waits for rivals that cannot be quicker for up to 98% of its timeout, and is then refused with no time for that. The write that withdraws it must wait for the site's gap and a round.
 
-**Fix.** None: this is open. A 504 in place of the refusal would free nothing sooner, and would hide that the claim was never granted. Stepping back earlier cannot help where the site's own gap is longer than the timeout. It keeps power unsold until the next write, and oversells nothing. The audit's `holder` fails on it.
+**Fix.** It always steps back first, so a refusal means that the amount is free. If that write is not saved in time, the call gets 504, which says that the claim is not granted and may count.
+Stepping back earlier cannot help where the site's own gap is longer than the timeout.
 
-**Test.** `known_issue_a_claim_that_is_refused_within_a_light_sites_gap_still_counts` is expected to fail.
+**Test.** `a_claim_is_not_called_refused_while_a_light_sites_gap_keeps_it_counting`.
+
+**Cost.** Those calls time out where they were refused. The amount is free no sooner.

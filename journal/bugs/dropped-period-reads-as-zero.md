@@ -6,7 +6,7 @@
 
 **Cause.** Dropping writes 0 into the bid, and only the site's spans say that this means unknown. An id that was not listed was taken for a bid yet to come.
 
-**Fix.** `Held` tells a known amount from an unknown one, and all that tells of one bid reads it through that. Answers leave such periods out and say `partial`. An unknown id at a site that has lost any claim gets no receipt. `verify` reads what stays from the receipt's view, so it also tells the truth of a receipt from 0.5.0.
+**Fix.** `Held` tells a known amount from an unknown one, and all that tells of one bid reads it through that. Answers leave such periods out and say `partial`. An unknown id at a site that has lost any claim gets no receipt, and a claim in a period in doubt is refused before it is listed. `verify` reads what stays from the receipt's view, so it also tells the truth of a receipt from 0.5.0.
 With no calendar, a give-back that comes after periods were dropped marks the bid, and the ledger calls those periods `partial`.
 
 **What was ruled out.** Refusing a give-back that covers a dropped period would be exact too, but a long bid could then not be given back whole.

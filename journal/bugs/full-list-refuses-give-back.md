@@ -10,4 +10,4 @@
 
 **Test.** `a_full_list_has_room_to_cancel_any_id`, `a_long_bid_gives_up_its_own_past_for_its_give_backs`.
 
-**Cost.** New bids have 3% less room. A give-back that makes many open periods uneven can still lack room, with no effect, and so can a cancellation at a list that 0.5.0 filled to its last 20 bytes.
+**Cost.** New bids have 3% less room. A give-back that makes many open periods uneven can still lack room, with no effect. With no calendar, a long bid's past counts as open until a later bid has passed it. A cancellation can lack room at a list that 0.5.0 filled to its last 20 bytes.

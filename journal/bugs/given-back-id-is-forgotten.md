@@ -6,4 +6,8 @@
 
 **Cause.** In a pool with no calendar, a grant drops the site's reservations in all but its last 200 periods, or as many as `--periods` says. `drop_places` marks a period as dropped only if the site held something there. So the ids go, and nothing says that they were there.
 
-**Fix.** None: this is open, as `given_back_id_is_forgotten`. The repeat is checked and counted like any new claim, so nothing is oversold. It can keep power unsold, in a period that is usually over.
+**Fix.** A period is marked as dropped if it has lost an id, as in 0.4.1.
+
+**Test.** `a_reservation_that_was_given_back_is_not_granted_again_once_its_period_has_left`, and `given_back_id_is_forgotten` on real processes.
+
+**Cost.** The site counts at its full rating in that period, which is 200 behind its sales.

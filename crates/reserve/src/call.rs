@@ -89,7 +89,7 @@ pub enum Haste {
     Impatient,
     /// It would rather be refused than wait.
     Out,
-    /// It has no time to step back before it is refused.
+    /// Its time has run out, so later calls for its claim cannot make it wait longer.
     Last,
 }
 

@@ -28,10 +28,7 @@ pub(crate) struct Forgotten {
 
 impl Forgotten {
     pub fn add(&mut self, turn: u64, legs: &Legs) {
-        let ranges = legs.iter().map(|it| (it.from, it.last()));
-        let Some((first, last)) = ranges.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))) else {
-            return;
-        };
+        let Some((first, last)) = legs.extent() else { return };
         let turn = turn.max(self.turns_read);
         self.lapses
             .insert(self.lapses.partition_point(|it| it.turn <= turn), Lapse { turn, first, last });

@@ -94,10 +94,10 @@ impl Remainder {
 
 /// C5: for each pool, the first period from which no disaster or earlier key may have changed a site's
 /// claims. `None` if there is no such period.
-struct Doubts(Vec<(u16, Option<Period>)>);
+pub(crate) struct Doubts(Vec<(u16, Option<Period>)>);
 
 impl Doubts {
-    fn of(seen: &Seen, slot: NodeId) -> Self {
+    pub fn of(seen: &Seen, slot: NodeId) -> Self {
         let ends = seen.roster.pools().of(slot).flat_map(|pool| {
             let own = pool.doubts.iter().filter(move |it| {
                 matches!(it.cause, Cause::Disaster) || it.cause == Cause::Key(slot)
@@ -107,7 +107,7 @@ impl Doubts {
         Self(ends.collect())
     }
 
-    fn cover(&self, (pool, period): Place) -> bool {
+    pub fn cover(&self, (pool, period): Place) -> bool {
         self.0.iter().any(|(it, end)| *it == pool && end.is_none_or(|end| period < end))
     }
 }

@@ -96,6 +96,11 @@ impl Legs {
         self.iter().flat_map(Leg::places)
     }
 
+    /// Its first and its last period, in any pool.
+    pub(crate) fn extent(&self) -> Option<(Period, Period)> {
+        self.iter().map(|it| (it.from, it.last())).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
     /// The places in which it holds anything, in order.
     pub fn held(&self) -> Vec<(Place, Amount)> {
         let mut held = Vec::from_iter(self.places().filter(|(_, amount)| *amount > 0));

@@ -8,7 +8,7 @@
 //! | `legs`, `bid` | One claim, over ranges of periods | |
 //! | `claims`, `dropped`, `forgotten` | What one site lists, and its two encodings | C4 |
 //! | `held` | What that list still knows of a bid | C6 |
-//! | `room`, `shelf` | What is given up to keep that list small | C6 |
+//! | `room`, `shelf`, `departed` | What is given up to keep that list small | C6 |
 //! | `seen` | Every site's claims in one view | |
 //! | `tally` | What each site counts for in one period, and whether that fits | C2, C4, C5 |
 //! | `short` | Where a bid does not fit | |
@@ -26,6 +26,7 @@
 mod bid;
 mod call;
 mod claims;
+mod departed;
 mod desk;
 mod dropped;
 mod forgotten;

@@ -413,7 +413,8 @@ def _listed(legs: Iterable[Leg]) -> list[Leg]:
 
 
 def _segment(text: object) -> str:
-    return quote(str(text), safe="")
+    # A segment of one or two dots would lead to another route.
+    return quote(str(text), safe="").replace(".", "%2E")
 
 
 def _check_interval(interval: float) -> None:

@@ -121,8 +121,7 @@ async fn known_issue_a_mark_waits_for_as_long_as_the_roster_keeps_changing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it still counts")]
-async fn known_issue_a_claim_that_is_refused_within_a_light_sites_gap_still_counts() {
+async fn a_claim_is_not_called_refused_while_a_light_sites_gap_keeps_it_counting() {
     let mut site = Site::start(LIGHT).await;
     let later = Seen::of(site.roster.clone(), &after(&site.view, []), None).unwrap();
     let mut rival = Desk::open(1, &later);
@@ -141,9 +140,8 @@ async fn known_issue_a_claim_that_is_refused_within_a_light_sites_gap_still_coun
         }
     };
     let (status, answer) = tokio::select! { it = call => it, never = driver => never };
-    // A busy machine can miss the last 60 ms, and the claim then counts as well.
-    assert!(status == 504 || answer["reason"] == "contested", "{answer}");
-    assert!(!site.stage().is_some_and(Stage::counts), "it still counts");
+    assert!(site.stage().is_some_and(Stage::counts));
+    assert_eq!(status, 504, "{answer}");
 }
 
 #[tokio::test]

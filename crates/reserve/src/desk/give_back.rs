@@ -2,6 +2,7 @@
 
 use super::{Answer, Arrival, Desk, Edition};
 use crate::claims::Claims;
+use crate::departed::Departure;
 use crate::holding::Remainder;
 use crate::room::Need;
 use crate::short::is_over;
@@ -61,9 +62,16 @@ impl Desk {
     /// Whether a give-back with the id of that new claim has found nothing, and so has overtaken it.
     pub(super) fn is_cancelled(&self, claim: Name, id: &str) -> bool {
         let name = Name::of_bid(self.me, id);
-        let marks = [name, Name::of_bid(self.me, &stand_in(name))];
-        let mut marks = marks.iter().filter_map(|it| self.claims.bids.get(it));
-        marks.any(|it| it.is_cancellation() && (claim.place.is_none() || !it.is_repeatable))
+        let stops_reservations = |mark| match (self.claims.bids.get(&mark), self.departed.get(mark))
+        {
+            (Some(bid), _) => bid.is_cancellation().then_some(!bid.is_repeatable),
+            (None, Some(Departure::Cancellation { stops_reservations })) => {
+                Some(stops_reservations)
+            }
+            (None, _) => None,
+        };
+        let marks = [name, Name::of_bid(self.me, &stand_in(name))].map(stops_reservations);
+        marks.into_iter().flatten().any(|stops| stops || claim.place.is_none())
     }
 
     /// Reservations can share an id, so one that names only some periods leaves them free to use it.
@@ -112,6 +120,7 @@ impl Desk {
         let is_awaited = &|it| names.binary_search(&it).is_ok() || self.is_awaited(it);
         let room = self.room(seen, self.encoding, is_awaited).less(spare);
         room.squeeze(&mut claims, Need::Bid(names[0])).then_some(()).ok_or(Outcome::Full)?;
+        self.departed.note(&self.claims, &claims);
         self.claims = claims;
         Ok(())
     }
@@ -165,7 +174,9 @@ impl Desk {
         let claims = seen.claims(self.me).unwrap_or(&self.claims);
         let was_granted = |name| self.claims.bids.get(&name).is_some_and(|it| !it.is_unproven);
         for Saving { arrival, names, .. } in saved {
-            let remainder = Remainder::of((seen, self.me), claims, &names, was_granted);
+            let mut remainder = Remainder::of((seen, self.me), claims, &names, was_granted);
+            // A cancellation may be listed under a hash.
+            remainder.is_provable &= names == [arrival.request.name];
             let (call, outcome) = (arrival.call, Outcome::Kept(remainder.total()));
             self.answers.push_back(Answer { call, outcome, remainder });
         }

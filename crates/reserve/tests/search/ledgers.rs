@@ -20,7 +20,7 @@ use crate::{bid, give_back, keep, legs, reserve};
 const NOW: Period = 2_000_000;
 
 #[derive(Default)]
-struct Ledger {
+pub struct Ledger {
     views: Vec<Seen>,
     is_away: bool,
     /// Each with the proofs that it has handed over.
@@ -29,7 +29,7 @@ struct Ledger {
 }
 
 impl Ledger {
-    fn look(&mut self, fleet: &Fleet) {
+    pub fn look(&mut self, fleet: &Fleet) {
         let (last, seen, name) = (self.views.last(), fleet.world.view.seen(), self.views.len());
         let restart = |it: &Seen| it.roster.restarted_by(it.roster.number());
         let follows = last.is_none_or(|it| restart(it) == restart(&seen));
@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     /// What was claimed and kept, with what is undecided, unless it says that it may be wrong.
-    fn amounts(&self, slot: NodeId, period: Period) -> Option<[Amount; 2]> {
+    pub fn amounts(&self, slot: NodeId, period: Period) -> Option<[Amount; 2]> {
         let (balance, roster) = (self.balance(slot, period), &self.views.last()?.roster);
         let is_doubted = |it: u32| roster.pools().all()[0].doubts[it as usize].is_on(period);
         let covers = |it: &Miss| {

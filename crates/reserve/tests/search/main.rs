@@ -1,12 +1,14 @@
 //! Checks the rule of `docs/dev/spec.md` on an ideal store.
 
 mod bids;
+mod books;
 mod calendars;
 mod capacity;
 mod known_issues;
 mod ledgers;
 mod limits;
 mod lists;
+mod model;
 mod orders;
 mod receipts;
 mod selling;

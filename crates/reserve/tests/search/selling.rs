@@ -1,16 +1,17 @@
 //! C10, C11: what a site may sell, and what its give-backs do, after restarts and disasters and at a full list.
 
 use stillframe_kernel::NodeId;
+use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{Full, Granted, Kept, OtherAmount, Refused};
-use stillframe_reserve::Refusal::{GivenBack, Over, Unsure};
-use stillframe_reserve::{Amount, Keep, Name, Period, Request as Asked, Standing};
+use stillframe_reserve::Refusal::{Dropped, GivenBack, Over, Unsure};
+use stillframe_reserve::{Amount, Desk, Keep, Name, Period, Request as Asked, Seen, Standing};
 
 use crate::waves::Fleet;
 use crate::world::Change::Disaster;
 use crate::world::Step::{self, Backup, Cancel, Certify, Change, Clock, Crash, Sign};
 use crate::world::{Call, Request, World};
-use crate::{bid, cancel, keep, legs, reserve};
+use crate::{bid, cancel, give_back, keep, legs, reserve};
 
 /// A period lasts a second, and the clocks are at 0.
 fn market() -> Fleet {
@@ -216,7 +217,7 @@ fn a_give_back_does_not_call_a_bid_cancelled_that_a_disaster_may_have_lost() {
     let mut fleet = market();
     fleet.take(Backup);
     assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600])])), Granted);
-    fleet.take(Change(Disaster, None));
+    take(&mut fleet, [Change(Disaster, None), bid(0, 1, &[(0, 5, &[600])])]);
     assert_eq!(fleet.call(keep(0, 1, Keep::everywhere(400))), Kept(0));
     assert!(fleet.world.remainder.is_partial && !fleet.world.remainder.is_provable);
 }
@@ -253,6 +254,49 @@ fn a_full_list_has_room_to_cancel_any_id() {
 }
 
 #[test]
+fn a_full_list_forgets_no_id_that_a_late_call_may_have() {
+    let (mut fleet, late) = (market(), |id| bid(0, id, &[(0, 5, &[1])]));
+    assert_eq!([late(1), reserve(0, 5, 3, 1)].map(|it| fleet.call(it)), [Granted; 2]);
+    assert_eq!(
+        [cancel(0, 1), cancel(0, 2), keep_reserved(3, 0)].map(|it| fleet.call(it)),
+        [Kept(0); 3]
+    );
+    fill(&mut fleet, 0, 100);
+    assert!(fleet.world.view.seen().bid(0, Name::of_bid(0, "bid-2")).is_none());
+    assert!(matches!(fleet.call(cancel(0, 101)), Kept(0)));
+    let repeats = [late(1), late(2), reserve(0, 5, 3, 1)];
+    assert_eq!(repeats.map(|it| fleet.call(it)), [Refused(GivenBack); 3]);
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 50, &[1])])), Granted);
+}
+
+/// `journal/bugs/full-list-forgets-ids.md` says why this is expected to fail.
+#[test]
+#[should_panic(expected = "it was forgotten")]
+fn known_issue_a_new_process_grants_a_cancelled_bid_that_a_full_list_has_forgotten() {
+    let mut fleet = market();
+    (1..20).for_each(|id| assert_eq!(fleet.call(cancel(0, id)), Kept(0)));
+    fill(&mut fleet, 0, 100);
+    assert_eq!(fleet.call(cancel(0, 101)), Kept(0));
+    fleet.take(Crash(0));
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[1])])), Refused(GivenBack), "it was forgotten");
+}
+
+#[test]
+fn a_reservation_that_was_given_back_is_not_granted_again_once_its_period_has_left() {
+    let terms = || Terms { periods: 5, ..Terms::new("line", 1000, 600) };
+    for world in [World::new(3, terms()), World::with_bids(3, terms())] {
+        let mut fleet = Fleet::of(world);
+        assert_eq!(
+            [reserve(0, 12, 1, 50), give_back(0, 12, 1, 0)].map(|it| fleet.call(it)),
+            [Granted, Kept(0)]
+        );
+        (13..19).for_each(|period| assert_eq!(fleet.call(reserve(0, period, 1, 50)), Granted));
+        fleet.take(Crash(0));
+        assert_eq!(fleet.call(reserve(0, 12, 1, 50)), Refused(Dropped));
+    }
+}
+
+#[test]
 fn a_long_bid_gives_up_its_own_past_for_its_give_backs() {
     let mut fleet = market();
     assert_eq!(fleet.call(bid(0, 1, &[(0, 0, &[400; 4000])])), Granted);
@@ -264,6 +308,22 @@ fn a_long_bid_gives_up_its_own_past_for_its_give_backs() {
             "{now}"
         );
     }
+}
+
+#[test]
+fn a_full_list_takes_no_site_that_its_view_lacks_for_one_that_has_sold_all() {
+    let mut fleet = market();
+    fill(&mut fleet, 0, 100);
+    let (roster, (seq, body)) = (&fleet.world.view.roster, &fleet.world.view.slots[0]);
+    let mut part = Seen::new(roster.clone(), fleet.world.view.seen().round).unwrap();
+    part.read(0, *seq, body.as_deref().map(Body::of), None);
+    let mut desk = Desk::open(0, &part);
+    desk.handle_call(0, Asked::bid(0, "a long id", legs(&[(0, 5, &[1])])));
+    desk.advance(&part);
+    let (edition, _) = desk.poll_write().unwrap();
+    desk.handle_saved(edition);
+    desk.advance(&part);
+    assert_eq!(desk.poll_answer().map(|it| it.outcome), Some(Full));
 }
 
 #[test]

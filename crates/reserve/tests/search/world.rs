@@ -221,6 +221,8 @@ pub struct World {
     pub calls: BTreeMap<u64, (Call, Option<Outcome>)>,
     /// What the last give-back was told.
     pub remainder: Remainder,
+    /// Each answer with its view, for a test that keeps its own books. The world then checks no grant.
+    pub answers: Option<Vec<(reserve::Answer, Arc<View>)>>,
     /// What callers were granted, and what they have asked to keep.
     granted: BTreeMap<(NodeId, Name), Legs>,
     kept: BTreeMap<(NodeId, Name), Vec<Keep>>,
@@ -292,6 +294,7 @@ impl World {
             sites,
             calls,
             remainder: Remainder::default(),
+            answers: None,
             granted,
             kept,
             repeats,
@@ -475,16 +478,21 @@ impl World {
             process.draft.take(update);
             (process.written, process.has_unsigned) = (edition, true);
         }
-        for reserve::Answer { call: number, outcome, remainder } in
-            Vec::from_iter(std::iter::from_fn(|| desk.poll_answer()))
-        {
+        let (answers, view) =
+            (Vec::from_iter(std::iter::from_fn(|| desk.poll_answer())), process.view.clone());
+        self.answers
+            .iter_mut()
+            .for_each(|all| all.extend(answers.iter().map(|it| (it.clone(), view.clone()))));
+        for reserve::Answer { call: number, outcome, remainder } in answers {
             let (call, answer) = self.calls.get_mut(&number).unwrap();
             assert_eq!(answer.replace(outcome), None, "{call:?} was answered twice");
             let reserve::Request { name, action, .. } = call.request();
             if matches!(outcome, Outcome::Kept(_)) {
                 self.remainder = remainder;
             }
-            if let (Outcome::Granted, Action::Claim { legs, .. }) = (outcome, action) {
+            if let (Outcome::Granted, Action::Claim { legs, .. }, None) =
+                (outcome, action, &self.answers)
+            {
                 self.granted.insert((id, name), legs.clone());
                 // A program that has no disk sells it, unless it has given it back since it asked.
                 if self.repeats.contains(&number) {
