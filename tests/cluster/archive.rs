@@ -6,6 +6,7 @@ mod disks;
 mod fixture;
 mod ledger;
 mod load;
+mod market;
 mod rosters;
 mod service;
 mod views;

@@ -4,12 +4,14 @@
 //! that is right.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use axum::response::Response;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use stillframe_core::crypto::{Digest, Signature, encode};
+use stillframe_core::kernel::budget;
 use stillframe_core::lattice::{
     Certificate, Entry, Equivocation, Seq, Values, Version, View, slot_of,
 };
@@ -115,10 +117,18 @@ impl Cells {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct RosterHistory {
     first: Listing,
+    #[borsh(deserialize_with = "budget::list")]
     guests: Vec<GuestEdit>,
     operator: Option<OperatorKey>,
+    #[borsh(deserialize_with = "founding")]
     founding: Option<(Vec<Edit>, Signature)>,
+    #[borsh(deserialize_with = "budget::list")]
     changes: Vec<SignedChange>,
+}
+
+fn founding(reader: &mut impl io::Read) -> io::Result<Option<(Vec<Edit>, Signature)>> {
+    let founding = Option::<(budget::List<Edit>, Signature)>::deserialize_reader(reader)?;
+    Ok(founding.map(|(edits, signature)| (edits.0, signature)))
 }
 
 impl RosterHistory {
@@ -152,6 +162,7 @@ pub enum Piece {
     View {
         certificate: Certificate,
         slots: u32,
+        #[borsh(deserialize_with = "budget::list")]
         evidence: Vec<Equivocation>,
         /// By a clock of the node's that begins anywhere. It shows how long the view was under way.
         sent_ms: u64,

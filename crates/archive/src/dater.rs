@@ -1,4 +1,4 @@
-//! Dates a view by when the node sent it, on the archive's own clock.
+//! Dates a view by when the node sent it, on the archive's steady clock.
 //!
 //! Views can wait in a connection's buffers, for minutes if the archive is slow or paused. The time of
 //! their arrival would then put an old view at a moment when the fleet looked different.
@@ -9,7 +9,7 @@ use crate::store::SILENCE_MS_MAX;
 const DRIFT: u64 = 1000;
 
 #[derive(Debug, thiserror::Error)]
-#[error("the archive has fallen {0} ms behind its node, or its clock has jumped")]
+#[error("the archive has fallen {0} ms behind its node")]
 pub struct Lag(u64);
 
 /// Of the view on this connection that came quickest: when it was sent, and when it arrived.

@@ -6,29 +6,36 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, BytesMut};
-use stillframe_api::cells::{Cells, Piece};
-use stillframe_client::history::Time;
+use stillframe_api::cells::{Cell, Cells, Piece};
 use stillframe_client::{Choice, Client, FloorKeeping};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
+use stillframe_core::kernel::budget;
+use stillframe_core::lattice::{BODY_BYTES_MAX, CLAIMS_BYTES_MAX, Equivocation, is_annex};
 use stillframe_core::roster::number_at;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::clock;
 use crate::cursor::Kept;
 use crate::dater::{Dater, Lag};
 use crate::segment::Cause;
+use crate::store::Store;
 
 /// Three of the node's heartbeats.
 const PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_GAP: Duration = Duration::from_millis(250);
 /// After so long with no view, it scans.
 const QUIET: Duration = Duration::from_millis(750);
+/// Enough for the keys, names and labels of the largest fleet.
+const ROSTER_BYTES_MAX: usize = 64 << 20;
+/// The first byte of a roster's piece.
+const ROSTER_TAG: u8 = 1;
 
 #[derive(Clone)]
 pub struct Sighting {
+    /// By the steady clock, as are all times in events.
     pub time: u64,
     pub view: Kept,
     /// That of the view, by the node's word.
@@ -46,9 +53,9 @@ pub enum Event {
 /// The last view's hash, and when it came or was confirmed.
 type Last = RefCell<Option<(Digest, Instant)>>;
 
-pub async fn run(connect: impl Fn() -> Result<Client>, asked: &Notify, events: SyncSender<Event>) {
+pub async fn run(connect: impl Fn() -> Result<Client>, store: &Store, events: SyncSender<Event>) {
     loop {
-        let Err(error) = converse(&connect, asked, &events).await;
+        let Err(error) = converse(&connect, store, &events).await;
         let cause = if error.is::<Lag>() { Cause::Slow } else { Cause::Node };
         if events.send(Event::Lost(cause, format!("{error:#}"))).is_err() {
             return;
@@ -60,44 +67,50 @@ pub async fn run(connect: impl Fn() -> Result<Client>, asked: &Notify, events: S
 /// The recorder refuses views that go back, so the client needs no floors.
 async fn converse(
     connect: &impl Fn() -> Result<Client>,
-    asked: &Notify,
+    store: &Store,
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let client = connect()?.with_floors(FloorKeeping::Off).with_timeout(PATIENCE);
     let last = Last::default();
     tokio::select! {
-        ended = read_views(&client, &last, events) => ended,
-        ended = confirm_when_quiet(client.clone(), &last, asked, events) => ended,
+        ended = read_views(&client, &last, store, events) => ended,
+        ended = confirm_when_quiet(client.clone(), &last, store, events) => ended,
     }
 }
 
 async fn read_views(
     client: &Client,
     last: &Last,
+    store: &Store,
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let mut stream = client.watch_cells().await?;
     let (mut unread, mut cells, mut dater) = (BytesMut::new(), Cells::default(), Dater::default());
     // The node's newest roster, and that of its last view.
-    let (mut newest, mut current) = (None, None::<Arc<Roster>>);
+    let (mut newest, mut current) = (None::<Roster>, None::<Arc<Roster>>);
     while let Some(bytes) = stream.next().await? {
         unread.extend_from_slice(&bytes);
-        while let Some(piece) = take_piece(&mut unread)? {
+        while let Some(piece) = take_piece(&mut unread, newest.as_ref().map_or(0, Roster::slots))? {
             let (certificate, slots, evidence, sent_ms) = match piece {
                 Piece::View { certificate, slots, evidence, sent_ms } => {
                     (certificate, slots, evidence, sent_ms)
                 }
                 Piece::Heartbeat => continue,
                 Piece::Cell(cell) => {
+                    let fits = newest.as_ref().is_some_and(|roster| fits(&cell, roster.slots()));
+                    ensure!(fits, "the node sent a cell that its roster has no room for");
                     cells.set(cell);
                     continue;
                 }
                 Piece::Roster(history) => {
-                    (newest, current) = (Some(history.into_roster()?), None);
+                    let roster = history.into_roster()?;
+                    // It bounds the cells that are held, so it is checked before any view is.
+                    store.check_roster(&roster)?;
+                    (newest, current) = (Some(roster), None);
                     continue;
                 }
             };
-            let time = dater.date(sent_ms, Time::now().0)?;
+            let time = dater.date(sent_ms, clock::steady())?;
             let number = number_at(certificate.ballot.round);
             let roster = current.take().filter(|it| it.number() == number);
             let roster = roster.or_else(|| newest.as_ref()?.earlier(number).map(Arc::new));
@@ -113,10 +126,23 @@ async fn read_views(
     bail!("the node ended the watch")
 }
 
-fn take_piece(unread: &mut BytesMut) -> Result<Option<Piece>> {
-    let Some((length, rest)) = unread.split_first_chunk() else { return Ok(None) };
-    let Some(piece) = rest.get(..u32::from_le_bytes(*length) as usize) else { return Ok(None) };
-    let (taken, piece) = (length.len() + piece.len(), borsh::from_slice(piece));
+/// Whether a view of so many `slots` can have the cell. Any site may have been a voter when it wrote.
+fn fits(cell: &Cell, slots: usize) -> bool {
+    let most = if is_annex(cell.number) { 2 * CLAIMS_BYTES_MAX } else { BODY_BYTES_MAX };
+    (cell.slot() as usize) < slots && cell.body.as_ref().is_none_or(|it| it.len() <= most)
+}
+
+/// A piece that is longer than any true one of a fleet with so many `slots` is refused before it is held.
+fn take_piece(unread: &mut BytesMut, slots: usize) -> Result<Option<Piece>> {
+    let Some((length, rest @ [tag, ..])) = unread.split_first_chunk() else { return Ok(None) };
+    let most = match *tag {
+        ROSTER_TAG => ROSTER_BYTES_MAX,
+        _ => 2 * BODY_BYTES_MAX + slots * size_of::<Equivocation>(),
+    };
+    let bytes = u32::from_le_bytes(*length) as usize;
+    ensure!(bytes <= most, "the node's answer has a piece of {bytes} bytes, which no true one has");
+    let Some(piece) = rest.get(..bytes) else { return Ok(None) };
+    let (taken, piece) = (length.len() + piece.len(), budget::decode(piece));
     unread.advance(taken);
     piece.map(Some).context("the node's answer makes no sense: it may be of another release")
 }
@@ -136,21 +162,46 @@ async fn until_quiet(last: &Last) {
 async fn confirm_when_quiet(
     client: Client,
     last: &Last,
-    asked: &Notify,
+    store: &Store,
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let client = client.with_slots(Choice::from_iter([0])).with_values_ahead(false);
     loop {
         tokio::select! {
             () = until_quiet(last) => {}
-            () = asked.notified() => {}
+            () = store.asked.notified() => {}
         }
-        let began = Time::now().0;
+        let began = clock::steady();
         let Ok(scanned) = client.scan().await else { continue };
         let same = last.borrow().filter(|(id, _)| hex::encode(id.0) == scanned.id);
         if let Some((id, _)) = same {
             last.replace(Some((id, Instant::now())));
             events.send(Event::Unchanged(began))?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillframe_core::crypto::encode;
+    use stillframe_core::lattice::annex_of;
+
+    use super::*;
+
+    #[test]
+    fn it_holds_no_cell_or_piece_that_no_view_has_room_for() {
+        let cell = |number, bytes| Cell { number, seq: 2, body: Some(vec![0; bytes].into()) };
+        let cells =
+            [(3, BODY_BYTES_MAX), (4, 1), (3, BODY_BYTES_MAX + 1), (annex_of(3), BODY_BYTES_MAX)];
+        assert_eq!(cells.map(|it| fits(&cell(it.0, it.1), 4)), [true, false, false, false]);
+
+        let piece = encode(&Piece::Cell(cell(3, BODY_BYTES_MAX)));
+        let framed = |length: u32, bytes: &[u8]| {
+            BytesMut::from(&[&length.to_le_bytes(), bytes].concat()[..])
+        };
+        assert!(take_piece(&mut framed(piece.len() as u32, &piece), 4).unwrap().is_some());
+        assert!(take_piece(&mut framed(1 << 20, &[ROSTER_TAG]), 4).unwrap().is_none());
+        assert!(take_piece(&mut framed(1 << 20, &piece[..1]), 4).is_err());
+        assert!(take_piece(&mut framed(u32::MAX, &[ROSTER_TAG]), 4).is_err());
     }
 }

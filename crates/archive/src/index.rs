@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::ops::RangeBounds;
 use std::path::PathBuf;
 use std::sync::RwLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -75,12 +76,14 @@ pub struct Index {
     path: PathBuf,
     /// `None` while it cannot be opened.
     database: RwLock<Option<Database>>,
+    /// It has been made anew, and the writer has yet to fill it. No client may be answered from it.
+    pub is_filling: AtomicBool,
 }
 
 impl Index {
     /// It is closed until [`Index::ensure_open`].
     pub fn at(path: PathBuf) -> Self {
-        Self { path, database: RwLock::new(None) }
+        Self { path, database: RwLock::new(None), is_filling: false.into() }
     }
 
     /// Opens it, unless it is open and has met no failure of its disk. No write may be under way.
@@ -100,6 +103,7 @@ impl Index {
             let database = match create() {
                 Err(error) if is_garbled(&error) => {
                     tracing::warn!("the index is not whole ({error}): making it again");
+                    self.is_filling.store(true, Ordering::SeqCst);
                     std::fs::rename(&self.path, self.path.with_extension("damaged"))?;
                     create()?
                 }

@@ -1,6 +1,7 @@
 //! The ledger's accounts in the index. `stillframe_reserve::ledger` has its rules, and `coverage` says
 //! where they may be wrong.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -15,6 +16,7 @@ use crate::coverage;
 use crate::index::{Reading, VIEWS, pack, unpack};
 
 type Rows = TableDefinition<'static, (u16, u64, u32), &'static [u8]>;
+type Accounts<'a> = Table<'a, (u16, u64, u32), &'static [u8]>;
 
 /// An [`Account`] for each pool, period and slot. Its views are named by their times.
 pub const ACCOUNTS: Rows = TableDefinition::new("accounts");
@@ -29,6 +31,8 @@ pub const PROOFS: TableDefinition<(u16, u64, u32, u64), u128> = TableDefinition:
 
 /// The periods in a block.
 const BLOCK: u64 = u128::BITS as u64;
+/// Changed accounts are written once they are so many, which bounds their memory.
+const POSTED_MAX: usize = 1 << 15;
 
 fn bit_of(period: u64) -> u128 {
     1 << (period % BLOCK)
@@ -54,76 +58,98 @@ impl Sum {
     }
 }
 
-/// Changes accounts, and at the end their sums.
-struct Posting<'a> {
-    tables: &'a WriteTransaction,
-    accounts: Table<'a, (u16, u64, u32), &'static [u8]>,
+/// Changes that are not in the tables yet. Views that are committed together decode and write each account
+/// once, so a recorder that lags has less to do for each.
+#[derive(Default)]
+pub struct Posting {
+    accounts: BTreeMap<Key, Account>,
+    /// Until they are written, less what those accounts were.
     sums: BTreeMap<(u16, u64, u32), Sum>,
+    periods: BTreeMap<(u16, u64), u64>,
+    proofs: BTreeMap<(u16, u64, u32, u64), u128>,
 }
 
-impl<'a> Posting<'a> {
-    fn begin(tables: &'a WriteTransaction) -> Result<Self> {
-        Ok(Self { tables, accounts: tables.open_table(ACCOUNTS)?, sums: BTreeMap::new() })
+fn block_of(key: Key) -> (u16, u64, u32) {
+    (key.pool, key.period / BLOCK, key.slot)
+}
+
+impl Posting {
+    fn account(&mut self, stored: &Accounts, key: Key) -> Result<&mut Account> {
+        Ok(match self.accounts.entry(key) {
+            Entry::Occupied(account) => account.into_mut(),
+            Entry::Vacant(place) => {
+                let row = stored.get((key.pool, key.period, key.slot))?;
+                let account = row.map(|it| unpack(it.value())).transpose()?.unwrap_or_default();
+                self.sums.entry(block_of(key)).or_default().add(&account, -1);
+                place.insert(account)
+            }
+        })
     }
 
-    fn change<T>(&mut self, key: Key, change: impl FnOnce(&mut Account) -> T) -> Result<T> {
-        let name = (key.pool, key.period, key.slot);
-        let stored = self.accounts.get(name)?.map(|row| unpack(row.value())).transpose()?;
-        let mut account: Account = stored.unwrap_or_default();
-        let sum = self.sums.entry((key.pool, key.period / BLOCK, key.slot)).or_default();
-        sum.add(&account, -1);
-        let outcome = change(&mut account);
-        sum.add(&account, 1);
-        match account.is_empty() {
-            true => self.accounts.remove(name)?,
-            false => self.accounts.insert(name, &pack(&account)[..])?,
-        };
-        Ok(outcome)
+    /// Brings the `changed` accounts up to the view at `time`.
+    pub fn post(
+        &mut self,
+        tables: &WriteTransaction,
+        changed: &BTreeSet<Key>,
+        seen: &Seen,
+        time: u64,
+        follows: bool,
+    ) -> Result<()> {
+        for keys in Vec::from_iter(changed).chunks(POSTED_MAX) {
+            self.make_room(tables)?;
+            let stored = tables.open_table(ACCOUNTS)?;
+            for &&key in keys {
+                let (pool, block, slot) = block_of(key);
+                for view in self.account(&stored, key)?.observe(key, seen, time, follows) {
+                    *self.proofs.entry((pool, block, slot, view)).or_default() |=
+                        bit_of(key.period);
+                }
+                self.periods.insert((pool, key.period), time);
+            }
+        }
+        Ok(())
     }
 
-    fn end(self) -> Result<()> {
-        let mut sums = self.tables.open_table(SUMS)?;
-        for (name, mut sum) in self.sums.into_iter().filter(|it| it.1 != Sum::default()) {
-            let stored = sums.get(name)?.map(|row| unpack::<Sum>(row.value())).transpose()?;
+    fn make_room(&mut self, tables: &WriteTransaction) -> Result<()> {
+        if self.accounts.len() < POSTED_MAX { Ok(()) } else { self.write(tables) }
+    }
+
+    pub fn write(&mut self, tables: &WriteTransaction) -> Result<()> {
+        let Self { accounts, mut sums, periods, proofs } = std::mem::take(self);
+        let mut table = tables.open_table(ACCOUNTS)?;
+        for (key, account) in accounts {
+            sums.entry(block_of(key)).or_default().add(&account, 1);
+            match account.is_empty() {
+                true => table.remove((key.pool, key.period, key.slot))?,
+                false => table.insert((key.pool, key.period, key.slot), &pack(&account)[..])?,
+            };
+        }
+        let mut table = tables.open_table(SUMS)?;
+        for (name, mut sum) in sums.into_iter().filter(|it| it.1 != Sum::default()) {
+            let stored = table.get(name)?.map(|row| unpack::<Sum>(row.value())).transpose()?;
             sum.0.iter_mut().zip(stored.unwrap_or_default().0).for_each(|(sum, it)| *sum += it);
             match sum == Sum::default() {
-                true => sums.remove(name)?,
-                false => sums.insert(name, &pack(&sum)[..])?,
+                true => table.remove(name)?,
+                false => table.insert(name, &pack(&sum)[..])?,
             };
+        }
+        let mut table = tables.open_table(PROOFS)?;
+        for (name, bits) in proofs {
+            let stored = table.get(name)?.map_or(0, |it| it.value());
+            table.insert(name, stored | bits)?;
+        }
+        if !periods.is_empty() {
+            let mut table = tables.open_table(PERIODS)?;
+            periods.into_iter().try_for_each(|(name, time)| table.insert(name, time).map(drop))?;
         }
         Ok(())
     }
 }
 
-/// Brings the `changed` accounts up to the view at `time`.
-pub fn post(
-    tables: &WriteTransaction,
-    changed: &BTreeSet<Key>,
-    seen: &Seen,
-    time: u64,
-    follows: bool,
-) -> Result<()> {
-    let (mut posting, mut periods) = (Posting::begin(tables)?, tables.open_table(PERIODS)?);
-    let mut proofs = BTreeMap::<_, u128>::new();
-    for &key in changed {
-        for view in posting.change(key, |account| account.observe(key, seen, time, follows))? {
-            *proofs.entry((key.pool, key.period / BLOCK, key.slot, view)).or_default() |=
-                bit_of(key.period);
-        }
-        periods.insert((key.pool, key.period), time)?;
-    }
-    let mut table = tables.open_table(PROOFS)?;
-    for (name, bits) in proofs {
-        let stored = table.get(name)?.map_or(0, |it| it.value());
-        table.insert(name, stored | bits)?;
-    }
-    posting.end()
-}
-
 /// Once the index of release 0.5.0 has been made again, puts back the accounts that rest on views which have
 /// expired or are damaged, and so could not be worked out afresh.
 pub fn take_over_released(tables: &WriteTransaction) -> Result<()> {
-    let (mut posting, views) = (Posting::begin(tables)?, tables.open_table(VIEWS)?);
+    let (mut posting, views) = (Posting::default(), tables.open_table(VIEWS)?);
     for row in tables.open_table(RELEASED_ACCOUNTS)?.iter()? {
         let (name, row) = row?;
         let (pool, period, slot) = name.value();
@@ -136,33 +162,37 @@ pub fn take_over_released(tables: &WriteTransaction) -> Result<()> {
         }
         let total = |it: &Account| it.balance().claimed().saturating_add(it.balance().undecided);
         if !is_proven {
-            posting.change(Key { pool, period, slot }, |account| {
-                if total(account) < total(&released) {
-                    *account = released;
-                }
-            })?;
+            posting.make_room(tables)?;
+            let account =
+                posting.account(&tables.open_table(ACCOUNTS)?, Key { pool, period, slot })?;
+            if total(account) < total(&released) {
+                *account = released;
+            }
         }
     }
     tables.delete_table(RELEASED_ACCOUNTS)?;
-    posting.end()
+    posting.write(tables)
 }
 
 /// Deletes the periods that last changed before `time`, unless the `newest` view still lists them.
 /// Each goes whole, and leaves a note that it is no longer known.
 pub fn expire(tables: &WriteTransaction, time: u64, newest: &Seen) -> Result<()> {
-    let (mut posting, mut periods) = (Posting::begin(tables)?, tables.open_table(PERIODS)?);
+    let (mut posting, mut periods) = (Posting::default(), tables.open_table(PERIODS)?);
     let is_over = |(pool, period), changed| changed < time && !is_listed(newest, pool, period);
     let mut blocks = BTreeMap::<_, u128>::new();
     for row in periods.extract_if(.., is_over)? {
         let (pool, period) = row?.0.value();
-        let rows = posting.accounts.range((pool, period, 0)..=(pool, period, u32::MAX))?;
+        posting.make_room(tables)?;
+        let stored = tables.open_table(ACCOUNTS)?;
+        let rows = stored.range((pool, period, 0)..=(pool, period, u32::MAX))?;
         let slots = rows.map(|row| Ok(row?.0.value().2)).collect::<Result<BTreeSet<_>>>()?;
         for &slot in &slots {
-            posting.change(Key { pool, period, slot }, std::mem::take)?;
+            *posting.account(&stored, Key { pool, period, slot })? = Account::default();
         }
         coverage::note_expiry(tables, pool, period, slots)?;
         *blocks.entry((pool, period / BLOCK)).or_default() |= bit_of(period);
     }
+    posting.write(tables)?;
     let mut proofs = tables.open_table(PROOFS)?;
     for ((pool, block), gone) in blocks {
         let all = (pool, block, 0, 0)..=(pool, block, u32::MAX, u64::MAX);
@@ -173,7 +203,7 @@ pub fn expire(tables: &WriteTransaction, time: u64, newest: &Seen) -> Result<()>
             proofs.insert(name, bits)?;
         }
     }
-    posting.end()
+    Ok(())
 }
 
 /// A pool's accounts in some periods, in order.

@@ -2,14 +2,15 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `follow`, `dater` | Reads views from the node, and gives them their times |
+//! | `follow`, `dater`, `clock` | Reads views from the node, and gives them their times |
 //! | `recorder` | Chooses which to keep, and notices gaps |
 //! | `writer`, `retention` | Appends them to segments, indexes them, and deletes old segments |
-//! | `segment`, `shown`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
+//! | `segment`, `notes`, `index`, `ledger` | What is on disk. The segments are the history, and the rest follows from them |
 //! | `coverage` | What it does not know |
 //! | `store`, `cursor`, `scrub` | Reads it, and checks it |
 //! | `http` | The routes and the page |
 
+mod clock;
 mod coverage;
 mod cursor;
 mod dater;
@@ -17,11 +18,11 @@ mod follow;
 mod http;
 mod index;
 mod ledger;
+mod notes;
 mod recorder;
 mod retention;
 mod scrub;
 mod segment;
-mod shown;
 mod store;
 mod writer;
 
@@ -58,9 +59,9 @@ pub fn start(
     let recorder = Recorder::open(store.clone(), interval, retention)?;
     let (events, inbox) = std::sync::mpsc::sync_channel(WAITING_MAX);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let (scrubbed, asked) = (store.clone(), store.asked.clone());
+    let (scrubbed, followed) = (store.clone(), store.clone());
     let thread = |name: &str| Builder::new().name(name.into());
-    thread("follow").spawn(move || runtime.block_on(follow::run(connect, &asked, events)))?;
+    thread("follow").spawn(move || runtime.block_on(follow::run(connect, &followed, events)))?;
     thread("record").spawn(move || recorder.run(inbox))?;
     thread("scrub").spawn(move || scrub::run(&scrubbed))?;
     Ok(http::routes(store))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::shown;
+use crate::notes::SHOWN;
 use crate::store::Store;
 
 const BYTES_A_SECOND: f64 = 16e6;
@@ -67,7 +67,7 @@ fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<
         Some(next) => {
             store.segment(next).and_then(|it| it.record(0)).ok().map(|it| it.head.previous)
         }
-        None => shown::time_in(&store.dir),
+        None => SHOWN.read(&store.dir),
     };
     match last {
         Some(last) if last >= name && segment.reaches(bytes + 1) => require(last),

@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use stillframe_client::history::{Gap, Time};
 use stillframe_config::{ROSTER_FILE, create_folder, read_roster, replace_roster, replace_text};
 use stillframe_core::Roster;
@@ -15,7 +15,9 @@ use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
 use tokio::sync::{Notify, watch};
 
+use crate::clock;
 use crate::index::{EXPIRING, Index, KEPT_FROM, Reading};
+use crate::notes::ANSWERED;
 use crate::segment::{Cause, Segment};
 
 /// The text of the file `format`.
@@ -33,7 +35,7 @@ pub struct Progress {
     pub height: Height,
     /// All that will be kept of the time until then is on disk. It is 0 before the first view.
     pub known_until: u64,
-    /// When the node last gave a view, or said that there is no newer one.
+    /// When the node last gave a view, or said that there is no newer one, by the steady clock.
     pub heard: u64,
     /// Why it is not recording, and the same in words.
     pub outage: Option<(Cause, String)>,
@@ -50,7 +52,7 @@ pub struct Progress {
 impl Progress {
     /// Why it is not recording, also if the recorder is too stuck to say.
     pub fn trouble(&self) -> Option<String> {
-        let is_stuck = Time::now().0 > self.heard + SILENCE_MS_MAX;
+        let is_stuck = clock::steady() > self.heard + SILENCE_MS_MAX;
         let stuck = || "no view has been saved or confirmed for seconds".into();
         self.outage.clone().map(|(_, why)| why).or(is_stuck.then(stuck))
     }
@@ -81,7 +83,9 @@ pub struct Store {
     pub index: Index,
     pub progress: watch::Sender<Progress>,
     /// A question waits for more progress, which in a quiet fleet takes a scan.
-    pub asked: Arc<Notify>,
+    pub asked: Notify,
+    /// What the note [`ANSWERED`] has.
+    answered: Mutex<u64>,
     /// The newest roster, and the last earlier one that was needed.
     rosters: Mutex<[Option<Arc<Roster>>; 2]>,
     /// The segments that have failed a check, each with words for an operator.
@@ -111,11 +115,45 @@ impl Store {
             dir: dir.into(),
             index: Index::at(dir.join("index.redb")),
             progress: watch::Sender::default(),
-            asked: Arc::default(),
+            asked: Notify::new(),
+            answered: ANSWERED.read(dir).unwrap_or(0).into(),
             rosters: Mutex::new([roster, None]),
             damaged: Mutex::default(),
             _lock: lock,
         })
+    }
+
+    pub fn answered(&self) -> MutexGuard<'_, u64> {
+        self.answered.lock().expect("nothing panics under this lock")
+    }
+
+    /// Whether `time` is settled. If so it stays that, whatever becomes of the clock or the process.
+    pub fn make_final(&self, time: u64) -> Result<bool> {
+        let (mut answered, progress) = (self.answered(), self.progress.borrow().clone());
+        if time > progress.settled_until() {
+            return Ok(false);
+        }
+        if time > progress.known_until.max(*answered) {
+            ANSWERED.write_and_sync(&self.dir, time)?;
+            *answered = time;
+        }
+        Ok(true)
+    }
+
+    /// Refuses a roster that is not this fleet's. It believes the first.
+    pub fn check_roster(&self, roster: &Roster) -> Result<()> {
+        match self.roster() {
+            None => roster.check_proofs()?,
+            Some(own) if own.descends_from(roster) => {}
+            Some(own) if roster.descends_from(&own) => {
+                own.follow(&roster.changes()[own.changes().len()..])?;
+            }
+            Some(_) => bail!(
+                "the node is of another cluster, or its roster does not follow from the \
+                 archive's: give it an archive with another --dir"
+            ),
+        }
+        Ok(())
     }
 
     fn rosters(&self) -> MutexGuard<'_, [Option<Arc<Roster>>; 2]> {

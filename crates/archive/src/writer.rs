@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use redb::{ReadableTable, WriteTransaction};
@@ -16,10 +17,11 @@ use stillframe_reserve::ledger::{Absence, changed, missed};
 
 use crate::cursor::{Cursor, Kept};
 use crate::index::{GAPS, HEIGHTS, KEPT_FROM, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
+use crate::notes::{ANSWERED, SHOWN};
 use crate::retention::{Retention, delete_expired};
 use crate::segment::{Cause, Head, encode_record};
 use crate::store::Store;
-use crate::{coverage, ledger, shown};
+use crate::{coverage, ledger};
 
 /// A key record is due once its followers hold so many times its bytes, or are so many. That bounds
 /// the work for a read.
@@ -36,6 +38,7 @@ pub struct Writer {
     /// The time of a later view, which was shown and is gone.
     pub lost: Option<u64>,
     open: Option<OpenSegment>,
+    posting: ledger::Posting,
     pub known_until: u64,
     pub bytes: u64,
 }
@@ -59,9 +62,9 @@ impl Writer {
         store.unread_segments()?.inspect(|words| tracing::warn!("{words}"));
         let (place, kept_from) =
             store.index.read(|index| Ok((index.last_in(..)?, index.time(KEPT_FROM)?)))?;
-        let (last, open, known_until, bytes) = (None, None, 0, 0);
+        let (last, open, posting, known_until, bytes) = Default::default();
         let mut writer =
-            Self { store, retention, place, last, lost: None, open, known_until, bytes };
+            Self { store, retention, place, last, lost: None, open, posting, known_until, bytes };
         if let Some(Ok(kept)) = place.map(|it| Cursor::default().read(&writer.store, it)) {
             writer.last = Some((kept.clone(), writer.claims_in(&kept)?.into()));
         }
@@ -77,6 +80,7 @@ impl Writer {
             Ok((index.time(KNOWN_UNTIL)?, sizes.sum::<Result<u64>>()?))
         })?;
         writer.check_end()?;
+        writer.store.index.is_filling.store(false, Ordering::SeqCst);
         Ok(writer)
     }
 
@@ -88,14 +92,18 @@ impl Writer {
             it > name || self.store.segment(it).is_ok_and(|segment| segment.reaches(end + 1))
         });
         let guess = if is_torn { newest.unwrap_or(0).max(last + 1) } else { last };
-        let shown = shown::time_in(&self.store.dir);
+        let shown = SHOWN.read(&self.store.dir);
         self.lost = Some(shown.unwrap_or(guess)).filter(|it| *it > last);
         if self.lost.is_some() {
             tracing::error!("the newest views are missing or damaged: put a copy in their place");
         }
         if shown.is_none() {
-            shown::note(&self.store.dir, guess)?;
-            shown::sync(&self.store.dir)?;
+            SHOWN.write_and_sync(&self.store.dir, guess)?;
+        }
+        // It is made while there is room, since it is needed in a gap that a full disk has caused.
+        let answered = self.store.answered();
+        if ANSWERED.read(&self.store.dir).is_none() {
+            _ = ANSWERED.write(&self.store.dir, *answered);
         }
         Ok(())
     }
@@ -126,7 +134,7 @@ impl Writer {
                     self.index(tables, place, &head, kept)?;
                 }
             }
-            Ok(())
+            self.posting.write(tables)
         })
     }
 
@@ -162,7 +170,7 @@ impl Writer {
     /// a gap if that has a `cause`.
     pub fn append(&mut self, seen_at: u64, view: Kept, cause: Option<Cause>) -> Result<()> {
         let previous = self.lost.take().unwrap_or(self.place.map_or(0, |it| it.time));
-        let time = seen_at.max(self.known_until + 1);
+        let time = seen_at.max(self.known_until.max(*self.store.answered()) + 1);
         let cause = self.break_before(&view).or(cause).filter(|_| self.place.is_some());
         if cause == Some(Cause::SetBack) {
             tracing::error!("the fleet has lost updates that a kept view shows, with no restart");
@@ -215,13 +223,14 @@ impl Writer {
     pub fn commit(&mut self) -> Result<()> {
         let Some((open, place)) = self.open.as_mut().zip(self.place) else { return Ok(()) };
         let Some(staged) = open.staged.take() else { return Ok(()) };
+        let staged = self.store.index.stage(Some(staged), |tables| self.posting.write(tables))?;
         let path = self.store.segment_path(place.segment);
         // After a failed sync, the cache may show bytes that the disk will never have.
         let synced = open.file.sync_data().inspect_err(|_| drop(open.file.set_len(open.synced)));
         synced.with_context(|| format!("cannot write {}", path.display()))?;
         open.synced = place.end;
         self.store.index.commit(staged)?;
-        shown::note(&self.store.dir, place.time)
+        SHOWN.write(&self.store.dir, place.time)
     }
 
     fn begin_segment(&self, name: u64) -> Result<OpenSegment> {
@@ -261,7 +270,7 @@ impl Writer {
 
         let (seen, rupture) = (self.claims_in(&view)?, self.break_before(&view));
         let earlier = self.last.as_ref().map(|(_, seen)| &**seen);
-        ledger::post(tables, &changed(earlier, &seen), &seen, time, rupture.is_none())?;
+        self.posting.post(tables, &changed(earlier, &seen), &seen, time, rupture.is_none())?;
         let absence = (gap.is_some() || rupture.is_some() || earlier.is_none()).then(|| Absence {
             since: gap.map_or(self.place.map_or(0, |it| it.time), |(from, _)| from) / 1000,
             is_set_back: rupture == Some(Cause::SetBack),

@@ -20,6 +20,7 @@ use super::description::{GapRow, LedgerLine};
 use super::export::{Rows, export, text_cell};
 use super::monitor::{GAPS_MAX, gaps};
 use super::{App, default_timeout};
+use crate::clock;
 use crate::coverage::{Misses, not_kept};
 use crate::index::Reading;
 use crate::ledger::{accounts, balances, proofs};
@@ -87,8 +88,8 @@ pub async fn ledger(
         ))
     })?;
     // Each view with other claims is kept as it comes, so the ledger is as new as the node's last word.
-    let now = Time::now();
-    if !app.wait_until(timeout_ms, |it| it.heard >= now.0 || it.open_gap().is_some()).await {
+    let now = clock::steady();
+    if !app.wait_until(timeout_ms, |it| it.heard >= now || it.open_gap().is_some()).await {
         return Err(app.not_yet("the ledger"));
     }
     let progress = app.store.progress.borrow().clone();

@@ -10,8 +10,10 @@ mod views;
 mod walk;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anyhow::ensure;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
@@ -69,7 +71,8 @@ impl App {
             true => is_settled(&self.store.progress.borrow()),
             false => self.wait_until(limit, is_settled).await,
         };
-        has_settled.then_some(()).ok_or_else(|| self.not_yet(time))
+        let is_final = has_settled && self.read(move |store| store.make_final(time.0)).await?;
+        is_final.then_some(()).ok_or_else(|| self.not_yet(time))
     }
 
     /// The refusal of a question whose answer could still change.
@@ -89,7 +92,15 @@ impl App {
         read: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
         let (turn, store) = (self.readers.clone().acquire_owned().await, self.store.clone());
-        let outcome = tokio::task::spawn_blocking(move || (read(&store), turn).0).await;
+        let read_whole = move || {
+            let outcome = read(&store);
+            ensure!(
+                !store.index.is_filling.load(Ordering::SeqCst),
+                "the index is being made again"
+            );
+            outcome
+        };
+        let outcome = tokio::task::spawn_blocking(move || (read_whole(), turn).0).await;
         outcome.expect("a panic ends the process").map_err(|error| match error.is::<Damage>() {
             true => Failure::new(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),
             false => Failure::new(StatusCode::SERVICE_UNAVAILABLE, "disk", format!("{error:#}")),

@@ -39,8 +39,8 @@ fn status_of(store: &Store) -> Result<Status> {
     let (recording, mut warnings) = (trouble.is_none(), Vec::from_iter(trouble));
     warnings.extend(store.damaged().values().map(|damage| format!("{damage}.")));
     warnings.extend(store.unread_segments()?.map(|words| words + "."));
-    if progress.known_until > Time::now().0 + SILENCE_MS_MAX {
-        let until = Time(progress.known_until);
+    let until = Time(progress.settled_until());
+    if until.0 > Time::now().0 + SILENCE_MS_MAX {
         warnings.push(format!("The clock has gone back, so new views are dated {until}."));
     }
     let [first, last] = [first, last].map(|place| place.map(|it| it.entry()));

@@ -15,6 +15,9 @@ use crate::index::{Place, Reading};
 use crate::segment::Cause;
 use crate::store::{Damage, Store};
 
+/// A run of views that are of no use gets a row after so many, so that an export is never silent for long.
+const UNUSABLE_MAX: u64 = 500;
+
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -49,6 +52,8 @@ pub struct Walk {
     last: Option<u64>,
     /// A gap that is open, because the last views were of no use.
     unusable: Option<Gap>,
+    /// How many views it has come to.
+    views: u64,
     /// How many columns a row has between `seen_at` and those for gaps.
     columns: usize,
 }
@@ -73,11 +78,12 @@ impl Walk {
         if let Some(last) = query.until.or(query.from) {
             app.settle(query.timeout_ms, last).await?;
         }
-        let end = {
-            let progress = app.store.progress.borrow();
-            // An open gap gets its row from its first moment on.
-            progress.settled_until().max(progress.open_gap().map_or(0, |it| it.from.0 + 1))
-        };
+        let progress = app.store.progress.borrow().clone();
+        if progress.has_failed && progress.known_until == 0 {
+            return Err(app.not_yet("the series"));
+        }
+        // An open gap gets its row from its first moment on.
+        let end = progress.settled_until().max(progress.open_gap().map_or(0, |it| it.from.0 + 1));
         let walk = Self {
             from: query.from.map(|it| it.0),
             until: query.until.map_or(end, |it| it.0.min(end)),
@@ -85,6 +91,7 @@ impl Walk {
             cursor,
             last: None,
             unusable: None,
+            views: 0,
             columns: columns.len(),
         };
         Ok((walk, [&["seen_at"], columns, &["gap_until", "gap_cause"]].concat()))
@@ -136,7 +143,9 @@ impl Walk {
             kept => make(kept?),
         });
         let made = made.transpose()?;
-        let has_ended = |_: &mut Gap| !gaps.is_empty() || !matches!(made, Some(Err(_)));
+        self.views += 1;
+        let is_due = self.views.is_multiple_of(UNUSABLE_MAX);
+        let has_ended = |_: &mut Gap| is_due || !gaps.is_empty() || !matches!(made, Some(Err(_)));
         if let Some(gap) = self.unusable.take_if(has_ended) {
             gaps.insert(0, Gap { until: Some(gaps.first().map_or(seen_at, |it| it.from)), ..gap });
         }

@@ -1,5 +1,7 @@
 //! The recorder and all beneath it, with made-up views and times.
 
+mod trust;
+
 use std::fs;
 
 use bytes::Bytes;
@@ -64,7 +66,7 @@ impl Rig {
     }
 
     fn certify(&mut self, round: u64, view: View, values: stillframe_core::lattice::Values) {
-        let ballot = Ballot::new(round, view.hash(), view.weight(), None);
+        let ballot = Ballot::new(round, view.hash(), view.weight(), None).under(&self.roster);
         let topic = Statement::Vote(&ballot).topic(&self.roster);
         let shares = Vec::from_iter((0..).zip(&self.keys).map(|(slot, it)| it.share(slot, topic)));
         let certificate = Certificate { ballot, votes: self.roster.add_up(shares.iter()) };
@@ -161,8 +163,10 @@ fn a_clock_that_jumps_ahead_deletes_nothing_and_times_never_go_back() {
     let mut rig = Rig::new(Retention { age: Some(Duration::from_secs(16)), bytes: None });
     (1..10).for_each(|second| rig.write_and_show(1000 * second));
     let far = 1 << 42;
-    (0..4).for_each(|second| rig.write_and_show(far + 1000 * second));
-    (0..4).for_each(|second| rig.write_and_show(20_000 + 1000 * second));
+    rig.recorder.set_clock(far as i64 - 10_000, 9500);
+    (10..14).for_each(|second| rig.write_and_show(1000 * second));
+    rig.recorder.set_clock(6000, 13_500);
+    (14..18).for_each(|second| rig.write_and_show(1000 * second));
     let times = rig.times();
     assert_eq!((times[0], times.len()), (1000, 16));
     assert_eq!(times[13..], [far + 3001, far + 3002, far + 3003]);
