@@ -5,7 +5,7 @@ In another run, a restart carried out two promotions. `begin` refused at both si
 
 **Cause.** The tools asked for the site's role, by the rules for a fleet that serves. A guest stayed one until a certificate proved its promotion, but a restart has none before its voters have begun.
 
-**Fix.** A restart in the file settles a site's role, as a certificate does (H17). A guest's salvage has its old log, and the newest whole view that it holds. `begin` checks the log of a site that has no vote in the restart, a retired one too.
+**Fix.** A restart in the file takes a vote away as a certificate does, and `begin` gives one (H17). A guest's salvage has its old log, and the newest whole view that it holds. `begin` checks the log of a site that has no vote in the restart, a retired one too.
 The salvage first timed out: a follower with no upstream has no poll, and put its status off for as long as it waited for one. The first request now bounds that wait.
 
 **Tests.** `a_demoted_sites_log_is_salvaged_and_no_restart_begins_without_it`, `a_fleet_restarts_from_a_running_follower_which_the_restart_promotes`.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::Signal;
 use stillframe_client::wire::Kind;
 use stillframe_config::{read_roster, replace_roster};
 use stillframe_store::format::{VERSION, recover};
@@ -54,6 +55,46 @@ async fn a_voter_answers_the_submission_of_its_own_demotion() {
     cluster.operate(&format!("roster apply hosts.csv --node={}", cluster.url(0))).unwrap();
     cluster.operate("roster set poll_gap_ms=9").unwrap();
     assert_says(cluster.submit(0, "roster.toml").unwrap_err(), "ask a voter");
+}
+
+#[tokio::test]
+async fn a_former_voter_that_a_restart_promotes_follows_without_begin() {
+    let mut cluster = Cluster::running(4).await;
+    cluster.update(3, "kept").await;
+    cluster.operate("roster demote 3 --follower").unwrap();
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.becomes(3, Kind::Follower).await;
+    cluster.salvage(0, "0.json").unwrap();
+    cluster.kill_together(0..4);
+    cluster.operate("roster promote 3").unwrap();
+    cluster.operate("roster restart 0.json --stopped=0,1,2").unwrap();
+
+    cluster.copy("roster.toml", "node-3/roster.toml");
+    cluster.start(3);
+    cluster.process(3).logs("role=\"follower\"").await;
+    for node in 0..3 {
+        cluster.lose_data(node);
+        cluster.begin(node, " 0.json").unwrap();
+    }
+    cluster.start_all().await;
+    cluster.becomes(3, Kind::Voter).await;
+    assert_eq!(cluster.scan(3).await[3], "kept");
+    assert_eq!(cluster.process(3).log().matches("starts again").count(), 1);
+}
+
+#[tokio::test]
+async fn a_follower_that_ran_through_its_promotion_never_counts_among_the_f() {
+    let mut cluster = running(&["voter", "voter", "voter", "voter", "follower"]).await;
+    cluster.update(4, "as a follower").await;
+    cluster.operate("roster promote 4 --key=node-4/public.key").unwrap();
+    cluster.process(4).signal(Signal::STOP);
+    cluster.submit_once_all_are_heard(0).await;
+    cluster.lose_data(3);
+    cluster.start(3);
+    cluster.process(4).signal(Signal::CONT);
+    cluster.becomes(4, Kind::Voter).await;
+    cluster.ready(3).await;
+    assert_eq!(cluster.scan(3).await[4], "as a follower");
 }
 
 #[tokio::test]

@@ -38,9 +38,9 @@ impl Role {
 
 /// The id of the guest that holds `keys`, unless their holder is to run as a voter.
 ///
-/// H17: a site keeps the role that it has in the [settled](Listed::settled) roster, or else the one that it arrives in.
-pub(crate) fn guest_id(listed: &Listed, keys: &PublicKeys) -> Option<NodeId> {
-    let (roster, key, settled) = (&listed.roster, &keys.signing, listed.settled());
+/// H17: a site keeps the role that it has in the roster with the number `settled`, or else the one that it arrives in.
+pub(crate) fn guest_id(roster: &Roster, settled: u32, keys: &PublicKeys) -> Option<NodeId> {
+    let key = &keys.signing;
     let id = roster.guest_id(key)?;
     let votes = match roster.arrival_of(keys) {
         Some(first_vote) if first_vote > settled => {

@@ -132,9 +132,27 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     let data = Locked::take(&folder.data())?;
     let mut held = data.read(identity)?;
     let records = old_log::take_records(&mut held);
-    let usage = Usage::of(folder, &config.keys);
     let record = first_record(folder, roster, &config.keys.public(), from, records)?;
     let Some(record) = record else { return Ok(false) };
+    begin(&Usage::of(folder, &config.keys), roster, identity, (data, held), &record)
+}
+
+/// H18: gives a follower the sound log of a voter that has signed nothing under `roster`, unless its key has been used there.
+pub(crate) fn begin_promotion(folder: &Folder, keys: &SecretKeys, roster: &Roster) -> Result<bool> {
+    let identity = Identity { cluster: roster.listing().cluster, member: keys.public().signing };
+    let data = Locked::take(&folder.data())?;
+    let (held, record) = (data.read(identity)?, Kernel::promotion_record(roster));
+    begin(&Usage::of(folder, keys), roster, identity, (data, held), &record)
+}
+
+/// Puts the log that begins with `record` in place of what is `held`. False if the key has been used under `roster`.
+fn begin(
+    usage: &Usage,
+    roster: &Roster,
+    identity: Identity,
+    (data, held): (Locked, Held),
+    record: &[u8],
+) -> Result<bool> {
     if usage.has_begun(roster)? {
         return Ok(false);
     }
@@ -143,7 +161,7 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
         Held::Damaged(..) => _ = data.set_aside()?,
         Held::Nothing => {}
     }
-    let records = [&record[..], &unused_under(roster.digest()), &usage.permit()];
+    let records = [record, &unused_under(roster.digest()), &usage.permit()];
     Log::create(data.in_format(format_under(roster.wire_version())), identity, &records)
         .map(|_| true)
 }

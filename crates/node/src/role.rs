@@ -5,7 +5,7 @@ use stillframe_core::crypto::SecretKeys;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the roster has made this site a {}, so the node starts again: repeat the call", .0.name())]
-pub struct NewRole(Role);
+pub struct NewRole(pub(crate) Role);
 
 /// H17: fails once the folder's file proves the roster with that number, which has changed the site's role. A node
 /// whose file cannot be read or written goes on, since a new process would only take the same role.

@@ -205,8 +205,11 @@ pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
         say!("{dir} has no vote in roster {number}, and holds no update that it lacks. {advice}.");
         return Ok(());
     }
-    let config = folder.load(&[])?;
+    let config = folder.load_for_restart()?;
     let is_new = begin_restart(&config, &salvage)?;
+    if guest.is_some() {
+        folder.note_begun(&roster)?;
+    }
     keep_evidence(&folder, evidence.values())?;
     if is_new {
         say!(

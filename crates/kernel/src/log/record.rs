@@ -138,12 +138,24 @@ impl Kernel {
     /// `contents` are that view.
     pub fn restart_record(roster: &Roster, contents: &Contents) -> Option<Vec<u8>> {
         let snapshot = Certificate::restart(roster).filter(|it| contents.is_view_of(&it.ballot))?;
+        Some(Self::first_checkpoint(snapshot, contents))
+    }
+
+    /// H18: the checkpoint of a member that `roster` has promoted, and that has signed nothing under it.
+    pub fn promotion_record(roster: &Roster) -> Vec<u8> {
+        let empty = crate::Salvage::default().contents(roster);
+        let mut record = Self::first_checkpoint(Certificate::genesis(roster), &empty);
+        super::Header::under(roster).put_before(&mut record);
+        record
+    }
+
+    fn first_checkpoint(snapshot: Certificate, contents: &Contents) -> Vec<u8> {
         let values = contents.values().iter().cloned().collect();
         let entries = contents.view().entries().collect();
         let (voted, coded, lock) = (snapshot.height(), Vec::new(), Vec::new());
         let trust = Trust::Sound;
         let state =
             State { values, trust, voted, snapshot, entries, coded, lock, closed_for: None };
-        Some(encode(&Record::Checkpoint(Box::new(state), Vec::new())))
+        encode(&Record::Checkpoint(Box::new(state), Vec::new()))
     }
 }

@@ -49,6 +49,7 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
         let known = listed.earlier(fate.in_force()).unwrap_or(listed);
         let tls = Tls::new(&known, &keys)?.client.into();
         let routes = Rc::new(Routes::new(folder.addresses()));
+        let is_listed = |it: &Roster| lists(it, &key);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let admitted = tokio::task::LocalSet::new().block_on(&runtime, async {
             let interruption = crate::interruption()?;
@@ -56,7 +57,7 @@ pub fn await_admission(folder: &Folder) -> Result<bool> {
             let _reloads = signal(SignalKind::hangup())?;
             tracing::info!("{STATUS}");
             anyhow::Ok(tokio::select! {
-                admitted = knock_until_listed(&known, &key, (&tls, &routes)) => Some(admitted),
+                admitted = knock_until_shown(&known, &is_listed, (&tls, &routes)) => Some(admitted),
                 () = interruption => None,
                 () = feed_watchdog() => None,
             })
@@ -86,13 +87,13 @@ async fn feed_watchdog() {
     }
 }
 
-/// Returns the roster that lists `key`, with its certificate if it has one yet.
+/// Returns a roster that `is_awaited`, with its certificate if it has one yet.
 ///
 /// It may be unable to make one without this site, so the hand-over to it will do as well (H9). So will
 /// the word of more than f voters of the roster before it, which is how a pair invites its new site (H4).
-async fn knock_until_listed(
+pub(super) async fn knock_until_shown(
     known: &Roster,
-    key: &SigningKey,
+    is_awaited: &dyn Fn(&Roster) -> bool,
     way: Way<'_>,
 ) -> (Roster, Option<Certificate>) {
     let (mut doors, draw) = (Doors::default(), || u64::from_le_bytes(keys::random()));
@@ -100,7 +101,7 @@ async fn knock_until_listed(
     let knock = async |voter: Member| {
         let mut under = None;
         let news = ask(known, voter.clone(), way, &mut under).await;
-        (voter, under, news.filter(|(roster, _)| lists(roster, key)))
+        (voter, under, news.filter(|(roster, _)| is_awaited(roster)))
     };
     let (mut knocks, mut shown) = (FuturesUnordered::new(), HashMap::new());
     let (mut turn_at, mut gap) = (Instant::now(), Duration::ZERO);

@@ -89,8 +89,8 @@ impl FeederThread {
         Self { meddler, ..self }
     }
 
-    pub(super) fn with_signpost(self, signpost: Option<Signpost>) -> Self {
-        Self { signpost, ..self }
+    pub(super) fn with_signpost(self, signpost: Signpost) -> Self {
+        Self { signpost: Some(signpost), ..self }
     }
 
     /// It runs until the door is dropped. `wakers` are those of the site's reader, and of the rest.
@@ -208,7 +208,8 @@ impl Links {
         let others: &[_] = if self.signpost.is_some() { &[None, Some(guest::KNOCK)] } else { &[] };
         let (knock, mut stream) = self.porch.greet_any(id, socket, others).await?;
         let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
-        let first = match (self.signpost.as_ref().and_then(|it| it.admit(key)), knock) {
+        let signpost = self.signpost.as_ref().filter(|it| knock.is_none() || it.has_voted());
+        let first = match (signpost.and_then(|it| it.admit(key)), knock) {
             (Some(call), None) => return call.answer_voter(&mut stream).await,
             (Some(call), Some(_)) => match call.answer_guest(&mut stream).await? {
                 None => return Ok(()),

@@ -19,6 +19,7 @@ mod marks;
 mod mischief;
 mod old;
 mod positions;
+mod promotion;
 mod roster_saver;
 mod routes;
 mod signpost;

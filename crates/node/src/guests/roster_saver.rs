@@ -12,27 +12,30 @@ use stillframe_core::timing::CHECK_EVERY;
 
 use crate::roster_file;
 
-/// The sender is dropped once the first try has ended.
-type Chore = (Arc<Roster>, Certificate, mpsc::Sender<()>);
+enum Chore {
+    /// The sender is dropped once the first try has ended.
+    Save(Arc<Roster>, Box<Certificate>, mpsc::Sender<()>),
+    Other(Box<dyn FnOnce(&Folder) + Send>),
+}
 
 pub(super) struct RosterSaver(mpsc::Sender<Chore>);
 
 impl RosterSaver {
     pub fn spawn(folder: Folder) -> Result<Self> {
-        let (sender, chores) = mpsc::channel::<Chore>();
+        let (sender, chores) = mpsc::channel();
         let save_all = move || {
             let mut unsaved = None;
             loop {
                 let pause = if unsaved.is_some() { CHECK_EVERY } else { Duration::MAX };
-                let first_try = match chores.recv_timeout(pause) {
-                    Ok(chore) => {
-                        let (roster, proof, tried) = chores.try_iter().last().unwrap_or(chore);
-                        unsaved = Some((roster, proof));
-                        Some(tried)
+                let mut first_try = None;
+                match chores.recv_timeout(pause) {
+                    Ok(Chore::Save(roster, proof, tried)) => {
+                        (unsaved, first_try) = (Some((roster, proof)), Some(tried))
                     }
-                    Err(RecvTimeoutError::Timeout) => None,
+                    Ok(Chore::Other(write)) => write(&folder),
+                    Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => return,
-                };
+                }
                 let Some((roster, proof)) = &unsaved else { continue };
                 match roster_file::save(&folder, roster, Some(proof)) {
                     Ok(()) => unsaved = None,
@@ -48,7 +51,12 @@ impl RosterSaver {
     /// Waits for the first try, unless the disk is slow. The thread tries again until the folder takes the roster.
     pub fn save(&self, roster: Arc<Roster>, proof: Certificate) {
         let (tried, end_of_try) = mpsc::channel();
-        self.0.send((roster, proof, tried)).ok();
+        self.0.send(Chore::Save(roster, proof.into(), tried)).ok();
         end_of_try.recv_timeout(CHECK_EVERY).ok();
+    }
+
+    /// Runs `write` in its turn, since that writes the same file.
+    pub fn run(&self, write: impl FnOnce(&Folder) + Send + 'static) {
+        self.0.send(Chore::Other(Box::new(write))).ok();
     }
 }

@@ -1,6 +1,7 @@
 //! H7: a follower that has been a voter shows the later rosters to members that still dial it as one.
 //!
 //! They were off for its demotion, and may know no site that has kept its vote. They check all that they are shown.
+//! A voter that dials from a later roster may have this site as its peer, which [`promotion`](super::promotion) looks into.
 
 use std::collections::HashSet;
 use std::io::{Error, Result};
@@ -16,10 +17,11 @@ use stillframe_core::message::feed::Up;
 use stillframe_core::message::guest::{ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::frames::{self, PATIENCE};
-use crate::transport::answer_for_former_voter;
+use crate::transport::Visitor;
 
 /// It attends to so many callers at once, and to each key only once.
 const CALLERS_MAX: usize = 16;
@@ -33,8 +35,11 @@ pub struct Signpost(Arc<Shared>);
 
 struct Shared {
     key: SigningKey,
-    in_force: Mutex<Option<(Arc<Roster>, Certificate)>>,
+    /// The first roster has no proof.
+    in_force: Mutex<(Arc<Roster>, Option<Certificate>)>,
     callers: Mutex<HashSet<SigningKey>>,
+    /// The number of the roster that this site was under when a voter last dialled it from a later one.
+    dialled_past: watch::Sender<Option<u32>>,
 }
 
 /// A caller that the signpost attends to.
@@ -42,7 +47,7 @@ pub struct Call {
     shared: Arc<Shared>,
     caller: SigningKey,
     roster: Arc<Roster>,
-    proof: Certificate,
+    proof: Option<Certificate>,
 }
 
 impl Drop for Call {
@@ -53,17 +58,32 @@ impl Drop for Call {
 
 impl Signpost {
     /// `key` is this site's.
-    pub fn new(key: SigningKey) -> Self {
-        Self(Arc::new(Shared { key, in_force: Mutex::default(), callers: Mutex::default() }))
+    pub fn new(key: SigningKey, roster: Arc<Roster>) -> Self {
+        let (callers, dialled_past) = Default::default();
+        Self(Arc::new(Shared { key, in_force: (roster, None).into(), callers, dialled_past }))
     }
 
     pub fn set_in_force(&self, roster: Arc<Roster>, proof: Certificate) {
-        *self.0.in_force.lock() = Some((roster, proof));
+        *self.0.in_force.lock() = (roster, Some(proof));
+    }
+
+    pub fn proof(&self) -> Option<Certificate> {
+        self.0.in_force.lock().1.clone()
+    }
+
+    /// Waits until a voter says that it is past the roster with that number, which is this site's.
+    pub async fn dialled_past(&self, number: u32) {
+        self.0.dialled_past.subscribe().wait_for(|it| *it == Some(number)).await.ok();
+    }
+
+    /// Whether a guest may take this site for a voter.
+    pub fn has_voted(&self) -> bool {
+        self.0.in_force.lock().0.has_ever_listed(&self.0.key)
     }
 
     /// `None` unless it has room, and the key has been listed at some time.
     pub fn admit(&self, caller: SigningKey) -> Option<Call> {
-        let (roster, proof) = self.0.in_force.lock().clone()?;
+        let (roster, proof) = self.0.in_force.lock().clone();
         let is_known = roster.has_ever_listed(&caller) || roster.guest_id(&caller).is_some();
         let mut callers = self.0.callers.lock();
         (is_known && callers.len() < CALLERS_MAX && callers.insert(caller)).then(|| Call {
@@ -76,10 +96,10 @@ impl Signpost {
 }
 
 impl Call {
-    /// Whether this site votes in the roster with that number.
-    fn has_voted_in(&self, number: u32) -> bool {
-        number < self.roster.number()
-            && self.roster.last_vote_by(&self.shared.key, number) == Some(number)
+    /// Its proof, if this site votes in the earlier roster with that number.
+    fn proof_for(&self, number: u32) -> Option<&Certificate> {
+        let has_voted = self.roster.last_vote_by(&self.shared.key, number) == Some(number);
+        self.proof.as_ref().filter(|_| has_voted && number < self.roster.number())
     }
 
     /// Answers a voter's visit.
@@ -87,10 +107,14 @@ impl Call {
         self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> Result<()> {
-        let hello = read_opening(stream).await?;
-        let answer = answer_for_former_voter(&self.roster, &self.proof, &hello);
-        match answer.filter(|(theirs, _)| self.has_voted_in(*theirs)) {
-            Some((_, bodies)) => self.show(stream, bodies.into()).await,
+        let visitor = Visitor::of(&read_opening(stream).await?, &self.roster);
+        let visitor = visitor.ok_or(Error::other("its roster has another history"))?;
+        let own = self.roster.number();
+        if visitor.number() > own && self.roster.has_ever_listed(&self.caller) {
+            self.shared.dialled_past.send_replace(Some(own));
+        }
+        match self.proof_for(visitor.number()).map(|it| visitor.answer(&self.roster, it)) {
+            Some(bodies) => self.show(stream, bodies.into()).await,
             None => Err(Error::other("it dialled a voter, and needs no later roster")),
         }
     }
@@ -106,12 +130,12 @@ impl Call {
             ToGateway::Feed(Up::Ping { roster, .. }) => Some(*roster),
             _ => None,
         };
-        let Some(theirs) = theirs.filter(|it| self.has_voted_in(*it)) else {
+        let Some((theirs, proof)) = theirs.and_then(|it| Some((it, self.proof_for(it)?))) else {
             return Ok(Some(message));
         };
         let changes = self.roster.changes()[theirs as usize..].iter();
         let news = changes.map(|it| ToGuest::Change(it.clone().into()));
-        let news = news.chain([ToGuest::InForce(self.proof.clone().into())]);
+        let news = news.chain([ToGuest::InForce(proof.clone().into())]);
         let bodies = Vec::from_iter(news.map(|it| encode(&it)));
         self.show(stream, bodies).await.map(|()| None)
     }

@@ -67,7 +67,7 @@ pub use self::stream::UNACKNOWLEDGED_MAX;
 pub use self::tls::Tls;
 pub use self::twins::{PROBATION, Twin};
 use self::visit::Visit;
-pub(crate) use self::visit::answer_for_former_voter;
+pub(crate) use self::visit::Visitor;
 use crate::datagram::Silence;
 use crate::metrics::PeerMetrics;
 

@@ -46,21 +46,28 @@ impl Word {
     }
 }
 
-/// If the voter that has sent the hello in `frame` is behind `roster`: the number of its own, and the hello and the
-/// word that a site with no transport answers.
-pub(crate) fn answer_for_former_voter(
-    roster: &Roster,
-    proof: &Certificate,
-    frame: &[u8],
-) -> Option<(u32, [Vec<u8>; 2])> {
-    let (cluster, lineage) = (&roster.listing().cluster, Lineage::of(roster));
-    let theirs = hello::check(cluster, frame).ok()?;
-    (theirs.lineage.number < lineage.number && lineage.agrees_with(&theirs.lineage))
-        .then_some(())?;
-    let progress = Progress::UNKNOWN;
-    let own = Hello { is_bulk: false, cards: None, lineage, progress, ahead: None };
-    let word = encode(&(MARK, Some(Word::leading_to(roster, proof, &theirs))));
-    Some((theirs.lineage.number, [hello::encode(cluster, own), word]))
+/// A voter's hello to a follower, which has no transport.
+pub(crate) struct Visitor(Hello);
+
+impl Visitor {
+    /// `None` unless its roster is `own`, or can lead to that or follow from it.
+    pub fn of(frame: &[u8], own: &Roster) -> Option<Self> {
+        let hello = hello::check(&own.listing().cluster, frame).ok()?;
+        Lineage::of(own).agrees_with(&hello.lineage).then_some(Self(hello))
+    }
+
+    /// The number of its roster.
+    pub fn number(&self) -> u32 {
+        self.0.lineage.number
+    }
+
+    /// The hello and the word that show it `roster`, which must be a later one.
+    pub fn answer(&self, roster: &Roster, proof: &Certificate) -> [Vec<u8>; 2] {
+        let (lineage, progress) = (Lineage::of(roster), Progress::UNKNOWN);
+        let own = Hello { is_bulk: false, cards: None, lineage, progress, ahead: None };
+        let word = Word::leading_to(roster, proof, &self.0);
+        [hello::encode(&roster.listing().cluster, own), encode(&(MARK, Some(word)))]
+    }
 }
 
 pub struct Visit {
