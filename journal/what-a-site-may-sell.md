@@ -26,3 +26,10 @@ One of the spare bits keeps the mark of a grant while a bid is `unsure`. A proce
 ## What is left
 
 The mark is trusted in past periods. For that to oversell, a give-back must be overwritten as above, its caller must forget that it sent it, and the period must be open although the site's clock or a neighbour calls it past.
+
+After a restart, a repeat's amounts in dropped periods that are over cannot be checked. For that to oversell, the caller must raise them under the same id, and the site's clock must be so fast that an open period was dropped.
+
+## The model test
+
+`crates/reserve/tests/search/model.rs` checks every answer against books that forget nothing. Its first 300 seeds found one bug in the new code: a bid that a disaster had lost was listed again by its repeat, and a give-back then called it cancelled.
+It missed the higher amount in a dropped period, since its callers reuse ids only for other periods.

@@ -91,6 +91,8 @@ pub struct Bid {
     /// The site's present key is not known to have granted it.
     pub(crate) is_unproven: bool,
     pub(crate) leave: Option<Leave>,
+    /// All that it first asked for, if this process has seen that. No list has it.
+    pub(crate) asked: Option<Legs>,
     /// Periods that were no longer known may have been taken out of its legs.
     pub(crate) is_cut: bool,
     /// A give-back came after some of its periods were dropped, and no calendar said that those were over.
@@ -111,6 +113,7 @@ impl Bid {
             first: None,
             is_unproven: !matches!(stage, Stage::Granted | Stage::GivenBack),
             leave: None,
+            asked: None,
             is_cut: false,
             has_late_give_back: false,
             is_repeatable: true,

@@ -50,6 +50,9 @@ impl Claims {
 
     /// Whether `asked` can be what the bid first asked for, by all that is still known of that.
     pub fn is_repeat(&self, bid: &Bid, asked: &Legs) -> bool {
+        if let Some(first) = &bid.asked {
+            return first.holds_same(asked);
+        }
         let first =
             if bid.stage == Stage::GivenBack { bid.first.as_ref() } else { Some(&bid.legs) };
         let agrees = |(place, _): (Place, Amount)| {

@@ -31,6 +31,13 @@ impl Desk {
     ) -> Result<(), Outcome> {
         let Request { name, id, .. } = &arrival.request;
         let mut names = self.named_by(&arrival.request, &self.claims);
+        // An earlier cancellation may have stopped less than this one does.
+        if names
+            .iter()
+            .all(|it| self.claims.bids[it].is_cancellation() && !self.claims.bids[it].is_cut)
+        {
+            names.clear();
+        }
         match name.place {
             _ if !names.is_empty() => self.lower(&names, keep, seen)?,
             Some(place) if self.claims.has_lost_ids(place) => {
@@ -128,14 +135,18 @@ impl Desk {
     /// A bid of that list after a give-back, unless it stays as it is.
     ///
     /// Nothing stays of an undecided one. What was held in a period that is over may have been delivered,
-    /// so it stays. But a caller may name a period just as it ends.
+    /// so it stays. But a caller may name a period just as it ends. And a ledger would take the past of a bid
+    /// that was never marked as granted for sold, so there the caller's word holds.
     fn lowered(&self, claims: &Claims, name: Name, keep: &Keep, seen: &Seen) -> Option<Bid> {
         let bid = claims.bids.get(&name).filter(|_| keep.concerns(name.place))?;
+        let was_sold = !bid.is_unproven || bid.is_of_earlier_key || bid.is_cut;
         let most = |place @ (pool, period): Place| {
             let last = period.saturating_add(keep.legs.at(place).is_some().into());
             match bid.stage.since() {
                 Some(_) => 0,
-                None if is_over(seen.roster.pools(), (pool, last), self.now) => Amount::MAX,
+                None if was_sold && is_over(seen.roster.pools(), (pool, last), self.now) => {
+                    Amount::MAX
+                }
                 None => keep.at(place),
             }
         };

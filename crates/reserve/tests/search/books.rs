@@ -22,7 +22,8 @@ pub struct Claim {
     pub was_granted: bool,
     /// A disaster or a new key has come since it was made.
     pub is_shaken: bool,
-    /// The life of its site's process in which it was first given back.
+    /// The lives of its site's process in which it was made, and first given back.
+    pub made_in: u32,
     pub given_back_in: Option<u32>,
     /// The give-backs that may have had an effect, by their calls, each with the first period that it may lower.
     pub sent: BTreeMap<u64, (Keep, Period)>,
@@ -47,7 +48,19 @@ impl Claim {
     pub fn new(site: NodeId, id: String, period: Option<Period>, legs: Legs) -> Self {
         let (most, sent, for_sale) = (amounts(legs.iter()), BTreeMap::new(), Amounts::new());
         let (was_granted, is_shaken, given_back_in) = (false, false, None);
-        Self { site, id, period, legs, was_granted, is_shaken, given_back_in, sent, most, for_sale }
+        Self {
+            site,
+            id,
+            period,
+            legs,
+            made_in: 0,
+            was_granted,
+            is_shaken,
+            given_back_in,
+            sent,
+            most,
+            for_sale,
+        }
     }
 
     pub fn asked(&self, period: Period) -> Amount {

@@ -190,7 +190,7 @@ impl Run {
     }
 
     fn claim(&mut self, site: NodeId) {
-        let claim = self.draw(site);
+        let claim = Claim { made_in: self.lives[site as usize], ..self.draw(site) };
         self.claims.push(claim);
         self.ask(self.claims.len() - 1);
     }
@@ -282,7 +282,9 @@ impl Run {
         for claim in claims {
             let claim = &mut self.claims[claim];
             claim.given_back_in.get_or_insert(self.lives[site as usize]);
-            claim.sent.insert(call, (keep.clone(), if self.has_calendar { first } else { 0 }));
+            // A restart may have lost the mark of its grant, and its past is then the caller's to lower.
+            let keeps_past = self.has_calendar && claim.made_in == self.lives[site as usize];
+            claim.sent.insert(call, (keep.clone(), if keeps_past { first } else { 0 }));
             claim.for_sale.iter_mut().for_each(|(at, it)| *it = keep.at((0, *at)).min(*it));
         }
         self.judge();

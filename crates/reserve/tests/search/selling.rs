@@ -161,6 +161,30 @@ fn a_repeat_of_a_bid_that_has_lost_its_past_is_granted() {
 }
 
 #[test]
+fn a_repeat_is_granted_no_other_amount_in_a_dropped_period() {
+    let terms = Terms { periods: 5, ..Terms::new("line", 1000, 600) };
+    let mut fleet = Fleet::of(World::with_bids(3, terms));
+    let amounts = Vec::from_iter((0..2000).map(|it| 200 + it % 2));
+    let days = |first| bid(0, 1, &[(0, 0, &[first]), (0, 1, &amounts)]);
+    assert_eq!(fleet.call(days(200)), Granted);
+    assert_eq!(fleet.call(bid(0, 2, &[(0, 1990, &amounts)])), Granted);
+    assert_eq!(fleet.free(0), 400);
+    assert!(matches!(fleet.call(days(600)), OtherAmount(_)));
+    assert_eq!(fleet.call(days(200)), Granted);
+    // A new process cannot tell the two apart, and no calendar says that the period is over.
+    fleet.take(Crash(0));
+    assert_eq!(fleet.call(days(600)), Refused(Dropped));
+    assert!(matches!(listed(&fleet), Some((Standing::Kept, 1.., _))));
+}
+
+#[test]
+fn a_bid_that_was_never_granted_keeps_no_past() {
+    let mut fleet = market();
+    take(&mut fleet, [bid(0, 1, &[(0, 5, &[600; 4])]), Sign(0), Certify(0), Crash(0), Clock(0, 7)]);
+    assert_eq!(fleet.call(cancel(0, 1)), Kept(0));
+}
+
+#[test]
 fn a_give_back_tells_nothing_of_periods_that_are_no_longer_listed() {
     let (mut fleet, _) = with_a_dropped_past();
     assert_eq!(fleet.call(cancel(0, 1)), Kept(244));
@@ -210,6 +234,8 @@ fn closing_a_period_cancels_no_reservation_for_another() {
     assert_eq!(fleet.call(close(1)), Kept(100));
     assert_eq!(fleet.world.calls[&waiting].1, Some(Granted));
     assert_eq!([fleet.call(close(2)), fleet.call(reserve(0, 7, 2, 600))], [Kept(0), Granted]);
+    let whole = [close(3), keep_reserved(3, 0), reserve(0, 8, 3, 600)].map(|it| fleet.call(it));
+    assert_eq!(whole, [Kept(0), Kept(0), Refused(GivenBack)]);
 }
 
 #[test]
