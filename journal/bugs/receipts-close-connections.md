@@ -8,8 +8,11 @@
 
 **Fix.** A receipt is kept in pieces, of which the lists share the view's memory. Its text is written only as the connection takes it, and in the line in which that connection's views wait.
 
+At first the receipts that a node keeps for repeats were such pieces too. A model tester found that a few bytes of a site's entry then kept its whole value: among values of 60 KB, a voter passed 256 MiB in 950 grants. Those are copies again, and an answer is charged for the view that it shares.
+The line sends the newest first, so a stream of scans could have starved a grant's answer. The oldest answer that tells of an effect now has every other turn.
+
 We did not give receipts a budget of their own. One caller that reads slowly would then hold up every grant.
 
 **Cost.** An answer with a large receipt can wait behind its connection's views.
 
-**Test.** `a_hundred_grants_on_one_view_each_get_a_receipt_of_a_megabyte`.
+**Tests.** `a_hundred_grants_on_one_view_each_get_a_receipt_of_a_megabyte`, `a_receipt_that_is_kept_holds_no_value_in_memory` and `newer_scans_starve_no_answer_that_tells_of_an_effect`.

@@ -4,6 +4,8 @@
 //! its caller has the most time left, and lacks the fewest values. One that has waited too long is
 //! refused, so no view is begun just before its caller gives up. So are the oldest in a line that
 //! **stands**: they would take up all of the connection's streams, and newer scans would wait in the client.
+//!
+//! An answer that tells of an effect is never refused, so the oldest of those has every other turn.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -38,6 +40,7 @@ struct Line {
     empty_at: Option<Instant>,
     /// When each last moved.
     sending: HashMap<u64, Instant>,
+    was_oldests_turn: bool,
 }
 
 /// Dropping it refuses the view.
@@ -74,11 +77,19 @@ impl Line {
         let is_moving = |moved_at: &&Instant| now < **moved_at + STALLED_AFTER;
         while self.sending.len() < SENDING_MAX
             && self.sending.values().filter(is_moving).count() < MOVING_MAX
-            && let Some((number, waiter)) = self.waiting.pop_last()
+            && let Some((number, waiter)) = self.pop_next()
         {
             self.sending.insert(number, now);
             waiter.admission.send(()).ok();
         }
+    }
+
+    fn pop_next(&mut self) -> Option<(u64, Waiter)> {
+        let mut lasting = self.waiting.iter().filter(|(_, it)| it.patience == Duration::MAX);
+        let oldest = if self.was_oldests_turn { None } else { lasting.next() };
+        let number = *oldest.or(self.waiting.last_key_value())?.0;
+        self.was_oldests_turn = oldest.is_some();
+        self.waiting.remove_entry(&number)
     }
 }
 
@@ -135,6 +146,7 @@ impl Drop for Place {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use futures_util::future::join_all;
     use tokio::time::sleep;
 
@@ -176,6 +188,19 @@ mod tests {
         sleep(STALLED_AFTER / 3).await;
         let refused = burst.iter().take_while(|it| it.is_finished()).count();
         assert_eq!((1001 - refused, update.is_finished()), (STANDING_MAX, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn newer_scans_starve_no_answer_that_tells_of_an_effect() {
+        let outflow = Outflow::default();
+        let mut sending = filled(&outflow).await;
+        let mut answer = std::pin::pin!(outflow.clone().join());
+        let mut scan = std::pin::pin!(outflow.clone().join_by(Instant::now() + STALLED_AFTER));
+        assert!(answer.as_mut().now_or_never().is_none() && scan.as_mut().now_or_never().is_none());
+        let mut next = std::pin::pin!(outflow.clone().join_by(Instant::now() + STALLED_AFTER));
+        assert!(next.as_mut().now_or_never().is_none());
+        sending.truncate(MOVING_MAX - 2);
+        assert!(answer.now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

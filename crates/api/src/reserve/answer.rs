@@ -3,14 +3,19 @@
 //! A receipt can take megabytes, and one view can decide a hundred calls. So each is written out only as
 //! its connection takes it, and in turn with that connection's views.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
 use futures_util::stream;
 use serde::Serialize;
+use stillframe_core::Snapshot;
 
 use super::receipts::Pieces;
+use crate::account::Charge;
 use crate::stream::Reader;
 
 const FIELD: &[u8] = br#","receipt":""#;
@@ -27,8 +32,9 @@ pub(super) fn with_receipt(
     head.pop();
     head.extend(FIELD);
     let length = head.len() + BASE64.encoded_length(receipt.bytes()) + END.len();
-    let (account, mut unsent) =
-        (reader.account.clone(), Unsent { receipt, at: 0, piece: Bytes::new() });
+    let account = reader.account.clone();
+    let _view = receipt.view.map(|it| (account.charge_view(&it), it));
+    let mut unsent = Unsent { pieces: receipt.all.into(), _view };
     // Only the last chunk may need padding.
     let chunks = std::iter::from_fn(move || unsent.take(account.chunk_bytes() / 4 * 3));
     let text = chunks.map(|it| Bytes::from(BASE64.encode_to_string(it)));
@@ -37,23 +43,20 @@ pub(super) fn with_receipt(
 }
 
 struct Unsent {
-    receipt: Pieces,
-    /// The place of the piece that follows what is left of `piece`.
-    at: usize,
-    piece: Bytes,
+    pieces: VecDeque<Bytes>,
+    /// A charge knows its view by the address, so that must stay in use.
+    _view: Option<(Charge, Arc<Snapshot>)>,
 }
 
 impl Unsent {
     /// The next `count` bytes, or all that are left.
     fn take(&mut self, count: usize) -> Option<Vec<u8>> {
         let mut taken = Vec::new();
-        while taken.len() < count {
-            if self.piece.is_empty() {
-                let Some(next) = self.receipt.0.get(self.at) else { break };
-                (self.piece, self.at) = (next.clone(), self.at + 1);
-            }
-            taken
-                .extend_from_slice(&self.piece.split_to(self.piece.len().min(count - taken.len())));
+        while taken.len() < count
+            && let Some(piece) = self.pieces.front_mut()
+        {
+            taken.extend_from_slice(&piece.split_to(piece.len().min(count - taken.len())));
+            self.pieces.pop_front_if(|it| it.is_empty());
         }
         (!taken.is_empty()).then_some(taken)
     }

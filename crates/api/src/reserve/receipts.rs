@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
+use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, SecretKeys, hash_of};
 use stillframe_reserve::{Act, Receipt};
 
@@ -12,13 +13,16 @@ use super::clerk::Sight;
 const KEPT_BYTES_MAX: usize = 4 << 20;
 const SIGHTS_MAX: usize = 8;
 
-/// A receipt's bytes, in pieces that it mostly shares with its view.
-#[derive(Clone)]
-pub(super) struct Pieces(pub Arc<[Bytes]>);
+/// A receipt's bytes.
+pub(super) struct Pieces {
+    pub all: Vec<Bytes>,
+    /// The view whose memory they share, and so keep from being freed.
+    pub view: Option<Arc<Snapshot>>,
+}
 
 impl Pieces {
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.all.iter().map(Bytes::len).sum()
     }
 }
 
@@ -27,8 +31,9 @@ pub(super) struct Receipts(Mutex<Kept>);
 
 #[derive(Default)]
 struct Kept {
-    /// The oldest first. Each has the hash of what it proves, without the time.
-    signed: VecDeque<(Digest, Pieces)>,
+    /// The oldest first. Each has the hash of what it proves, without the time. They are copies, since
+    /// a few bytes of a site's entry would keep its whole value.
+    signed: VecDeque<(Digest, Bytes)>,
     bytes: usize,
     /// The last views on which a light site made a grant that its caller did not wait for.
     sights: VecDeque<Arc<Sight>>,
@@ -56,20 +61,20 @@ impl Receipts {
         let mut kept = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let sight = if is_proved {
             sight
-        } else if let Some((_, pieces)) = kept.signed.iter().find(|it| it.0 == claim) {
-            return Some(pieces.clone());
+        } else if let Some((_, bytes)) = kept.signed.iter().find(|it| it.0 == claim) {
+            return Some(Pieces { all: vec![bytes.clone()], view: None });
         } else {
             kept.sights.iter().find(|it| act.check(&it.seen).is_ok())?
         };
         let receipt = Receipt::sign(act, &sight.seen.roster, &sight.snapshot, keys)?;
-        let pieces = Pieces(receipt.pieces().into());
+        let pieces = Pieces { all: receipt.pieces(), view: Some(sight.snapshot.clone()) };
         kept.bytes += pieces.bytes();
         while kept.bytes > KEPT_BYTES_MAX
             && let Some((_, oldest)) = kept.signed.pop_front()
         {
-            kept.bytes -= oldest.bytes();
+            kept.bytes -= oldest.len();
         }
-        kept.signed.push_back((claim, pieces.clone()));
+        kept.signed.push_back((claim, pieces.all.concat().into()));
         Some(pieces)
     }
 }
