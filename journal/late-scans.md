@@ -34,4 +34,44 @@ So only views of 48 KiB or more are shared, since a node sends smaller ones whol
 
 It was also tried to send a call itself once that later one had been out for as long. With too little time left, it then failed where the later one would have answered it.
 
-**Cost.** A third overlapping scan of a large view waits. At 700 scans a second from one client, the median went from 15 to 32 ms. Such scans can also fail if they take over four fifths of their timeout.
+**Cost.** A third overlapping scan of a large view waits. At 1,400 scans a second from one client, the median went from 20 to 33 ms. Such scans can also fail if they take over four fifths of their timeout.
+
+## Measurements
+
+These are from a virtual machine with 32 AMD EPYC cores, with thin LTO. "Old" is 0.5.0. The load generator uses the Rust client, so each side was also run with the other's old release. Every history passed.
+
+In the first two tables, each figure is one run. All ran side by side, on four cores each.
+
+**A pause of 2 s,** with one client that scans 1.2 MB at an observer. The figures are from 20 to 30 s after it.
+
+| Node | Client | At 1,400 scans a second | At 4,000 |
+|---|---|---|---|
+| Old | Old | **93% fail,** in 1,013 MB a second | Not run |
+| New | Old | None fail: 22 ms, 15 MB a second | None fail: 20 ms, 33 MB |
+| Old | New | None fail: 33 ms, 1 MB | None fail: 35 ms, 1 MB |
+| New | New | None fail: 34 ms, 1 MB | None fail: 35 ms, 1 MB |
+
+Up to 1,000 scans a second, this machine recovered with the old release too.
+
+**Past the knee,** with 38 sites that each have a client, and views of 1.2 MB. Each cell has the scans a second that succeed, and the share of updates that fail.
+
+| Node | Client | 608 offered | 1,216 | 2,432 | 4,864 | 9,728 |
+|---|---|---|---|---|---|---|
+| Old | Old | 608, 0% | 998, 6% | 1,377, 14% | 1,284, 25% | 1,562, 35% |
+| New | Old | 608, 0% | 764, 0% | 1,110, 0% | 1,048, 0% | 656, 1% |
+| Old | New | All, 0% | All, 0% | All, 0% | All, 0% | All, 0% |
+| New | New | All, 0% | All, 0% | All, 0% | All, 0% | All, 0% |
+
+So in a lasting overload the gain in scans is all the client's. The node alone saves the updates, and **served a fifth to three fifths fewer scans than the old one.** Why was not found out.
+
+**600 sites on one machine** under the main job, of which 31 vote, all paused for 4 s. The runs were in turn. Each figure is the calls that failed from 10 s after the pause, of 270,000, with the share of the machine that its host took, where the report gave one.
+
+| Node | Client | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Old | Old | 164,392 | 3 | 0 |
+| New | Old | 0 | 11,324 | 213,536 (30%), and it failed before the pause too |
+| New | New | 0 (4%) | 0 | 0 (7%) |
+
+That job nearly fills the machine, so these do not show that the node alone is enough for it. Nor are both enough when the host takes much. The first try of both failed 78,299 calls while it took 21%, and had recovered by the run's end. With the old client it failed 142,133 at 15%, and the old release none in a run with no such loss.
+
+**Calm scans.** With 31 voters and 69 followers, the followers' p99 was 17.0 and 16.7 ms with the first try, and 17.4 with the old release, in the three runs of six that the host left alone. With 600 sites, one second before the pause had 467, 289 and 373 ms, against 280, 265 and 299. The two worse ones are the runs that lost 4 and 7%, so that is no verdict.
