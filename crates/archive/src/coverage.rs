@@ -15,7 +15,7 @@ use crate::index::{Reading, pack, unpack};
 
 /// The slots whose accounts may be wrong, by pool, last and first period, and reason. None is ever deleted.
 /// The reason is one of those below, or the index of the pool's doubt that says where the miss ends.
-pub const MISSES: TableDefinition<(u16, u64, u64, u32), &[u8]> = TableDefinition::new("misses");
+pub const MISSES: TableDefinition<(u16, u64, u64, u32), &[u8]> = TableDefinition::new("misses 2");
 const UNSEEN: u32 = u32::MAX - 1;
 const EXPIRED: u32 = u32::MAX;
 

@@ -1,5 +1,7 @@
 //! Finds kept views by time and by height. It can be made again from the segments.
 
+mod tables;
+
 use std::io::ErrorKind;
 use std::ops::RangeBounds;
 use std::path::PathBuf;
@@ -10,33 +12,29 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{
     Database, DatabaseError, ReadTransaction, ReadableDatabase, ReadableTable, StorageError,
-    TableDefinition, TableError, TableHandle, WriteTransaction,
+    TableDefinition, TableHandle, WriteTransaction,
 };
 use stillframe_client::history::{Entry, Gap, Time};
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::Height;
 
-use crate::coverage::MISSES;
-use crate::ledger::{ACCOUNTS, PERIODS, PROOFS, RELEASED_ACCOUNTS, SUMS};
 use crate::segment::{Cause, checksum};
 
 /// A [`Place`] for each view's time.
-pub const VIEWS: TableDefinition<u64, &[u8]> = TableDefinition::new("views");
+pub const VIEWS: TableDefinition<u64, &[u8]> = TableDefinition::new("views 2");
 /// The time at which the view with each round and weight was first kept.
-pub const HEIGHTS: TableDefinition<(u64, u128), u64> = TableDefinition::new("heights");
+pub const HEIGHTS: TableDefinition<(u64, u128), u64> = TableDefinition::new("heights 2");
 /// For the end of each gap, its beginning and its [`Cause`].
-pub const GAPS: TableDefinition<u64, &[u8]> = TableDefinition::new("gaps");
+pub const GAPS: TableDefinition<u64, &[u8]> = TableDefinition::new("gaps 2");
 /// How many bytes of each segment are indexed. A segment is named by its first view's time.
-pub const SEGMENTS: TableDefinition<u64, u64> = TableDefinition::new("segments");
-pub const TIMES: TableDefinition<&str, u64> = TableDefinition::new("times");
+pub const SEGMENTS: TableDefinition<u64, u64> = TableDefinition::new("segments 2");
+pub const TIMES: TableDefinition<&str, u64> = TableDefinition::new("times 2");
 /// The last view was known to be the fleet's newest until then.
 pub const KNOWN_UNTIL: &str = "known_until";
 /// The segments before it have expired.
 pub const KEPT_FROM: &str = "kept_from";
 /// The segment that has expired, while its file may still be there.
 pub const EXPIRING: &str = "expiring";
-/// Which rules the index was made by. That of release 0.5.0 has no such row.
-const EDITION: (&str, u64) = ("edition", 2);
 
 const CACHE_BYTES: usize = 32 << 20;
 const REMEDY: &str = "if it is damaged, stop the archive and delete it, and it is made again";
@@ -109,7 +107,7 @@ impl Index {
                 }
                 database => database?,
             };
-            prepare(&database).map(|()| database)
+            tables::prepare(&database).map(|()| database)
         };
         *database = Some(open().with_context(|| format!("cannot open {}", self.path.display()))?);
         Ok(())
@@ -199,37 +197,6 @@ impl Reading {
     pub fn time(&self, name: &str) -> Result<u64> {
         Ok(self.0.open_table(TIMES)?.get(name)?.map_or(0, |it| it.value()))
     }
-}
-
-/// Makes the tables. An index of another edition is emptied, and the writer then fills it from the segments.
-fn prepare(database: &Database) -> Result<()> {
-    let edition = match database.begin_read()?.open_table(TIMES) {
-        Err(TableError::TableDoesNotExist(_)) => None,
-        times => Some(times?.get(EDITION.0)?.map(|it| it.value())),
-    };
-    if edition == Some(Some(EDITION.1)) {
-        return Ok(());
-    }
-    let tables = database.begin_write()?;
-    if edition.is_some() {
-        tracing::warn!(
-            "the index is of another release, whose ledger may be wrong: making it again"
-        );
-    }
-    if edition == Some(None) {
-        tables.rename_table(ACCOUNTS, RELEASED_ACCOUNTS)?;
-    }
-    let stays = [TIMES.name(), PERIODS.name(), RELEASED_ACCOUNTS.name()];
-    for table in Vec::from_iter(tables.list_tables()?.filter(|it| !stays.contains(&it.name()))) {
-        tables.delete_table(table)?;
-    }
-    drop((tables.open_table(VIEWS)?, tables.open_table(HEIGHTS)?));
-    drop((tables.open_table(GAPS)?, tables.open_table(SEGMENTS)?));
-    drop((tables.open_table(ACCOUNTS)?, tables.open_table(PERIODS)?));
-    drop((tables.open_table(SUMS)?, tables.open_table(PROOFS)?, tables.open_table(MISSES)?));
-    tables.open_table(TIMES)?.remove(KNOWN_UNTIL)?;
-    tables.open_table(TIMES)?.insert(EDITION.0, EDITION.1)?;
-    Ok(tables.commit()?)
 }
 
 /// Whether the file holds no database, as when a kill came while it was being made.

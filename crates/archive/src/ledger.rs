@@ -19,15 +19,15 @@ type Rows = TableDefinition<'static, (u16, u64, u32), &'static [u8]>;
 type Accounts<'a> = Table<'a, (u16, u64, u32), &'static [u8]>;
 
 /// An [`Account`] for each pool, period and slot. Its views are named by their times.
-pub const ACCOUNTS: Rows = TableDefinition::new("accounts");
+pub const ACCOUNTS: Rows = TableDefinition::new("accounts 2");
 /// Those that release 0.5.0 had, until the index has been made again.
 pub const RELEASED_ACCOUNTS: Rows = TableDefinition::new("released accounts");
 /// When an account of each pool and period last changed.
-pub const PERIODS: TableDefinition<(u16, u64), u64> = TableDefinition::new("periods");
+pub const PERIODS: TableDefinition<(u16, u64), u64> = TableDefinition::new("periods 2");
 /// A [`Sum`] for each pool, block and slot, so that a year's totals need not read each account.
-pub const SUMS: Rows = TableDefinition::new("sums");
+pub const SUMS: Rows = TableDefinition::new("sums 2");
 /// The proofs that accounts have handed over. For each pool, block, slot and view, a bit for each period.
-pub const PROOFS: TableDefinition<(u16, u64, u32, u64), u128> = TableDefinition::new("proofs");
+pub const PROOFS: TableDefinition<(u16, u64, u32, u64), u128> = TableDefinition::new("proofs 2");
 
 /// The periods in a block.
 const BLOCK: u64 = u128::BITS as u64;
