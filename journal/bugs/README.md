@@ -56,7 +56,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
 | [closed-pool-goes-on-selling](closed-pool-goes-on-selling.md) | A cut of a pool left a range its higher limit |
 | [comma-cell-loses-row](comma-cell-loses-row.md) | `apply --retire` still retired a listed site |
-| [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counts until its site writes again |
+| [contested-claim-still-counts](contested-claim-still-counts.md) | A claim that was refused as contested counted until its site wrote again |
 | [crash-in-checkpoint-outdates-copy](crash-in-checkpoint-outdates-copy.md) | `trust-copy` refused the newest copy after a crash in a checkpoint |
 | [doubt-hides-listed-claims](doubt-hides-listed-claims.md) | A site in doubt counted for less than it listed |
 | [early-switch-stalls-upgrade](early-switch-stalls-upgrade.md) | A site that left 0.3.0 early, and went back, stalled the upgrade |
@@ -70,7 +70,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [free-ignores-the-calendar](free-ignores-the-calendar.md) | `free` offered power in periods that were not on sale |
 | [full-list-refuses-give-back](full-list-refuses-give-back.md) | A full list refused give-backs and cancellations |
 | [give-back-rewrites-the-past](give-back-rewrites-the-past.md) | A give-back lowered periods that were over, and `[]` gave a whole bid back |
-| [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back is granted again, 200 periods later |
+| [full-list-forgets-ids](full-list-forgets-ids.md) | A full list forgets the ids of claims that hold nothing (partly fixed) |
+| [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back was granted again, 200 periods later |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
 | [grant-stays-unsure](grant-stays-unsure.md) | After a clean restart, a grant stayed `unsure` for good |
 | [guest-stalls-after-a-set-back](guest-stalls-after-a-set-back.md) | A light site answered no scan after its voters were set back |
@@ -113,6 +114,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [old-fleet-serves-beside-restart](old-fleet-serves-beside-restart.md) | The old fleet served beside a restarted one |
 | [overload-outlasts-its-load](overload-outlasts-its-load.md) | An overload went on after its load had fallen |
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
+| [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
@@ -145,6 +147,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
 | [apply-promotes-before-it-demotes-the-dead](apply-promotes-before-it-demotes-the-dead.md) | `apply` could not put a follower in a dead voter's place |
 | [tools-write-the-old-log-format](tools-write-the-old-log-format.md) | `trust-copy`, `begin` and `first-start` wrote a log in the format of wire version 8 |
+| [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 
 ## The last copy was overwritten, or was not read
 
@@ -289,6 +292,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
 | [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
 | [unlanded-take-stops-holder](unlanded-take-stops-holder.md) | A take that never landed stops the holder (open) |
+| [part-passes-for-whole](part-passes-for-whole.md) | A scan with a proof at a follower showed an acknowledged slot as unwritten |
+| [total-adds-replaced-keys-value](total-adds-replaced-keys-value.md) | After a key was replaced, totals added the convicted key's value again |
+| [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 
 ## A wait followed a stale measurement, or the wrong clock
 
@@ -336,6 +342,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [vouches-slow-after-outage](vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
 | [watch-hangs](watch-hangs.md) | `stillframe watch` hung for ever when its node went silent |
+| [total-watch-ignores-interval](total-watch-ignores-interval.md) | A watch of a total ignored its interval |
 
 ## Lateness made more work, or nothing paced the work
 
@@ -355,6 +362,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that missed a region's word drop its entries (open) |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
 | [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site (open) |
+| [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
+| [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 
 ## Something shared had no bound, or no fair turns
 
@@ -423,6 +432,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
 | [useless-vouches-crowd-out](useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
 | [wrong-day-stops-site](wrong-day-stops-site.md) | Bids for a wrong day stopped a site until that day |
+| [shared-scans-fail-at-healthy-node](shared-scans-fail-at-healthy-node.md) | The first limit on a client's scans failed calls at a healthy node |
 
 ## Progress rested on one peer, path or address
 
@@ -567,6 +577,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [verify-passes-false-update](verify-passes-false-update.md) | `verify` passed a false `update`, and a missing `restarted` |
 | [verify-passes-salvage-text](verify-passes-salvage-text.md) | `verify` passed a file with any text in `proof.beyond` |
 | [verify-unsigned-text](verify-unsigned-text.md) | `verify` accepted a forged answer after a true one, and unknown keys |
+| [mqtt-guesses-followers-limit](mqtt-guesses-followers-limit.md) | At a capped follower, the bridge left out topics that fit |
 
 ## A library, a proxy or the system did not act as assumed
 
