@@ -15,7 +15,7 @@ pub use self::account::{Account, Balance, ReleasedAccount};
 pub use self::misses::{Absence, Miss, missed};
 pub use self::replay::replay;
 use crate::claims::Claims;
-use crate::{Bid, Name, Period, Place, Seen};
+use crate::{Bid, Name, Period, Place, Seen, Stage};
 
 /// The caller's name for a view.
 pub type ViewName = u64;
@@ -58,6 +58,7 @@ fn changed_in(slot: NodeId, earlier: Option<&Seen>, seen: &Seen) -> impl Iterato
 fn only_in<'a>(claims: &'a Claims, other: &'a Claims) -> impl Iterator<Item = Place> + 'a {
     let differs = |(name, bid): &(&Name, &Bid)| {
         other.bids.get(name).is_none_or(|it| (it.stage, &it.legs) != (bid.stage, &bid.legs))
+            || bid.stage == Stage::GivenBack && other.bids[name].is_unproven != bid.is_unproven
             || bid.first.is_some() && other.bids[name].first != bid.first
     };
     let listed = claims.bids.iter().filter(differs).flat_map(|(_, bid)| bid.legs.places());

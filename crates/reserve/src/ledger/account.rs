@@ -27,6 +27,8 @@ struct Claim {
     outlives_period: bool,
     /// The list itself does not say whether its 0 is an amount.
     is_unknown: bool,
+    /// Its site says that it was granted. What stays of one that was given back may never have been.
+    is_granted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,6 +58,8 @@ pub(super) struct Line {
     /// Its site will not withdraw it, so it leaves the list only by being merged or forgotten.
     is_final: bool,
     standing: Standing,
+    /// A view that shows it as granted. Without one, what it holds is undecided.
+    granted: Option<ViewName>,
 }
 
 impl Line {
@@ -63,7 +67,7 @@ impl Line {
         let (tag, was_missed) =
             (claim.tag, claim.stage == Stage::GivenBack && claim.first.is_none());
         let (claimed, standing) = ((claim.amount, view), Standing::Listed);
-        Self { tag, claimed, kept: None, was_missed, is_final: false, standing }
+        Self { tag, claimed, kept: None, was_missed, is_final: false, standing, granted: None }
     }
 
     fn observe(&mut self, claim: &Claim, view: ViewName) {
@@ -76,6 +80,7 @@ impl Line {
             return;
         }
         (self.standing, self.is_final) = (Standing::Listed, claim.stage.since().is_none());
+        self.granted = self.granted.or(claim.is_granted.then_some(view));
         let is_decided = matches!(claim.stage, Stage::Granted | Stage::GivenBack);
         // A refused id may be tried again with another amount, between two views.
         let amount = claim.first.unwrap_or(claim.amount);
@@ -104,14 +109,21 @@ impl Line {
         match self.kept {
             Some((kept, _)) => {
                 let given_back = self.claimed.0.saturating_sub(kept);
-                Balance { given_back, kept, is_partial: self.was_missed, ..Balance::default() }
+                let (kept, undecided) = if self.granted.is_some() { (kept, 0) } else { (0, kept) };
+                Balance {
+                    given_back,
+                    kept,
+                    undecided,
+                    is_partial: self.was_missed,
+                    ..Balance::default()
+                }
             }
             None => Balance { undecided: self.claimed.0, ..Balance::default() },
         }
     }
 
     fn proofs(&self) -> impl Iterator<Item = ViewName> + use<> {
-        self.kept.into_iter().chain([self.claimed]).map(|(_, view)| view)
+        self.kept.into_iter().chain([self.claimed]).map(|(_, view)| view).chain(self.granted)
     }
 }
 
@@ -160,10 +172,29 @@ pub struct Account {
     is_doubtful: bool,
 }
 
-/// An account as the index of release 0.5.0 has it. Its lines have only the first two standings.
+#[derive(BorshDeserialize)]
+struct ReleasedLine {
+    tag: Tag,
+    claimed: (Amount, ViewName),
+    kept: Option<(Amount, ViewName)>,
+    was_missed: bool,
+    is_final: bool,
+    is_listed: bool,
+}
+
+impl From<ReleasedLine> for Line {
+    fn from(
+        ReleasedLine { tag, claimed, kept, was_missed, is_final, is_listed }: ReleasedLine,
+    ) -> Self {
+        let standing = if is_listed { Standing::Listed } else { Standing::Unlisted };
+        Self { tag, claimed, kept, was_missed, is_final, standing, granted: kept.map(|it| it.1) }
+    }
+}
+
+/// An account as the index of release 0.5.0 has it.
 #[derive(BorshDeserialize)]
 pub struct ReleasedAccount {
-    lines: Vec<Line>,
+    lines: Vec<ReleasedLine>,
     merged: Option<(Amount, ViewName)>,
     merged_given_back: Amount,
     is_doubtful: bool,
@@ -176,6 +207,7 @@ impl From<ReleasedAccount> for Account {
     ) -> Self {
         let settled =
             Balance { given_back: merged_given_back, is_partial: true, ..Balance::default() };
+        let lines = lines.into_iter().map(Line::from).collect();
         let mut account = Self { lines, settled: Some(settled), is_doubtful, ..Self::default() };
         let (merged, view) = merged.unwrap_or_default();
         account.note_merged(merged, view, |it| !it.is_listed());
@@ -204,7 +236,20 @@ impl Account {
             let (tag, first) = (name.tag, bid.first.as_ref().and_then(|legs| legs.at(place)));
             let outlives_period = name.place.is_none();
             let is_unknown = claims.held(bid, place) == Some(Held::Unknown);
-            (tag, Claim { tag, stage: bid.stage, amount, first, outlives_period, is_unknown })
+            let is_granted =
+                bid.stage == Stage::Granted || bid.stage == Stage::GivenBack && !bid.is_unproven;
+            (
+                tag,
+                Claim {
+                    is_granted,
+                    tag,
+                    stage: bid.stage,
+                    amount,
+                    first,
+                    outlives_period,
+                    is_unknown,
+                },
+            )
         }));
         // What a disaster brings back counts by what had left the list before it, so both sides are proofs.
         let last = self.last.replace(view).filter(|_| !follows);
@@ -330,6 +375,11 @@ impl Account {
         all.add(Balance { kept: unseen, is_partial, is_doubtful, ..Balance::default() });
         self.lines.iter().for_each(|line| all.add(line.balance()));
         all
+    }
+
+    /// What is undecided of claims that were given back in part.
+    pub fn unproven(&self) -> Amount {
+        sum(self.lines.iter().filter(|it| it.kept.is_some()).map(|it| it.balance().undecided))
     }
 
     /// What may be undecided to someone who has seen these views and others. A claim can be withdrawn

@@ -211,3 +211,19 @@ fn a_bid_that_a_disaster_brings_back_is_no_new_one_at_a_later_change() {
     assert_eq!(books.show(0, &[(1, 400, GivenBack)]), [500, 0, 0]);
     assert_eq!(books.show(0, &[(1, 400, GivenBack), (2, 10, Granted)]), [500, 10, 0]);
 }
+
+#[test]
+fn what_stays_of_a_bid_that_was_never_seen_granted_is_undecided_until_it_is() {
+    let rest = |is_unproven| {
+        let (name, first) =
+            (Name { place: Some(PLACE), tag: 1u64.to_le_bytes() }, Some(Legs::one(PLACE, 600)));
+        let bid = Bid { first, is_unproven, ..Bid::new(None, Legs::one(PLACE, 400), GivenBack) };
+        Claims { bids: [(name, bid)].into(), ..Claims::default() }
+    };
+    for (stage, amounts) in [(Unsure, [200, 0, 400]), (Granted, [200, 400, 0])] {
+        let mut books = Books::new();
+        books.show(0, &[(1, 600, stage)]);
+        assert_eq!(books.show_book(rest(true)), amounts);
+        assert_eq!(books.show_book(rest(false)), [200, 400, 0]);
+    }
+}

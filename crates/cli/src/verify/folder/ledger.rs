@@ -17,18 +17,25 @@ struct Shown {
     balance: Balance,
     /// The least and the most that a true ledger can have as undecided.
     undecided: (u64, u64),
+    unproven: u64,
 }
 
 impl Shown {
     fn add(&mut self, account: &Account) {
         let (range, (least, most)) = (account.undecided(), self.undecided);
         self.balance.add(account.balance());
+        self.unproven = self.unproven.saturating_add(account.unproven());
         self.undecided = (least.saturating_add(*range.start()), most.saturating_add(*range.end()));
     }
 
     /// Checks the amounts, and adds the marks that the scans show. No scan can take one away.
     fn check(&self, whom: &str, stated: &mut Amounts) -> Result<()> {
-        let Self { balance, undecided: (least, most) } = *self;
+        let Self { balance, undecided: (least, most), unproven } = *self;
+        // Release 0.5.0 saved that as kept, though no view shows its grant.
+        if stated.kept.checked_sub(unproven) == Some(balance.kept) {
+            (stated.kept, stated.claimed) = (balance.kept, stated.claimed.saturating_sub(unproven));
+            stated.undecided = stated.undecided.saturating_add(unproven);
+        }
         ensure!(
             (stated.claimed, stated.given_back, stated.kept)
                 == (balance.claimed(), balance.given_back, balance.kept),
