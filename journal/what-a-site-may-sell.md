@@ -33,3 +33,20 @@ After a restart, a repeat's amounts in dropped periods that are over cannot be c
 
 `crates/reserve/tests/search/model.rs` checks every answer against books that forget nothing. Its first 300 seeds found one bug in the new code: a bid that a disaster had lost was listed again by its repeat, and a give-back then called it cancelled.
 It missed the higher amount in a dropped period, since its callers reuse ids only for other periods.
+
+It was also run on the code of 0.5.0, with that release's `bids` and the legs of its give-backs copied from its server, and with each check counting where it would stop. In 30 seeds:
+
+| Check | Failures |
+|---|---|
+| An amount that is told lies outside the books' bounds | 2,511 |
+| A part is called the whole grant | 147 |
+| The ledger keeps a wrong amount with no mark | 124 |
+| What stays is left out with no word | 109 |
+| A period is oversold | 75 |
+| A give-back lacks room | 59 |
+| A reused id is not called that | 32 |
+| A true repeat is called another bid | 20 |
+| A bid that fits stays unsure | 8 |
+| A receipt goes by a limit that was cut | 6 |
+
+Some of those come from give-backs that lowered the past, which 0.5.0 allowed. Give-backs of several reservations by id were left out, since that release made them in its server.
