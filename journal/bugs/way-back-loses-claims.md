@@ -8,6 +8,8 @@ And a light site was off for the way back. On 0.4.1 it saved its value's pointer
 **Fix.** `roster version 8` reads every slot. It refuses for a retired slot that shows claims in the new form, and for bids that the present key's rating does not cover, whatever the flags.
 Only a site can write its claims anew, and only under version 8. So the command then waits for all of them. If some are left, it puts version 9 back, under which 0.4.1 does not start. `submit` leaves that switch to this command.
 
+**A bug of the fix,** which a model tester found: a second run without `--despite-bids` put version 9 back under voters that had gone over to 0.4.1. Only the run that has switched undoes that now (`a_later_run_never_undoes_the_way_back`).
+
 **Rejected.** Asking beforehand which sites run: no voter knows of every light site, and one can stop after its answer. Leaving version 8 in force and failing: only an exit status would then stand between the operator and the loss.
 Letting a retired slot pass while a doubt covers its claims: `settle` can end that doubt later.
 

@@ -58,6 +58,31 @@ async fn a_voter_answers_the_submission_of_its_own_demotion() {
 }
 
 #[tokio::test]
+async fn a_site_that_a_restart_retires_gives_a_salvage_until_it_has_run_begin() {
+    let mut cluster = Cluster::running(2).await;
+    cluster.update(1, "in a log").await;
+    for _ in 0..40 {
+        cluster.update(0, "a round").await;
+    }
+    cluster.kill_together(0..2);
+    cluster.lose_data(0);
+    cluster.operate("roster retire 1").unwrap();
+    cluster.operate("roster restart --empty --stopped=0,1").unwrap();
+    assert_says(cluster.begin(1, "").unwrap_err(), "that the restart lacks");
+
+    cluster.start(1);
+    cluster.ready_to_listen(1).await;
+    cluster.salvage(1, "1.json").unwrap();
+    cluster.operate("roster restart 1.json --stopped=0,1").unwrap();
+    assert_says(cluster.begin(1, " 1.json").unwrap(), "Its key is retired");
+    Process::spawn(&mut cluster.command(1)).fails_with("has retired this node's key").await;
+    cluster.begin(0, " 1.json").unwrap();
+    cluster.start(0);
+    cluster.ready(0).await;
+    assert_eq!(cluster.scan(0).await[1], "in a log");
+}
+
+#[tokio::test]
 async fn a_former_voter_that_a_restart_promotes_follows_without_begin() {
     let mut cluster = Cluster::running(4).await;
     cluster.update(3, "kept").await;

@@ -53,6 +53,16 @@ async fn the_way_back_is_undone_unless_every_seller_has_written_its_claims_anew(
 }
 
 #[tokio::test]
+async fn a_later_run_never_undoes_the_way_back() {
+    let cluster = market(1).await;
+    let leg = "line@10=600x2 --id=day --timeout-ms=60000";
+    cluster.operate(&format!("bid {leg} --node={}", cluster.url(1))).unwrap();
+    cluster.go_back(" --despite-bids").unwrap();
+    assert_says(cluster.go_back("").unwrap_err(), "nothing was changed");
+    assert_eq!(cluster.wire_version().await, 8);
+}
+
+#[tokio::test]
 async fn no_flag_leaves_a_bid_to_a_rating_that_has_been_lowered() {
     let cluster = market(1).await;
     let leg = "line@10=600x2 --id=day --timeout-ms=60000";

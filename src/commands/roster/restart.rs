@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stillframe_cli::{Connection, Saved, say};
@@ -189,7 +190,8 @@ pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
     crate::commands::owner::check(&folder)?;
     folder.read_settings(&[])?;
     let own = keys::read_secret(&folder.secret_key())?.public();
-    let roster = folder.read_listed()?.awaited_by(&own);
+    let listed = folder.read_listed()?;
+    let roster = listed.roster.earlier(listed.submitted()).map_or(listed.roster, Arc::new);
     let saved = view.as_deref().map(|path| read(path, &roster)).transpose()?;
     let (salvage, evidence) = saved.map(|it| (it.salvage, it.evidence)).unwrap_or_default();
     let (dir, number, needed) = (dir.display(), roster.number(), roster.correct());
@@ -200,7 +202,9 @@ pub fn begin(Begin { dir, view }: &Begin) -> Result<()> {
         check_restart(&folder, &roster, &own, &salvage)?;
         let advice = match guest.is_some_and(|id| roster.contact(id) == Some((&own).into())) {
             true => "Start the node",
-            false => "Its key is retired, so leave the node stopped",
+            false => {
+                folder.note_begun(&roster).map(|()| "Its key is retired, so it starts no more")?
+            }
         };
         say!("{dir} has no vote in roster {number}, and holds no update that it lacks. {advice}.");
         return Ok(());
