@@ -51,6 +51,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [apply-ignores-the-fleet](apply-ignores-the-fleet.md) | `apply` planned with no regard to the fleet |
 | [apply-plans-blind](apply-plans-blind.md) | `apply` signed a plan with no knowledge of the dead |
 | [bad-heading-erases-names](bad-heading-erases-names.md) | One bad byte in a heading erased every site's name |
+| [busy-period-fails-verify](busy-period-fails-verify.md) | `verify` rejected the true ledger of a busy period |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
 | [claims-rest-on-words](claims-rest-on-words.md) | Three wrong counts that no view can tell from right ones |
 | [clients-differ](clients-differ.md) | The two clients judged errors and URLs differently |
@@ -63,6 +64,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [evidence-of-a-later-roster](evidence-of-a-later-roster.md) | A proof could hold evidence that its own roster cannot check |
 | [exfat-ignores-anchors-date](exfat-ignores-anchors-date.md) | On exFAT, a copy passed for its log if it was made within the same second |
 | [failed-checkpoint-makes-copy](failed-checkpoint-makes-copy.md) | One error in a checkpoint made an intact log count as a copy |
+| [failed-write-closes-index](failed-write-closes-index.md) | After a few seconds of disk errors, the archive recorded nothing until it was restarted |
 | [false-floor](false-floor.md) | A false round shuts clients out of that node |
 | [false-signature-outlives-true-one](false-signature-outlives-true-one.md) | A liar's false signature outlived the true one, and a round stayed open |
 | [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
@@ -83,6 +85,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [last-sites-wait-after-a-blackout](last-sites-wait-after-a-blackout.md) | The last sites' updates timed out after a blackout |
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
+| [ledger-misses-go-unmarked](ledger-misses-go-unmarked.md) | Sales that were missed across a disaster or a switch of the wire version summed to 0 |
+| [ledger-refuses-times](ledger-refuses-times.md) | `history ledger --from` refused a time |
 | [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
 | [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
 | [many-moves-block-moves](many-moves-block-moves.md) | After 500 changes of sites, no site could move |
@@ -165,9 +169,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [restart-hides-known-loss](restart-hides-known-loss.md) | A restart reported a known loss as a possible one |
 | [restart-loses-last-round](restart-loses-last-round.md) | A restart lost an acknowledged update that the survivors' disks held |
 | [restored-data-erased](restored-data-erased.md) | A node erased restored data as it started |
+| [restored-segments-are-deleted](restored-segments-are-deleted.md) | A start deleted segments that had been put back from a backup |
 | [salvage-drops-certified-values](salvage-drops-certified-values.md) | A restart dropped values that surviving disks held |
 | [salvage-empty-after-change](salvage-empty-after-change.md) | After a change of roster, survivors had nothing to salvage |
 | [salvage-omits-vouched-shard](salvage-omits-vouched-shard.md) | A salvage left out a shard that its node had vouched with |
+| [second-ledger-overwrites-first](second-ledger-overwrites-first.md) | A second `--proofs` overwrote the first ledger |
 | [to-json-drops-evidence](to-json-drops-evidence.md) | Python's `to_json()` dropped the evidence against a liar |
 | [unsaved-proof-replaces-later](unsaved-proof-replaces-later.md) | A proof that could not be saved later replaced a newer one |
 | [unsaved-roster-is-never-saved](unsaved-roster-is-never-saved.md) | A node whose disk was briefly full never saved the new roster |
@@ -186,6 +192,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [init-again-half-a-cluster](init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [interrupted-keygen](interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
+| [kill-leaves-half-an-index](kill-leaves-half-an-index.md) | After a kill while it made its index, the archive did not start |
 | [list-joins-two-moments](list-joins-two-moments.md) | `bids` said `granted` of what was being given back, or was never granted |
 | [mqtt-refused-write-loses-clearing](mqtt-refused-write-loses-clearing.md) | A refused write lost a clearing |
 | [parallel-changes-lose-one](parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
@@ -257,6 +264,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
+| [disaster-counts-bid-twice](disaster-counts-bid-twice.md) | The ledger counted a bid twice after a disaster, and `verify` rejected a true one |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
 | [dropped-period-reads-as-zero](dropped-period-reads-as-zero.md) | A dropped period was read as an amount of 0 |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
@@ -268,6 +276,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-cleared-while-off-stays](mqtt-cleared-while-off-stays.md) | A message that was cleared while the bridge restarted stayed |
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
 | [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
+| [new-key-unsells-ledger](new-key-unsells-ledger.md) | A new key or a retirement turned past sales into give-backs in the ledger |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
@@ -279,6 +288,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [rating-follows-the-pools](rating-follows-the-pools.md) | A listed rating that equalled the pool's own rose with it |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
+| [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |
 | [settling-cuts-a-range](settling-cuts-a-range.md) | `roster settle` lowered the limit of a range |
 | [settling-moves-a-limit](settling-moves-a-limit.md) | Settling a doubt brought a future limit forward |
 | [settling-pins-a-lowered-limit](settling-pins-a-lowered-limit.md) | Settling pinned a lowered limit |
@@ -287,6 +297,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stale-key-file-retires-site](stale-key-file-retires-site.md) | A stale key file made `apply` retire a listed site |
 | [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
+| [unproven-rest-counts-as-kept](unproven-rest-counts-as-kept.md) | The ledger counted the rest of a bid that was never granted as kept |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 | [slot-named-twice-lowers-f](slot-named-twice-lowers-f.md) | A slot that `demote` named twice lowered f for good |
 | [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
@@ -305,6 +316,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [apply-passes-on-old-file](apply-passes-on-old-file.md) | `apply` reported success on an old file |
 | [armed-upgrade-switches-early](armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
 | [call-begins-from-an-old-view](call-begins-from-an-old-view.md) | A reservation began from an old view or roster |
+| [clock-step-misdates-views](clock-step-misdates-views.md) | A step of the archive's clock misdated views, or changed a final answer |
 | [clock-stops-in-suspend](clock-stops-in-suspend.md) | R17's clock stopped while a machine was suspended |
 | [dead-connection-kept](dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
 | [far-light-site-cannot-reserve](far-light-site-cannot-reserve.md) | A far light site that also published could not reserve in 5 s |
@@ -403,6 +415,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-short-lived-names](mqtt-short-lived-names.md) | Short-lived names kept every new topic out |
 | [mqtt-surveys-starve](mqtt-surveys-starve.md) | Busy topics kept later names from their survey |
 | [newest-update-times-out-in-queue](newest-update-times-out-in-queue.md) | The newest updates timed out in the Rust client's queue |
+| [node-fills-archives-memory](node-fills-archives-memory.md) | A lying node filled its archive's memory |
 | [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
 | [one-report-slows-every-agent](one-report-slows-every-agent.md) | One liar's report slowed every agent |
 | [open-periods-are-dropped](open-periods-are-dropped.md) | Sites dropped periods that were open for sale |
@@ -415,6 +428,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [refused-entries-are-charged](refused-entries-are-charged.md) | One observer's refused entries stopped light sites' updates |
 | [retired-key-drains-gateway](retired-key-drains-gateway.md) | A retired guest's key drew megabytes from a voter |
 | [retirements-slow-reservations](retirements-slow-reservations.md) | Each reservation cost the slots times the retirements |
+| [revisions-stop-recording](revisions-stop-recording.md) | One site's revisions stopped the recording |
 | [send-queues-pass-memory-limit](send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
 | [shard-outgrows-a-message](shard-outgrows-a-message.md) | A shard could be longer than any message |
 | [since-forgets-view-just-sent](since-forgets-view-just-sent.md) | A node forgot a view that it had just sent |
@@ -490,6 +504,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [liars-own-entries](liars-own-entries.md) | A liar can write past its rate, or with no good signature |
 | [liars-pass-for-guests](liars-pass-for-guests.md) | Two liars among five scraped voters raised a critical alert |
 | [marked-light-site-goes-on-writing](marked-light-site-goes-on-writing.md) | One liar let a light site that had equivocated go on writing |
+| [node-sets-history-back](node-sets-history-back.md) | A lying node set its archive's history back |
 | [one-site-breaks-alert-rules](one-site-breaks-alert-rules.md) | One lying site silenced the alerts about others |
 | [one-site-moves-alerts](one-site-moves-alerts.md) | One site could raise or silence every fleet-wide alert |
 | [pass-outlives-member](pass-outlives-member.md) | The operator's pass let a retired site read |
@@ -505,7 +520,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [alerts-fire-at-half](alerts-fire-at-half.md) | The alert for a lost quorum fired at exactly half |
 | [alerts-fire-below-their-bounds](alerts-fire-below-their-bounds.md) | Alerts fired at half of their bounds |
+| [archive-page-overstates](archive-page-overstates.md) | The archive's page showed more than the archive knew |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
+| [expired-ledger-says-nothing-sold](expired-ledger-says-nothing-sold.md) | After retention, the ledger said that nothing was sold |
+| [pause-is-blamed-on-node](pause-is-blamed-on-node.md) | A pause of the archive was blamed on its node |
+| [series-omits-what-expired](series-omits-what-expired.md) | A series left out time that was not kept, and exited with 0 |
 | [status-page-hides-followers-trouble](status-page-hides-followers-trouble.md) | The status page shows a frozen follower as following (open) |
 | [status-page-misstates-pools](status-page-misstates-pools.md) | The status page's figures for pools cannot be compared (open) |
 | [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that was cut off looked quiet |
@@ -538,6 +557,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log |
 | [submit-counts-dead-site](submit-counts-dead-site.md) | `submit` counted on a site that had just died, and the fleet stopped |
 | [submit-counts-deaf-voter](submit-counts-deaf-voter.md) | `submit` counted a voter that heard nothing |
+| [verify-hides-ledger-marks](verify-hides-ledger-marks.md) | `verify` hid a ledger's marks, and passed a made-up `undecided` |
 
 ## Input or a result was checked too little, or wrongly
 
