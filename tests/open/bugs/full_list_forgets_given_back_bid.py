@@ -1,7 +1,7 @@
 """A bid that was given back in full is not granted again.
 
 Steps: a voter gives a bid back, fills its list with others that it also gives back, and repeats its first call.
-Got: a new grant. See journal/bugs/full-list-forgets.md.
+Got: a new grant. See journal/bugs/full-list-forgets-ids.md.
 Control: the list does not fill.
 """
 

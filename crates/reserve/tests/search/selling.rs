@@ -307,6 +307,17 @@ fn known_issue_a_new_process_grants_a_cancelled_bid_that_a_full_list_has_forgott
     assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[1])])), Refused(GivenBack), "it was forgotten");
 }
 
+/// `journal/bugs/full-list-forgets.md` says why this is expected to fail.
+#[test]
+#[should_panic(expected = "it was merged")]
+fn known_issue_a_full_list_merges_a_reservation_for_an_open_period() {
+    let mut fleet = Fleet::of(World::with_a_home(Terms::new("line", 1000, 600)));
+    for id in 0..400 {
+        assert_eq!(fleet.call(reserve(3, Period::from(id / 10), id, 1)), Granted);
+    }
+    assert_eq!(fleet.call(give_back(3, 0, 0, 0)), Kept(0), "it was merged");
+}
+
 #[test]
 fn a_reservation_that_was_given_back_is_not_granted_again_once_its_period_has_left() {
     let terms = || Terms { periods: 5, ..Terms::new("line", 1000, 600) };
