@@ -2,7 +2,8 @@
 
 The fleet is then upgraded again, and uses what the old version cannot hold, so the way back must be refused.
 There is no other fault, and only calls at a restarting node may fail. The clients stay those of `--program`.
-So does one light site, until it is switched off: it misses both switches, with the power that it has sold.
+So does one light site, until it is switched off: it misses the switch, with the power that it has sold.
+While it is off again, the way back must be undone, since the old release would erase its claims.
 """
 
 import re
@@ -35,7 +36,7 @@ class Rolling(Changes):
             kept, "way-back", re.search(rf"cannot follow.*: {kept.slot}\b", refusal.stdout), refusal.stdout
         )
         self.switch_without(kept, old + 1)
-        self.switch_without(kept, old)
+        self.go_back_only_with(kept, old)
         self.roll([*others, kept], is_next=False)
         self.roll(first := [self.one("voter"), kept], is_next=True)
         self.roll([site for site in others if site not in first], is_next=True)
@@ -79,6 +80,22 @@ class Rolling(Changes):
         self.insist("version", version)
         self.wait(JUDGED_SECONDS)
         self.restart_on(site, is_next=True)
+        self.wait(JUDGED_SECONDS)
+
+    def go_back_only_with(self, seller: Site, old: int) -> None:
+        bid = {"id": "sold", "legs": [{"pool": "line", "from": period() + 100, "amounts": [1]}]}
+        status, answer = call(seller, "POST /v1/bids?timeout_ms=20000", bid)
+        assert status == 200 and answer["granted"], answer
+        assert call(seller, "POST /v1/bids/sold/give-back?timeout_ms=20000", {})[0] == 200
+        self.end_calm(seller)
+        seller.kill()
+        self.note("roster version")
+        done = self.roster("version", old)
+        expect(seller, "way-back", done.returncode and "has not gone back" in done.stderr, done)
+        expect(seller, "way-back", f"Wire version: {old + 1}" in self.roster("show").stdout, "it stays")
+        self.restart_on(seller, is_next=True)
+        self.wait(JUDGED_SECONDS)
+        self.insist("version", old)
         self.wait(JUDGED_SECONDS)
 
     def end_calm(self, site: Site) -> None:

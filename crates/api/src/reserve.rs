@@ -128,7 +128,7 @@ fn conflict(why: Refusal) -> Failure {
 }
 
 fn unknown_claim() -> Failure {
-    let message = "this site lists no reservation with that id in that pool and period. A bid is given \
+    let message = "this site lists no claim with that id among its reservations in that pool and period. A bid is given \
                    back by its id, with `legs` for some of its periods";
     Failure::new(StatusCode::NOT_FOUND, "unknown_claim", message)
 }

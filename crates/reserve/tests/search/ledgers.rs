@@ -106,6 +106,9 @@ fn trade(world: World, site: NodeId, length: usize, absences: &[u32], seed: u64)
         }
         (rng.u8(..40) == 0).then(|| fleet.take(Crash(site)));
     }
+    for period in books.keys().filter(|it| ledger.amounts(site, **it).is_some()) {
+        assert_eq!(ledger.balance(site, *period).undecided, 0, "period {period}");
+    }
     let whole =
         books.iter().filter_map(|(period, own)| Some((ledger.amounts(site, *period)?, own)));
     whole.map(|(told, own)| assert_eq!(told, *own)).count() as f64 / books.len() as f64
