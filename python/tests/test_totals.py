@@ -82,3 +82,23 @@ def test_a_watch_keeps_its_interval_after_a_slow_total() -> None:
         assert answered_at[1] - answered_at[0] >= 0.19
 
     asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("interval", [0.1, 0.3])
+def test_an_idle_watch_counts_its_interval_as_silence(
+    interval: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("stillframe._async_client._QUIET_SECONDS_MAX", 0.2, raising=False)
+
+    async def total(query: dict[str, object], _: object) -> stillframe.Totals:
+        assert "after" not in query or await asyncio.sleep(10, False), "the node's wait ran out"
+        return stillframe.Totals(round=1, total=0, counted=0, invalid=0)
+
+    async def scenario() -> None:
+        async with stillframe.AsyncClient(save_floors=False) as node:
+            vars(node)["_total"] = total
+            watch = node.watch_total("", interval=interval)
+            await anext(watch)
+            await anext(watch)
+
+    asyncio.run(scenario())

@@ -93,6 +93,8 @@ struct Queued {
     repeated: Arc<OnceLock<Digest>>,
     /// The last update that was queued only saves the value again, so it must renew no value's age.
     is_repeat: bool,
+    /// The [number](Body::repeated_write) of the write that gave the value, or 0 if an opening kept it.
+    write: u8,
 }
 
 /// Dropping it notes that an update has failed. If the node has not caught up by then, a standby may
@@ -361,7 +363,7 @@ impl Queued {
 
     async fn repeat<'a>(&self, handle: &'a Handle) -> Result<Pending<'a, Saved>, Stopped> {
         self.repeated.get_or_init(|| digest(&self.value));
-        handle.update(self.value.clone(), self.is_repeat).await
+        handle.update(self.value.clone(), self.is_repeat.then_some(self.write)).await
     }
 }
 
@@ -430,7 +432,9 @@ impl<'a> Admitted<'a> {
             queued.is_repeat = true;
             (handle.during(run, queued.repeat(handle)).await?, None)
         } else {
-            let pending = handle.during(run, handle.update(value.clone(), keeps)).await?;
+            let pending =
+                handle.during(run, handle.update(value.clone(), keeps.then_some(0))).await?;
+            queued.write = if keeps { 0 } else { queued.write % Body::WRITE_NUMBER_MAX + 1 };
             queued.is_repeat = keeps;
             (queued.value, queued.repeated, queued.is_refused) = (value, Arc::default(), false);
             queued.highest = queued.highest.max(position);

@@ -489,16 +489,15 @@ impl Handle {
         Ok(Pending { shared, unanswered: Some(request), answer })
     }
 
-    /// The update has no effect unless this returns `Ok`. A value that `is_repeat` is no news to totals.
+    /// The update has no effect unless this returns `Ok`. A value that `repeats` a write is no news to totals.
     pub(crate) async fn update(
         &self,
         value: Bytes,
-        is_repeat: bool,
+        repeats: Option<u8>,
     ) -> Result<Pending<'_, Saved>, Stopped> {
-        self.write(if is_repeat {
-            Body::repeating_value(&value)
-        } else {
-            Body::setting_value(value)
+        self.write(match repeats {
+            Some(write) => Body::repeating_value(&value, write),
+            None => Body::setting_value(value),
         })
         .await
     }

@@ -23,8 +23,10 @@ const MOVING_MAX: usize = 4;
 const SENDING_MAX: usize = 32;
 /// A view of which nothing has been taken for this long holds up no other.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
-/// A line stands once it has not been empty for this part of a scan's patience, and more scans come.
+/// A scan is **late** if the line has not been empty for this part of its patience. Earlier ones are a burst.
 const STANDING_DIVISOR: u32 = 10;
+/// A line stands once late scans have taken the places of more than this share of those that were sent.
+const REFILLED_PERCENT: u64 = 75;
 /// How many of the newest stay in it then.
 const STANDING_MAX: usize = 32;
 
@@ -38,6 +40,9 @@ struct Line {
     waiting: BTreeMap<u64, Waiter>,
     /// When a view last found none waiting.
     empty_at: Option<Instant>,
+    /// How many scans have come late since then, and how many have been sent.
+    late_scans: u64,
+    sent_scans: u64,
     /// When each last moved.
     sending: HashMap<u64, Instant>,
     was_oldests_turn: bool,
@@ -58,11 +63,17 @@ pub(crate) struct Place {
 impl Line {
     fn push(&mut self, waiter: Waiter) -> u64 {
         let (now, number) = (Instant::now(), self.next_number);
-        self.empty_at.take_if(|_| self.waiting.is_empty());
+        if self.waiting.is_empty() {
+            (self.empty_at, self.late_scans) = (None, 0);
+            // The last ones may lie in the connection's buffers, and nothing moves until they have left.
+            self.sent_scans = self.sent_scans.min(STANDING_MAX as u64);
+        }
         let stood = now - *self.empty_at.get_or_insert(now);
+        self.late_scans += u64::from(stood > waiter.patience / STANDING_DIVISOR);
         self.next_number += 1;
         self.waiting.insert(number, waiter);
-        if let Some(&last_spare) = self.waiting.keys().nth_back(STANDING_MAX) {
+        let stands = self.late_scans * 100 > self.sent_scans * REFILLED_PERCENT;
+        if stands && let Some(&last_spare) = self.waiting.keys().nth_back(STANDING_MAX) {
             self.waiting.retain(|number, it| {
                 *number > last_spare || stood <= it.patience / STANDING_DIVISOR
             });
@@ -80,6 +91,7 @@ impl Line {
             && let Some((number, waiter)) = self.pop_next()
         {
             self.sending.insert(number, now);
+            self.sent_scans += u64::from(waiter.patience != Duration::MAX);
             waiter.admission.send(()).ok();
         }
     }
@@ -188,6 +200,55 @@ mod tests {
         sleep(STALLED_AFTER / 3).await;
         let refused = burst.iter().take_while(|it| it.is_finished()).count();
         assert_eq!((1001 - refused, update.is_finished()), (STANDING_MAX, false));
+    }
+
+    /// A scan whose view takes 40 ms to send, so that 100 leave in a second. Says whether it was sent.
+    async fn sent(outflow: Outflow) -> bool {
+        let place = outflow.join_by(Instant::now() + Duration::from_secs(5)).await;
+        if place.is_ok() {
+            sleep(Duration::from_millis(40)).await;
+        }
+        place.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_drains_refuses_none_though_later_scans_come() {
+        let outflow = Outflow::default();
+        let scan = || tokio::spawn(sent(outflow.clone()));
+        let mut scans = Vec::from_iter((0..200).map(|_| scan()));
+        for _ in 0..15 {
+            sleep(Duration::from_millis(130)).await;
+            scans.push(scan());
+        }
+        assert!(join_all(scans).await.into_iter().all(Result::unwrap));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_one_that_waits_for_buffers_which_took_its_first_views_at_once() {
+        let (outflow, deadline) = (Outflow::default(), Instant::now() + Duration::from_secs(5));
+        for _ in 0..60 {
+            assert!(outflow.clone().join_by(deadline).await.is_ok());
+        }
+        let sending = filled(&outflow).await;
+        let scan = || tokio::spawn(sent(outflow.clone()));
+        let mut scans = Vec::from_iter((0..130).map(|_| scan()));
+        sleep(Duration::from_millis(400)).await;
+        scans.push(scan());
+        sleep(Duration::from_millis(200)).await;
+        drop(sending);
+        assert!(join_all(scans).await.into_iter().all(Result::unwrap));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_fills_as_fast_as_it_is_sent_stands() {
+        let outflow = Outflow::default();
+        for _ in 0..1000 {
+            let outflow = outflow.clone();
+            // Each stream of a full connection gets a new scan as soon as its view has been sent.
+            tokio::spawn(async move { while sent(outflow.clone()).await {} });
+        }
+        sleep(Duration::from_millis(1500)).await;
+        assert!(outflow.line().waiting.len() <= STANDING_MAX);
     }
 
     #[tokio::test(start_paused = true)]

@@ -15,11 +15,11 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use stillframe_client::wire::{JSON, Problem};
+use stillframe_client::wire::{JSON, Problem, QUIET_MAX};
 use stillframe_core::lattice::Round;
 use stillframe_totals::Totals;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::adder::{Adder, Scan};
 pub(crate) use self::exports::Exports;
@@ -42,8 +42,6 @@ use crate::stream::{JSON_LINES, Reader, slices};
 
 /// Each line of a watch costs a scan.
 const INTERVAL_DEFAULT: Duration = Duration::from_millis(200);
-/// A quiet watch sends a line at least this often, so that each end notices when the other is gone.
-const QUIET_MAX: Duration = Duration::from_secs(5);
 
 /// What the node keeps between totals.
 #[derive(Default)]
@@ -92,7 +90,8 @@ pub(crate) async fn total(
     }
     let mut question = query.question()?;
     question.limit = demand.wait.time_left(Call::Read, question.limit)?;
-    let (round, text) = answer(&app, &question, query.after, &mut demand, &account).await?;
+    let after = query.after.map(|round| (round, Instant::now()));
+    let (round, text) = answer(&app, &question, after, &mut demand, &account).await?;
     Ok((demand.naming(round), of_length(JSON, text.len(), slices(text, account))))
 }
 
@@ -120,14 +119,15 @@ pub(crate) async fn watch_total(
 ) -> Result<(Naming, Response), Failure> {
     let question = query.question()?;
     let interval = query.interval_ms.map_or(INTERVAL_DEFAULT, |gap| gap.0);
-    let (round, first) = answer(&app, &question, query.after, &mut demand, &account).await?;
+    let after = query.after.map(|round| (round, Instant::now()));
+    let (round, first) = answer(&app, &question, after, &mut demand, &account).await?;
     let naming = demand.naming(round);
     let state = (app, question, demand, account.clone(), round, Instant::now());
     let later = stream::unfold(state, move |state| async move {
         let (app, question, mut demand, account, last, answered_at) = state;
         sleep_until(answered_at + interval).await;
         let (round, text) =
-            answer(&app, &question, Some(last), &mut demand, &account).await.ok()?;
+            answer(&app, &question, Some((last, answered_at)), &mut demand, &account).await.ok()?;
         Some((text, (app, question, demand, account, round, Instant::now())))
     });
     let chunks =
@@ -135,20 +135,20 @@ pub(crate) async fn watch_total(
     Ok((naming, endless(JSON_LINES, chunks)))
 }
 
-/// One total's round, and its line of JSON.
+/// One total's round, and its line of JSON. `after` has a round to wait past, and when the quiet began.
 async fn answer(
     app: &Arc<App>,
     question: &Question,
-    after: Option<Round>,
+    after: Option<(Round, Instant)>,
     demand: &mut Demand,
     account: &Account,
 ) -> Result<(Round, Bytes), Failure> {
     let start = Instant::now();
     let mut limit = question.limit;
-    if let Some(round) = after {
+    if let Some((round, quiet_since)) = after {
         // Values grow stale though no view changes.
         let quiet = question.max_age.map_or(QUIET_MAX, upkeep::gap).min(QUIET_MAX).min(limit / 2);
-        timeout(quiet, news(app, round)).await.ok();
+        timeout_at(quiet_since + quiet, news(app, round)).await.ok();
         limit = limit.saturating_sub(start.elapsed()).max(limit / 2);
     }
     let scan = scan(app, question, limit, demand).await?;

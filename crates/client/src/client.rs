@@ -50,7 +50,7 @@ pub struct Client {
     /// The stock's token, in the copy that makes one scan's request.
     held: Option<HeaderValue>,
     authorization: Option<Arc<Authorize>>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
     proofs: bool,
     earlier_values: bool,
     /// The query's key for the chosen slots, or nothing.

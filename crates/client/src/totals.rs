@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use stillframe_totals::{Decimal, Sum, Totals};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::wire::QUIET_MAX;
 use crate::{Client, Error};
 
 /// What to add up. [`Client::with_slots`] chooses the slots.
@@ -75,14 +76,28 @@ impl TotalWatch {
         Self { client, query, interval, last: None }
     }
 
-    /// Waits for a later round, or for half of the timeout, and gives a total that is as fresh as a
-    /// scan. Safe to cancel, and to call again after an error.
+    /// Waits for a later round, or for half of the timeout but only until 5 s after the last total, and
+    /// gives one that is as fresh as a scan. Safe to cancel, and to call again after an error.
     pub async fn next(&mut self) -> Result<Totals, Error> {
         if let Some(last) = self.last {
             sleep_until(last + self.interval).await;
         }
-        self.last = Some(Instant::now());
-        let totals = self.client.total(&self.query).await?;
+        let now = Instant::now();
+        let quiet_end = self.last.replace(now).map(|last| last + QUIET_MAX);
+        // The node would count its wait from now, so one that would end too late is cut short here.
+        let mut waited = None;
+        if let Some(end) = quiet_end.filter(|end| *end < now + self.client.timeout / 2) {
+            if now < end {
+                waited = timeout_at(end, self.client.total(&self.query)).await.ok();
+            }
+            if waited.is_none() {
+                self.query.0.remove("after");
+            }
+        }
+        let totals = match waited {
+            Some(totals) => totals?,
+            None => self.client.total(&self.query).await?,
+        };
         self.last = Some(Instant::now());
         self.query.0.insert("after", totals.round.to_string());
         Ok(totals)

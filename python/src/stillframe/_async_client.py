@@ -34,6 +34,8 @@ DEFAULT_TIMEOUT = 5.0
 
 # Three of the node's heartbeats.
 _WATCH_SILENCE_SECONDS_MAX = 15.0
+# A quiet watch of a total yields one at least this often.
+_QUIET_SECONDS_MAX = 5.0
 
 Value = bytes | bytearray | memoryview | str
 Stamp = tuple[int, int]
@@ -249,8 +251,9 @@ class AsyncClient:
     ) -> AsyncWatch[Totals]:
         """Yields a `total` after each change, but at most one every `interval` seconds.
 
-        Without a change it yields one after half of the timeout. Each is as fresh as a scan, and is
-        asked for when it is read, so a slow reader gets no old one. Read on after an error.
+        Without a change it yields one after half of the timeout, or 5 s after the last at most.
+        Each is as fresh as a scan, and is asked for when it is read, so a slow reader gets no old
+        one. Read on after an error.
         """
         _check_interval(interval)
         query = total_query(field, by, slots, min, max, bound_by, max_age)
@@ -258,12 +261,27 @@ class AsyncClient:
 
     async def _follow_total(self, query: Query, interval: float) -> AsyncGenerator[Totals, None]:
         clock = asyncio.get_running_loop().time
+        totals = await self._total(query, None)
         while True:
-            totals = await self._total(query, None)
-            due = clock() + interval
+            last = clock()
             yield totals
-            query = {**query, "after": totals.round}
-            await asyncio.sleep(due - clock())
+            await asyncio.sleep(last + interval - clock())
+            patience = last + _QUIET_SECONDS_MAX - clock()
+            totals = await self._total_after(query, totals.round, patience)
+
+    async def _total_after(self, query: Query, after: int, patience: float) -> Totals:
+        """Waits for a later round than `after`, for at most `patience` seconds."""
+        waiting = {**query, "after": after}
+        if patience >= self.timeout / 2:
+            return await self._total(waiting, None)
+        if patience > 0:
+            call = asyncio.ensure_future(self._total(waiting, None))
+            try:
+                if (await asyncio.wait([call], timeout=patience))[0]:
+                    return call.result()
+            finally:
+                call.cancel()
+        return await self._total(query, None)
 
     async def _total(self, query: Query, timeout: float | None) -> Totals:
         deadline = self._deadline(timeout)

@@ -35,6 +35,8 @@ struct Record {
     noted_at: Time,
     /// Hashes of the value and of the claims. A higher seq need not renew the value.
     parts: [u64; 2],
+    /// The [write](Body::repeated_write) that the entry at `newest.seq` repeats.
+    write: u8,
 }
 
 #[derive(Default)]
@@ -55,13 +57,15 @@ impl Dates {
                 let (old, body) = (*record, snapshot.body(slot));
                 let Body { value, claims, .. } = Body::of(body);
                 let parts = [value.unwrap_or_default(), claims].map(hash);
-                let keeps_value =
-                    parts[0] == old.parts[0] && is_no_news(body, parts[1] != old.parts[1]);
+                let keeps_value = parts[0] == old.parts[0]
+                    && is_no_news(body, old.write, parts[1] != old.parts[1]);
                 let newest = match keeps_value {
                     true => Date { seq, ..old.newest },
                     false => Date { seq, after: old.current_at, before: now },
                 };
-                *record = Record { newest, earlier: old.newest, noted_at: now, parts, ..old };
+                let write = Body::repeated_write(body);
+                *record =
+                    Record { newest, earlier: old.newest, noted_at: now, parts, write, ..old };
                 changed.push(slot);
             }
             record.current_at = record.current_at.max(Some(*began));

@@ -11,6 +11,7 @@ use crate::reservations::beside_a_light_site;
 use crate::snapshots::{after, in_second_roster};
 
 const INTERVAL: Duration = Duration::from_millis(300);
+const LONG_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Takes three totals, of which the second is slow. Returns the time from its view to the third.
 async fn gap_after_a_slow_total(node: &mut Served, mut next: impl AsyncFnMut()) -> Duration {
@@ -45,6 +46,41 @@ async fn so_does_a_clients() {
     let mut watch = node.client.watch_total(&TotalQuery::new(""), INTERVAL);
     let next = async || drop(watch.next().await.unwrap());
     assert!(gap_after_a_slow_total(&mut node, next).await >= INTERVAL);
+}
+
+/// Takes two totals of one view, and lets just over 5 s pass. Returns how much more the second needed.
+async fn wait_past_five_seconds(node: &mut Served, mut next: impl AsyncFnMut()) -> Duration {
+    let view = after(&node.genesis, []);
+    node.inbox.advanced(view.clone());
+    node.showing(&view, next()).await;
+    // A paused clock moves by itself only once no blocking task runs.
+    let (_hold, held) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || held.recv_timeout(Duration::from_secs(60)));
+    tokio::time::pause();
+    tokio::time::advance(LONG_INTERVAL + Duration::from_millis(10)).await;
+    let clock = async {
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::Instant::now()
+    };
+    tokio::join!(biased; node.serving(&view, next()), clock).1.elapsed()
+}
+
+#[tokio::test]
+async fn an_idle_watch_of_a_total_counts_its_interval_as_silence() {
+    let mut node = Served::start(4).await;
+    let interval = LONG_INTERVAL.as_millis();
+    let head = format!("GET /v1/total/watch?field=&timeout_ms=60000&interval_ms={interval}");
+    let mut lines = BufReader::new(send(node.address, &head, b"").await).lines();
+    let next = async || while !lines.next_line().await.unwrap().unwrap().starts_with('{') {};
+    assert_eq!(wait_past_five_seconds(&mut node, next).await, Duration::ZERO);
+}
+
+#[tokio::test]
+async fn so_does_an_idle_clients() {
+    let mut node = Served::start(4).await;
+    let mut watch = node.client.watch_total(&TotalQuery::new(""), LONG_INTERVAL);
+    let next = async || drop(watch.next().await.unwrap());
+    assert_eq!(wait_past_five_seconds(&mut node, next).await, Duration::ZERO);
 }
 
 #[tokio::test]

@@ -95,9 +95,35 @@ async fn a_late_update_does_not_renew_the_value_that_supersedes_it() {
     assert_eq!(other.recent().await, 0);
 }
 
+#[tokio::test]
+async fn a_reader_that_sees_only_repeats_learns_of_the_writes_between_them() {
+    let (mut site, mut other) = (Site::start().await, Site::start().await);
+    assert_eq!(other.recent().await, 0);
+    let mut late = Vec::new();
+    for (writes, recent) in [(true, 0), (false, 0), (true, 7)] {
+        if writes {
+            late = [ticket(&site.node).await, ticket(&site.node).await].into();
+            site.ask("PUT /v1/slot", "7").await;
+        }
+        site.ask(&format!("PUT /v1/slot?ticket={}", late.pop().unwrap()), "6").await;
+        assert!(Body::is_repeat(site.view.body(0)));
+        other.view = after(&other.view, [(0, site.view.body(0).clone())]);
+        assert_eq!(other.recent().await, recent);
+    }
+    // Another process keeps the value, and knows of no write.
+    let mut third = Site::start().await;
+    for body in
+        [site.view.body(0).clone(), Body::repeating_value(b"7", 0), site.view.body(0).clone()]
+    {
+        assert_eq!(third.recent().await, 0);
+        third.view = after(&third.view, [(0, body)]);
+    }
+    assert_eq!(third.recent().await, 0);
+}
+
 #[test]
 fn a_repeat_stays_one_beside_a_sites_claims() {
-    for (update, is_repeat) in [(Body::repeating_value(b"7"), true), (Bytes::from("7"), false)] {
+    for (update, is_repeat) in [(Body::repeating_value(b"7", 0), true), (Bytes::from("7"), false)] {
         let mut draft = Draft::default();
         draft.take(update);
         let claims = Body { claims: b"claims", ..Body::default() };

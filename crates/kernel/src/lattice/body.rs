@@ -36,8 +36,10 @@ const TAKE_BYTES: usize = 16;
 
 const HAS_VALUE: u8 = 1;
 const IS_OF_EARLIER_KEY: u8 = 2;
-/// Releases that do not know this flag ignore it.
+/// Releases that do not know this flag read such a body as any other.
 const IS_REPEAT: u8 = 4;
+/// The bits above it have the number of the [write that is repeated](Body::repeated_write).
+const WRITE_SHIFT: u32 = 3;
 
 /// Any bytes are a body, since a liar may sign any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,6 +52,9 @@ pub struct Body<'a> {
 }
 
 impl<'a> Body<'a> {
+    /// A process numbers its writes from 1 to this, and then begins again.
+    pub const WRITE_NUMBER_MAX: u8 = u8::MAX >> WRITE_SHIFT;
+
     pub fn of(bytes: &'a [u8]) -> Self {
         let bare = |value| Self { value: Some(value), ..Self::default() };
         Self::unwrapped(bytes).map(bare).or_else(|| Self::with_tail(bytes)).unwrap_or(bare(bytes))
@@ -126,17 +131,28 @@ impl<'a> Body<'a> {
 
     /// Whether the body's value was only saved again. It is then no news, unless the slot had another.
     pub fn is_repeat(bytes: &[u8]) -> bool {
-        Body::split(bytes).1.iter().rev().nth(MARK.len()).is_some_and(|it| it & IS_REPEAT != 0)
+        Body::repeat_flags(bytes) != 0
+    }
+
+    /// The number of the write that the body repeats, or 0 if it names none. Between two repeats that
+    /// name different ones, the value was written anew.
+    pub fn repeated_write(bytes: &[u8]) -> u8 {
+        Body::repeat_flags(bytes) >> WRITE_SHIFT
+    }
+
+    fn repeat_flags(bytes: &[u8]) -> u8 {
+        let flags = Body::split(bytes).1.iter().rev().nth(MARK.len());
+        flags.filter(|it| *it & IS_REPEAT != 0).map_or(0, |it| it & !(IS_REPEAT - 1))
     }
 
     pub fn encode(self) -> Bytes {
-        self.encode_as(false)
+        self.encode_as(0)
     }
 
-    fn encode_as(self, is_repeat: bool) -> Bytes {
+    fn encode_as(self, repeat_flags: u8) -> Bytes {
         let Self { value, claims, is_of_earlier_key } = self;
         let flags = (u8::from(value.is_some()) * HAS_VALUE)
-            | (u8::from(is_repeat) * IS_REPEAT)
+            | repeat_flags
             | (u8::from(is_of_earlier_key) * IS_OF_EARLIER_KEY);
         let length = (claims.len() as u16).to_le_bytes();
         [value.unwrap_or_default(), claims, &length, &[flags], MARK].concat().into()
@@ -151,8 +167,8 @@ impl<'a> Body<'a> {
     }
 
     /// The same, for a value that is only [saved again](Body::is_repeat).
-    pub fn repeating_value(value: &[u8]) -> Bytes {
-        Body { value: Some(value), ..Body::default() }.encode_as(true)
+    pub fn repeating_value(value: &[u8], write: u8) -> Bytes {
+        Body { value: Some(value), ..Body::default() }.encode_as(IS_REPEAT | write << WRITE_SHIFT)
     }
 
     /// The update that replaces the slot's claims, and leaves its value. They must build on what the
@@ -255,7 +271,7 @@ impl Draft {
         match &self.value {
             Some(value) if claims.claims.is_empty() => value.clone(),
             Some(value) => {
-                Body { value: Body::of(value).value, ..claims }.encode_as(Body::is_repeat(value))
+                Body { value: Body::of(value).value, ..claims }.encode_as(Body::repeat_flags(value))
             }
             None => claims.encode(),
         }
