@@ -35,6 +35,8 @@ pub const KNOWN_UNTIL: &str = "known_until";
 pub const KEPT_FROM: &str = "kept_from";
 /// The segment that has expired, while its file may still be there.
 pub const EXPIRING: &str = "expiring";
+/// It is there from when the tables are made until they have been filled from the segments.
+pub const UNFILLED: &str = "unfilled";
 
 const CACHE_BYTES: usize = 32 << 20;
 const REMEDY: &str = "if it is damaged, stop the archive and delete it, and it is made again";
@@ -74,14 +76,27 @@ pub struct Index {
     path: PathBuf,
     /// `None` while it cannot be opened.
     database: RwLock<Option<Database>>,
-    /// It has been made anew, and the writer has yet to fill it. No client may be answered from it.
-    pub is_filling: AtomicBool,
+    /// It may have [`UNFILLED`]. No client may be answered from it, and no segment judged by it.
+    is_filling: AtomicBool,
 }
 
 impl Index {
     /// It is closed until [`Index::ensure_open`].
     pub fn at(path: PathBuf) -> Self {
-        Self { path, database: RwLock::new(None), is_filling: false.into() }
+        Self { path, database: RwLock::new(None), is_filling: true.into() }
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.is_filling.load(Ordering::SeqCst)
+    }
+
+    /// Notes that it has all that the segments hold.
+    pub fn mark_filled(&self) -> Result<()> {
+        if self.is_filling() {
+            self.write(|tables| Ok(tables.open_table(TIMES)?.remove(UNFILLED).map(drop)?))?;
+            self.is_filling.store(false, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// Opens it, unless it is open and has met no failure of its disk. No write may be under way.
@@ -101,13 +116,13 @@ impl Index {
             let database = match create() {
                 Err(error) if is_garbled(&error) => {
                     tracing::warn!("the index is not whole ({error}): making it again");
-                    self.is_filling.store(true, Ordering::SeqCst);
                     std::fs::rename(&self.path, self.path.with_extension("damaged"))?;
                     create()?
                 }
                 database => database?,
             };
-            tables::prepare(&database).map(|()| database)
+            self.is_filling.store(tables::prepare(&database)?, Ordering::SeqCst);
+            Ok(database)
         };
         *database = Some(open().with_context(|| format!("cannot open {}", self.path.display()))?);
         Ok(())

@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use stillframe_core::NodeId;
 use stillframe_reserve::Seen;
-use stillframe_reserve::ledger::{Account, Balance, Key, ReleasedAccount, is_listed};
+use stillframe_reserve::ledger::{Account, Balance, Key, Miss, ReleasedAccount, is_listed};
 
 use crate::coverage;
-use crate::index::{Reading, VIEWS, pack, unpack};
+use crate::index::{KEPT_FROM, Reading, TIMES, VIEWS, pack, unpack};
 
 type Rows = TableDefinition<'static, (u16, u64, u32), &'static [u8]>;
 type Accounts<'a> = Table<'a, (u16, u64, u32), &'static [u8]>;
@@ -22,6 +22,8 @@ type Accounts<'a> = Table<'a, (u16, u64, u32), &'static [u8]>;
 pub const ACCOUNTS: Rows = TableDefinition::new("accounts 2");
 /// Those that release 0.5.0 had, until the index has been made again.
 pub const RELEASED_ACCOUNTS: Rows = TableDefinition::new("released accounts");
+/// Those from before the archive went back to that release, for as long.
+pub const OUTDATED_ACCOUNTS: Rows = TableDefinition::new("outdated accounts");
 /// When an account of each pool and period last changed.
 pub const PERIODS: TableDefinition<(u16, u64), u64> = TableDefinition::new("periods 2");
 /// A [`Sum`] for each pool, block and slot, so that a year's totals need not read each account.
@@ -146,31 +148,51 @@ impl Posting {
     }
 }
 
+/// Whether `remade` lacks a claim or a grant that `old` has.
+fn falls_short(remade: &Account, old: &Account) -> bool {
+    let [remade, old] = [remade, old].map(Account::balance);
+    let total = |it: Balance| it.claimed().saturating_add(it.undecided);
+    total(remade) < total(old) || remade.claimed() < old.claimed()
+}
+
 /// Once the index of release 0.5.0 has been made again, puts back the accounts that rest on views which have
 /// expired or are damaged, and so could not be worked out afresh.
 pub fn take_over_released(tables: &WriteTransaction) -> Result<()> {
     let (mut posting, views) = (Posting::default(), tables.open_table(VIEWS)?);
-    for row in tables.open_table(RELEASED_ACCOUNTS)?.iter()? {
-        let (name, row) = row?;
-        let (pool, period, slot) = name.value();
-        let Ok(released) = unpack::<ReleasedAccount>(row.value()).map(Account::from) else {
-            continue;
-        };
-        let mut is_proven = true;
-        for time in released.proofs() {
-            is_proven &= views.get(time)?.is_some();
-        }
-        let total = |it: &Account| it.balance().claimed().saturating_add(it.balance().undecided);
-        if !is_proven {
+    let has_expired = tables.open_table(TIMES)?.get(KEPT_FROM)?.is_some_and(|it| it.value() > 0);
+    let mut misses = Vec::new();
+    for (table, is_outdated) in [(RELEASED_ACCOUNTS, false), (OUTDATED_ACCOUNTS, true)] {
+        for row in tables.open_table(table)?.iter()? {
+            let (name, row) = row?;
+            let (pool, period, slot) = name.value();
+            let old = match is_outdated {
+                true => unpack(row.value()),
+                false => unpack::<ReleasedAccount>(row.value()).map(Account::from),
+            };
+            let Ok(old) = old else { continue };
+            let mut is_proven = !(has_expired && old.has_sums());
+            for time in old.proofs() {
+                is_proven &= views.get(time)?.is_some();
+            }
+            if is_proven {
+                continue;
+            }
             posting.make_room(tables)?;
             let account =
                 posting.account(&tables.open_table(ACCOUNTS)?, Key { pool, period, slot })?;
-            if total(account) < total(&released) {
-                *account = released;
+            if !falls_short(account, &old) {
+                continue;
             }
+            // An outdated one lacks what happened under that release, so it only stands in for nothing.
+            if !is_outdated || account.is_empty() {
+                *account = old;
+            }
+            let miss = Miss { pool, slot, periods: period..=period, doubt: None };
+            misses.extend(is_outdated.then_some(miss));
         }
+        tables.delete_table(table)?;
     }
-    tables.delete_table(RELEASED_ACCOUNTS)?;
+    coverage::note_misses(tables, &misses)?;
     posting.write(tables)
 }
 

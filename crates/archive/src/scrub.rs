@@ -18,6 +18,9 @@ const UNINDEXED: &str = "the index lacks some of its views, so once it is whole,
 
 pub fn run(store: &Store) {
     for pass in (0..PASSES_APART).cycle() {
+        while store.index.is_filling() {
+            sleep(PAUSE);
+        }
         let is_due = |name: &u64| pass == 0 || store.damaged().contains_key(name);
         if (pass == 0 || !store.damaged().is_empty())
             && let Err(error) = check_some(store, is_due)
@@ -31,7 +34,8 @@ pub fn run(store: &Store) {
 /// The newest come first, so that a pass which a restart cuts short has checked what is new.
 pub fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
     let files = store.segment_files()?;
-    let indexed: BTreeMap<_, _> = store.index.read(|index| index.segments()?.collect())?;
+    let indexed: BTreeMap<_, _> =
+        store.if_indexed(|it| it.index.read(|index| index.segments()?.collect()))?;
     let names = BTreeSet::from_iter(files.iter().chain(indexed.keys()).copied());
     for name in names.into_iter().rev().filter(is_due) {
         let bytes = indexed.get(&name).copied().unwrap_or(0);
@@ -47,10 +51,11 @@ pub fn check_some(store: &Store, is_due: impl Fn(&u64) -> bool) -> Result<()> {
 /// So many `bytes` of the segment are indexed. Any more are a torn write, unless they begin with a whole
 /// record and there is a `next` segment, or they hold a view that it follows or that was shown.
 fn check(store: &Store, name: u64, bytes: u64, next: Option<u64>) -> io::Result<()> {
-    let require = |time| match store.index.read(|index| index.first_in(time..=time)) {
-        Ok(None) => Err(io::Error::other(UNINDEXED)),
-        _ => Ok(()),
-    };
+    let require =
+        |time| match store.if_indexed(|it| it.index.read(|index| index.first_in(time..=time))) {
+            Ok(None) => Err(io::Error::other(UNINDEXED)),
+            _ => Ok(()),
+        };
     let (segment, mut offset) = (store.segment(name)?, 0);
     while offset < bytes {
         let record = segment.record(offset)?;

@@ -57,6 +57,11 @@ impl Progress {
         self.outage.clone().map(|(_, why)| why).or(is_stuck.then(stuck))
     }
 
+    /// No writer has said how far the history reaches.
+    pub fn has_never_opened(&self) -> bool {
+        self.has_failed && self.known_until == 0
+    }
+
     /// No view that is yet to be shown will have this time or an earlier one.
     pub fn settled_until(&self) -> u64 {
         self.known_until.max(self.gap_reaches.unwrap_or(0).saturating_sub(1))
@@ -121,6 +126,18 @@ impl Store {
             damaged: Mutex::default(),
             _lock: lock,
         })
+    }
+
+    /// What `read` gives, unless the index lacked a part of the history meanwhile.
+    pub fn if_indexed<T>(&self, read: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        let check = || {
+            let why = || self.progress.borrow().outage.clone().map(|(_, why)| format!(": {why}"));
+            let is_whole = !self.index.is_filling();
+            ensure!(is_whole, "the index has yet to be made again{}", why().unwrap_or_default());
+            Ok(())
+        };
+        let outcome = check().and_then(|()| read(self));
+        check().and(outcome)
     }
 
     pub fn answered(&self) -> MutexGuard<'_, u64> {

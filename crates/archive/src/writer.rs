@@ -6,14 +6,13 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use redb::{ReadableTable, WriteTransaction};
 use stillframe_api::cells::{Cells, changes};
 use stillframe_core::roster::number_at;
 use stillframe_reserve::Seen;
-use stillframe_reserve::ledger::{Absence, changed, missed};
+use stillframe_reserve::ledger::{Absence, changed, missed, unmarked};
 
 use crate::cursor::{Cursor, Kept};
 use crate::index::{GAPS, HEIGHTS, KEPT_FROM, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
@@ -75,12 +74,12 @@ impl Writer {
         if writer.store.index.read(|index| index.has(ledger::RELEASED_ACCOUNTS))? {
             writer.store.index.write(ledger::take_over_released)?;
         }
+        writer.store.index.mark_filled()?;
         (writer.known_until, writer.bytes) = writer.store.index.read(|index| {
             let sizes = index.segments()?.map(|segment| Ok(segment?.1));
             Ok((index.time(KNOWN_UNTIL)?, sizes.sum::<Result<u64>>()?))
         })?;
         writer.check_end()?;
-        writer.store.index.is_filling.store(false, Ordering::SeqCst);
         Ok(writer)
     }
 
@@ -276,6 +275,10 @@ impl Writer {
             is_set_back: rupture == Some(Cause::SetBack),
         });
         coverage::note_misses(tables, &missed(earlier, &seen, absence))?;
+        // Views that were kept before this one are gone, and may have shown grants.
+        if head.previous != self.place.map_or(0, |it| it.time) {
+            coverage::note_misses(tables, &unmarked(earlier, &seen))?;
+        }
         (self.place, self.last) = (Some(place), Some((view, seen.into())));
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use stillframe_kernel::NodeId;
 
 pub use self::account::{Account, Balance, ReleasedAccount};
-pub use self::misses::{Absence, Miss, missed};
+pub use self::misses::{Absence, Miss, missed, unmarked};
 pub use self::replay::replay;
 use crate::claims::Claims;
 use crate::{Bid, Name, Period, Place, Seen, Stage};

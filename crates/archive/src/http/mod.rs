@@ -10,10 +10,8 @@ mod views;
 mod walk;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::ensure;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
@@ -92,15 +90,7 @@ impl App {
         read: impl FnOnce(&Store) -> anyhow::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
         let (turn, store) = (self.readers.clone().acquire_owned().await, self.store.clone());
-        let read_whole = move || {
-            let outcome = read(&store);
-            ensure!(
-                !store.index.is_filling.load(Ordering::SeqCst),
-                "the index is being made again"
-            );
-            outcome
-        };
-        let outcome = tokio::task::spawn_blocking(move || (read_whole(), turn).0).await;
+        let outcome = tokio::task::spawn_blocking(move || (store.if_indexed(read), turn).0).await;
         outcome.expect("a panic ends the process").map_err(|error| match error.is::<Damage>() {
             true => Failure::new(StatusCode::INTERNAL_SERVER_ERROR, "damaged", error),
             false => Failure::new(StatusCode::SERVICE_UNAVAILABLE, "disk", format!("{error:#}")),

@@ -119,7 +119,7 @@ fn not_recording(why: String) -> Failure {
 pub async fn metrics(State(app): State<App>) -> impl IntoResponse {
     // It waits for no reader's turn, and needs no index to say that it is not recording.
     let store = app.store.clone();
-    let read = move || (status_of(&store).ok(), rustix::fs::statvfs(&store.dir).ok());
+    let read = move || (store.if_indexed(status_of).ok(), rustix::fs::statvfs(&store.dir).ok());
     let (status, disk) = tokio::task::spawn_blocking(read).await.expect("a panic ends the process");
     let seconds = |view: &Option<Entry>| view.as_ref().map_or(0, |it| it.seen_at.0 / 1000);
     let of_status = |gauge: &dyn Fn(&Status) -> u64| status.as_ref().map(gauge);

@@ -88,6 +88,9 @@ pub async fn scan(
         Ok(Some((place, gap, kept, store.roster_of(place.height.round)?)))
     };
     let Some((place, gap, Kept { snapshot, evidence }, roster)) = app.read(read).await? else {
+        if app.store.progress.borrow().has_never_opened() {
+            return Err(app.not_yet("the view"));
+        }
         return Err(not_kept(match moment {
             Moment::Round(round) => format!("no view of round {round} or later has been kept yet"),
             Moment::At(time) => format!("no view from {time} or earlier is kept"),

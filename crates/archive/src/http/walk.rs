@@ -79,7 +79,7 @@ impl Walk {
             app.settle(query.timeout_ms, last).await?;
         }
         let progress = app.store.progress.borrow().clone();
-        if progress.has_failed && progress.known_until == 0 {
+        if progress.has_never_opened() {
             return Err(app.not_yet("the series"));
         }
         // An open gap gets its row from its first moment on.

@@ -6,12 +6,12 @@
 use anyhow::Result;
 use redb::{
     Database, Key, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
-    TableError, TableHandle, Value,
+    TableError, TableHandle, Value, WriteTransaction,
 };
 
-use super::{GAPS, HEIGHTS, KEPT_FROM, SEGMENTS, TIMES, VIEWS};
+use super::{GAPS, HEIGHTS, KEPT_FROM, SEGMENTS, TIMES, UNFILLED, VIEWS};
 use crate::coverage::MISSES;
-use crate::ledger::{ACCOUNTS, PERIODS, PROOFS, RELEASED_ACCOUNTS, SUMS};
+use crate::ledger::{ACCOUNTS, OUTDATED_ACCOUNTS, PERIODS, PROOFS, RELEASED_ACCOUNTS, SUMS};
 
 const RELEASED_MISSES: TableDefinition<(u16, u64, u64, u32), u64> = TableDefinition::new("misses");
 
@@ -20,28 +20,50 @@ fn released<'a, K: Key, V: Value>(table: &'a TableDefinition<K, V>) -> TableDefi
     TableDefinition::new(table.name().trim_end_matches(" 2"))
 }
 
-/// The writer fills what this has emptied from the segments.
-pub fn prepare(database: &Database) -> Result<()> {
+/// Deletes one table, and puts its rows into the other. A new one takes no room.
+fn move_rows<K: Key + 'static, V: Value + 'static>(
+    tables: &WriteTransaction,
+    from: TableDefinition<K, V>,
+    to: TableDefinition<K, V>,
+) -> Result<()> {
+    let rows = tables.open_table(from)?;
+    if !tables.list_tables()?.any(|it| it.name() == to.name()) {
+        drop(rows);
+        return Ok(tables.rename_table(from, to)?);
+    }
+    let mut table = tables.open_table(to)?;
+    for row in rows.iter()? {
+        let (name, row) = row?;
+        table.insert(name.value(), row.value())?;
+    }
+    Ok(tables.delete_table(rows).map(drop)?)
+}
+
+/// Returns whether the writer has yet to fill the index from the segments.
+pub fn prepare(database: &Database) -> Result<bool> {
     let reading = database.begin_read()?;
     let is_released = match reading.open_table(released(&VIEWS)) {
         Err(TableError::TableDoesNotExist(_)) => false,
         views => !views?.is_empty()?,
     };
     if !is_released && reading.list_tables()?.any(|it| it.name() == VIEWS.name()) {
-        return Ok(());
+        return Ok(reading.open_table(TIMES)?.get(UNFILLED)?.is_some());
     }
     drop(reading);
     let tables = database.begin_write()?;
     if is_released {
         tracing::warn!("the index is of release 0.5.0, whose ledger may be wrong: making it again");
         let kept_from = tables.open_table(released(&TIMES))?.get(KEPT_FROM)?.map(|it| it.value());
-        let stays = [released(&ACCOUNTS).name().to_owned(), released(&PERIODS).name().to_owned()];
-        let others = tables.list_tables()?.filter(|it| !stays.iter().any(|name| name == it.name()));
-        for table in Vec::from_iter(others) {
+        move_rows(&tables, released(&ACCOUNTS), RELEASED_ACCOUNTS)?;
+        move_rows(&tables, ACCOUNTS, OUTDATED_ACCOUNTS)?;
+        move_rows(&tables, released(&PERIODS), PERIODS)?;
+        // These may rest on views that have expired.
+        let stays =
+            [RELEASED_ACCOUNTS.name(), OUTDATED_ACCOUNTS.name(), PERIODS.name(), MISSES.name()];
+        for table in Vec::from_iter(tables.list_tables()?.filter(|it| !stays.contains(&it.name())))
+        {
             tables.delete_table(table)?;
         }
-        tables.rename_table(released(&ACCOUNTS), RELEASED_ACCOUNTS)?;
-        tables.rename_table(released(&PERIODS), PERIODS)?;
         tables.open_table(TIMES)?.insert(KEPT_FROM, kept_from.unwrap_or(0))?;
     }
     macro_rules! make {
@@ -52,7 +74,9 @@ pub fn prepare(database: &Database) -> Result<()> {
     make!(VIEWS, HEIGHTS, GAPS, SEGMENTS, TIMES, ACCOUNTS, PERIODS);
     drop((tables.open_table(MISSES)?, tables.open_table(RELEASED_MISSES)?));
     drop((tables.open_table(SUMS)?, tables.open_table(PROOFS)?));
-    Ok(tables.commit()?)
+    tables.open_table(TIMES)?.insert(UNFILLED, 1)?;
+    tables.commit()?;
+    Ok(true)
 }
 
 #[test]

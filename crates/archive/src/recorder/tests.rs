@@ -1,5 +1,6 @@
 //! The recorder and all beneath it, with made-up views and times.
 
+mod remaking;
 mod trust;
 
 use std::fs;

@@ -53,7 +53,8 @@ pub(super) struct Line {
     claimed: (Amount, ViewName),
     /// What it holds since its site marked it as granted or given back, and a view that shows that.
     kept: Option<(Amount, ViewName)>,
-    /// When it was first seen, its site had forgotten what it held before it was given back.
+    /// When it was first seen, its site had forgotten what it held before it was given back. Or its id
+    /// may have made another claim since.
     was_missed: bool,
     /// Its site will not withdraw it, so it leaves the list only by being merged or forgotten.
     is_final: bool,
@@ -92,9 +93,15 @@ impl Line {
         if is_decided && self.kept.is_none_or(|(kept, _)| claim.amount < kept) {
             self.kept = Some((claim.amount, view));
         }
-        if self.held() == 0 && claim.amount > 0 {
+        if self.is_exceeded_by(claim) {
             self.standing = Standing::Restored;
         }
+    }
+
+    /// Whether it holds nothing, and yet the claim holds something, or first held another amount.
+    fn is_exceeded_by(&self, claim: &Claim) -> bool {
+        let has_other_first = claim.first.is_some_and(|it| it > 0 && it != self.claimed.0);
+        self.held() == 0 && (claim.amount > 0 || has_other_first && self.kept.is_some())
     }
 
     fn is_listed(&self) -> bool {
@@ -252,20 +259,23 @@ impl Account {
             )
         }));
         // What a disaster brings back counts by what had left the list before it, so both sides are proofs.
-        let last = self.last.replace(view).filter(|_| !follows);
-        let mut proofs = Vec::from_iter(last.into_iter().flat_map(|last| [last, view]));
+        let both_sides = self.last.replace(view).map(|last| [last, view]).into_iter().flatten();
+        let mut proofs = Vec::from_iter(both_sides.clone().filter(|_| !follows));
         self.close(claims, place, view);
         if claims.has_dropped(place) {
             return proofs;
         }
         self.unlist(&listed, follows);
-        self.list(&listed, view, follows);
+        // Two claims with one id may look the same in the views that prove their amounts.
+        if self.list(&listed, view, follows) {
+            proofs.extend(both_sides);
+        }
         let merged = claims.merged.get(&place).map_or(0, |it| it.amount);
         self.note_merged(merged, view, |it| !it.is_listed() || !listed.contains_key(&it.tag));
         let pool = seen.roster.pools().numbered(key.pool);
         let rating = pool.map_or(0, |it| it.highest_rating(key.slot));
         self.is_doubtful |= seen.claims(key.slot).is_none() || self.balance().kept > rating;
-        proofs.extend(self.settle(&listed));
+        proofs.extend(self.settle(&listed, view));
         proofs
     }
 
@@ -288,15 +298,18 @@ impl Account {
     fn unlist(&mut self, listed: &BTreeMap<Tag, Claim>, follows: bool) {
         self.lines.retain_mut(|line| {
             // A site may forget a claim that holds nothing, and its id then makes a new one.
-            let is_reused = |it: &Claim| {
-                follows
-                    && line.held() == 0
-                    && line.standing != Standing::Restored
-                    && it.amount > 0
-                    && it.stage != Stage::Unsure
-            };
             let stays = match listed.get(&line.tag) {
-                Some(claim) => !is_reused(claim),
+                Some(claim) => {
+                    let may_be_new = follows
+                        && line.is_listed()
+                        && line.standing != Standing::Restored
+                        && line.is_exceeded_by(claim);
+                    // A process may also take a claim over from before its give-back had landed (C3).
+                    let may_be_old = claim.stage == Stage::Unsure
+                        && (claim.amount == line.claimed.0 || line.was_missed);
+                    line.was_missed |= may_be_new && may_be_old;
+                    !may_be_new || may_be_old
+                }
                 None => line.standing == Standing::Closed,
             };
             if stays || !line.is_listed() {
@@ -312,7 +325,8 @@ impl Account {
         });
     }
 
-    fn list(&mut self, listed: &BTreeMap<Tag, Claim>, view: ViewName, follows: bool) {
+    /// Returns whether a new claim has the id of an earlier one.
+    fn list(&mut self, listed: &BTreeMap<Tag, Claim>, view: ViewName, follows: bool) -> bool {
         let mut new = BTreeMap::from_iter(listed);
         for line in
             self.lines.iter_mut().rev().filter(|it| it.is_listed() || it.held() > 0 || !follows)
@@ -325,11 +339,14 @@ impl Account {
         if let Some(settled) = &mut self.settled {
             settled.is_partial |= !follows && !new.is_empty();
         }
-        self.lines.extend(new.into_values().filter(|it| !it.is_unknown).map(|claim| {
+        new.retain(|_, it| !it.is_unknown);
+        let has_reuse = self.lines.iter().any(|it| new.contains_key(&it.tag));
+        self.lines.extend(new.into_values().map(|claim| {
             let mut line = Line::of(claim, view);
             line.observe(claim, view);
             line
         }));
+        has_reuse
     }
 
     /// `merged` stands for the lines that `have_left` the list, and perhaps for more.
@@ -343,7 +360,7 @@ impl Account {
     }
 
     /// Keeps only the sums of the oldest lines that have left the list, and returns their proofs.
-    fn settle(&mut self, listed: &BTreeMap<Tag, Claim>) -> Vec<ViewName> {
+    fn settle(&mut self, listed: &BTreeMap<Tag, Claim>, view: ViewName) -> Vec<ViewName> {
         let has_left = |it: &Line| match it.standing {
             Standing::Unlisted => true,
             Standing::Closed => !listed.contains_key(&it.tag),
@@ -359,9 +376,15 @@ impl Account {
         let mut proofs = Vec::new();
         for line in self.lines.extract_if(.., is_over) {
             self.settled.get_or_insert_default().add(line.balance());
-            proofs.extend(line.proofs());
+            // Its id may be used again, and this view shows that it had gone.
+            proofs.extend(line.proofs().chain((line.held() == 0).then_some(view)));
         }
         proofs
+    }
+
+    /// Whether some claims have no line any more, so that [`Account::proofs`] lacks their views.
+    pub fn has_sums(&self) -> bool {
+        self.settled.is_some_and(|it| it.claimed() > 0 || it.undecided > 0)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -64,6 +64,29 @@ pub fn missed(earlier: Option<&Seen>, seen: &Seen, absence: Option<Absence>) -> 
     misses
 }
 
+/// Where `seen` lists a claim that it does not show as granted, and that `earlier` has otherwise. A view
+/// in between may have shown the grant.
+pub fn unmarked(earlier: Option<&Seen>, seen: &Seen) -> Vec<Miss> {
+    let mut misses = Vec::new();
+    for (slot, new) in seen.listers().filter_map(|slot| Some((slot, seen.listed(slot)?))) {
+        let old = earlier.and_then(|it| it.listed(slot));
+        for (name, bid) in &new.bids {
+            let before = old.and_then(|it| it.bids.get(name));
+            let is_unmarked =
+                bid.stage == Stage::Unsure || bid.stage == Stage::GivenBack && bid.is_unproven;
+            if is_unmarked && before.is_none_or(|it| it.stage.since().is_some()) {
+                let held = Vec::from_iter(bid.legs.places().filter(|it| it.1 > 0).map(|it| it.0));
+                let runs = held.chunk_by(|a, b| a.0 == b.0 && a.1 + 1 == b.1);
+                misses.extend(runs.map(|run| {
+                    let periods = run[0].1..=run[run.len() - 1].1;
+                    Miss { pool: run[0].0, slot, periods, doubt: None }
+                }));
+            }
+        }
+    }
+    misses
+}
+
 fn spans(claims: &Claims, pool: u16) -> &[(Period, Period)] {
     claims.dropped.get(&pool).map_or(&[], |it| &it.0)
 }
@@ -198,7 +221,7 @@ impl<'a> Step<'a> {
         dated.filter(|it| it.1.stage == Stage::GivenBack).collect()
     }
 
-    /// The places in which a bid's period was dropped, and the lists do not say what it held last.
+    /// The places in which a bid's period was dropped or its id used again, and the lists do not say what it held.
     fn unclear_ends(&self, slot: NodeId, old: &Claims, new: &Claims) -> BTreeSet<Place> {
         // A new key's list does not say what the last one dropped at its very end.
         let mut doubts = self.seen.roster.pools().of(slot).flat_map(|it| self.doubts(it));
@@ -210,6 +233,21 @@ impl<'a> Step<'a> {
                 && before
                     .is_none_or(|it| !it.has_late_give_back || is_recent && it.legs != bid.legs);
             places.extend(new.unknown(bid).filter(|_| is_late));
+            // Its id may have been forgotten, and have made another bid that looks the same.
+            if is_recent
+                && self.absence.is_some()
+                && new.forgotten.lapses != old.forgotten.lapses
+                && before.is_some_and(|it| it.is_spent())
+            {
+                let first = |bid: &Bid, place| bid.first.as_ref().and_then(|it| it.at(place));
+                let is_hidden = |&place: &Place| {
+                    let [was, is] = [before.and_then(|it| first(it, place)), first(bid, place)];
+                    is.is_none_or(|amount| amount > 0 && is == was)
+                        && new.forgotten.since(0).any(|it| (it.0..=it.1).contains(&place.1))
+                };
+                let blank = bid.legs.places().filter(|it| it.1 == 0).map(|it| it.0);
+                places.extend(blank.filter(is_hidden));
+            }
             if !is_recent && !has_new_key {
                 continue;
             }

@@ -18,7 +18,10 @@ pub fn replay<'a>(
     for seen in views {
         for slot in seen.listers() {
             let earlier = last.insert(slot, seen);
-            let follows = earlier.is_none_or(|it| restart(it) == restart(seen));
+            // A set-back shows in the site's count of turns, which lists of wire version 8 lack.
+            let turns = |it: &Seen| it.listed(slot).map(|claims| claims.forgotten.turns);
+            let is_set_back = |it| seen.roster.has_takes() && turns(seen) < turns(it);
+            let follows = earlier.is_none_or(|it| restart(it) == restart(seen) && !is_set_back(it));
             for key in changed_in(slot, earlier, seen).filter(&is_wanted) {
                 accounts.entry(key).or_default().observe(key, seen, 0, follows);
             }

@@ -227,3 +227,24 @@ fn what_stays_of_a_bid_that_was_never_seen_granted_is_undecided_until_it_is() {
         assert_eq!(books.show_book(rest(false)), [200, 400, 0]);
     }
 }
+
+#[test]
+fn an_id_that_was_used_again_unseen_makes_a_new_claim_or_a_mark() {
+    let list = |stage, amount, first: Option<Amount>| {
+        let bid = Bid::new(Some("day".into()), Legs::one(PLACE, amount), stage);
+        let first = first.map(|it| Legs::one(PLACE, it));
+        let bids = [(Name::of_bid(KEY.slot, "day"), Bid { first, ..bid })].into();
+        Claims { bids, ..Claims::default() }
+    };
+    for (second, amounts, is_partial) in [
+        (list(Unsure, 300, None), [500, 0, 300], false),
+        (list(GivenBack, 0, Some(300)), [800, 0, 0], false),
+        // This may be the first, taken over by a process that did not see the give-back.
+        (list(Unsure, 500, None), [500, 0, 0], true),
+    ] {
+        let mut books = Books::new();
+        books.show_book(list(GivenBack, 0, Some(500)));
+        assert_eq!(books.show_book(second), amounts);
+        assert_eq!(books.account.balance().is_partial, is_partial);
+    }
+}
