@@ -6,10 +6,8 @@
 
 **Cause.** `verify` knew of a break between two views only from a restart of the roster. The archive also sees it in their cells, which the proofs have only in part.
 
-**Fix.** A site whose count of turns has fallen has been set back too.
+**Fix.** `verify` takes the set-backs from the ledger's gaps, and each view's time from its file's name. The first attempt went by a fall in the site's count of turns. It passed the test, but wire version 8 has no such count, and a site can make up its lost turns before the archive sees it again.
 
 **Test.** `set_back_fails_true_ledger`.
 
-**Still open, by reading.** The count shows nothing under wire version 8, or if the site has made up its lost turns before the archive sees it again. `verify` then still rejects that ledger, whose row is marked.
-
-**Cost.** None.
+**Cost.** Such a ledger verifies only while its views keep the names that `--proofs` gave them.

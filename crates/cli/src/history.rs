@@ -212,7 +212,14 @@ async fn save_view(client: Client, time: Time, folder: &Path) -> Result<()> {
     ensure!(past.seen_at == time, "the archive no longer has its view of {time}");
     let mut text = Vec::new();
     write_view(&mut text, past.view)?;
-    save(folder, &format!("view-{time}").replace(':', ""), &text)
+    save(folder, &view_name(time), &text)
+}
+
+pub(crate) const VIEW_PREFIX: &str = "view-";
+
+/// Such names sort by their times.
+pub(crate) fn view_name(time: Time) -> String {
+    format!("{VIEW_PREFIX}{time}").replace(':', "")
 }
 
 /// Writes `NAME.json`. If that holds something else, it stays, and the new file's name gets a number.

@@ -83,10 +83,15 @@ pub fn verify(folder: &Path, roster_file: &Path, json: bool) -> Result<()> {
                 .find(|it| homes.contains(it))
                 .is_none_or(|it| Some(it) == path.parent())
         };
-        let all = || scans.iter().map(|(_, seen, _)| seen);
-        let own = scans.iter().filter(|it| is_for_it(it.2)).map(|(_, seen, _)| seen);
-        let outcome = ledger::check(stated.clone(), own, &rosters.0)
-            .or_else(|error| ledger::check(stated, all(), &rosters.0).or(Err(error)));
+        let all = || scans.iter().map(|(_, seen, path)| (seen, *path));
+        let own = ledger::with_set_backs(&stated, all().filter(|it| is_for_it(it.1)));
+        // Release 0.5.0 saved no views around a set-back, so its scans are also tried as one run.
+        let outcome =
+            ledger::check(stated.clone(), own.iter().copied(), &rosters.0).or_else(|error| {
+                ledger::check(stated.clone(), own.iter().map(|it| (it.0, 0)), &rosters.0)
+                    .or_else(|_| ledger::check(stated, all().map(|it| (it.0, 0)), &rosters.0))
+                    .or(Err(error))
+            });
         checked.extend(outcome.map_err(|error| fail(path, error)));
     }
     ensure!(failures == 0, "{failures} of {} files are NOT verified", files.len());

@@ -67,7 +67,7 @@ impl Ledger {
         let names =
             wanted().flat_map(|(_, (it, more))| it.proofs().into_iter().chain(more.clone()));
         let views = BTreeSet::from_iter(names).into_iter().map(|it| &self.views[it as usize]);
-        let again = replay(views, is_wanted);
+        let again = replay(views.map(|it| (it, 0)), is_wanted);
         for (key, (account, _)) in wanted() {
             let (own, shown) = (account.balance(), again.get(key).cloned().unwrap_or_default());
             let Balance { given_back, kept, .. } = shown.balance();

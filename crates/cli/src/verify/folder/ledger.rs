@@ -1,6 +1,7 @@
 //! Checks a saved ledger against the scans that were saved with it.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -10,6 +11,7 @@ use stillframe_reserve::Seen;
 use stillframe_reserve::ledger::{Account, Balance, Key, replay};
 
 use crate::display::escape;
+use crate::history::{VIEW_PREFIX, view_name};
 
 /// What the scans show of some accounts.
 #[derive(Clone, Copy, Default)]
@@ -57,11 +59,11 @@ impl Shown {
     }
 }
 
-/// Works the ledger's amounts out again, from `scans` in the order of their heights. Returns it with each
+/// Works the ledger's amounts out again, from `scans` as [`replay`] takes them. Returns it with each
 /// mark that it has anywhere, or that they show.
 pub fn check<'a>(
     mut ledger: Ledger,
-    scans: impl Iterator<Item = &'a Seen>,
+    scans: impl Iterator<Item = (&'a Seen, usize)>,
     roster: &Roster,
 ) -> Result<Ledger> {
     let pool = roster.pools().named(&ledger.pool).context("the roster lacks its pool")?.number;
@@ -87,6 +89,23 @@ pub fn check<'a>(
     ensure!(is_whole, "it leaves a site out, or lists one twice");
     ledger.amounts.partial |= ledger.gaps.iter().any(|gap| gap.until.is_none());
     Ok(ledger)
+}
+
+/// Gives each scan the number of the ledger's set-backs before it, by the time in its file's name. Like all
+/// times, those are the archive's word.
+pub fn with_set_backs<'a>(
+    ledger: &Ledger,
+    scans: impl Iterator<Item = (&'a Seen, &'a Path)>,
+) -> Vec<(&'a Seen, usize)> {
+    let ends = ledger.gaps.iter().filter(|it| it.cause == "set_back").filter_map(|it| it.until);
+    let (ends, mut count) = (Vec::from_iter(ends.map(view_name)), 0);
+    Vec::from_iter(scans.map(|(seen, path)| {
+        let name = path.file_name().and_then(|it| it.to_str());
+        if let Some(name) = name.filter(|it| it.starts_with(VIEW_PREFIX)) {
+            count = ends.iter().filter(|end| end.as_str() <= name).count();
+        }
+        (seen, count)
+    }))
 }
 
 /// The slots of the sites that have a mark.
