@@ -18,7 +18,7 @@ A view that has not moved for a second counts no more among the four, up to 32 i
 
 **The first try lacked the last change,** and failed at 1,400 scans a second: 26% of the scans, in 1,119 MB a second, with a median of 2 s. The scans that waited had taken all 1,024 streams. Newer ones waited in the client with the token of the moment when they were called, so "the newest" was 2 s old. With the change, the same client recovered at 1,400, 2,000 and 2,800. These are single runs on a crowded machine.
 
-**The second try took any line for standing that had not been empty for a while.** A model tester sent 200 scans that drained in 2 s, and one more after 400 ms had 101 of them refused. A line now stands only if the scans that came after its first burst number over three quarters of those that it has sent. The share is under one since a connection whose streams are all taken gets exactly one new scan for each that ends. Up to 32 that were sent before the line formed count too: without them the tester's case still failed, since the connection's buffers took 63 views at once, and the line then did not move for 390 ms. A full line is now shed after about 1 to 2 s, where it was 250 ms, with a timeout of 5 s. The tables below were measured before this change. Tests: `a_line_that_drains_refuses_none_though_later_scans_come` and `a_line_that_fills_as_fast_as_it_is_sent_stands`.
+**The second try took any line for standing that had not been empty for a while.** A model tester sent 200 scans that drained in 2 s, and one more after 400 ms had 101 of them refused. A line now stands only if the scans that came after its first burst number over three quarters of those that it has sent. The share is under one since a connection whose streams are all taken gets exactly one new scan for each that ends. Up to 32 that were sent before the line formed count too: without them the tester's case still failed, since the connection's buffers took 63 views at once, and the line then did not move for 390 ms. A full line is now shed after about 1 to 2 s, where it was 250 ms, with a timeout of 5 s. The tables below were measured before this change. With it, the old client recovered at 700 and 1,400 scans a second, in one run each. Tests: `a_line_that_drains_refuses_none_though_later_scans_come` and `a_line_that_fills_as_fast_as_it_is_sent_stands`.
 
 A fixed short wait, such as 250 ms, would also refuse a burst of patient scans that the link can carry. A line for the whole node would let one client's slow readers hold up another's scans. Scans on separate HTTP/1.1 connections therefore have no line: a turn of the server's thread sends until the socket is full, and `backlog.rs` sheds scans that lie unread. That was read and not measured.
 
