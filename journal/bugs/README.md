@@ -265,6 +265,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [disaster-counts-bid-twice](disaster-counts-bid-twice.md) | The ledger counted a bid twice after a disaster, and `verify` rejected a true one |
+| [set-back-fails-true-ledger](set-back-fails-true-ledger.md) | `verify` rejected a true ledger that spans a set-back |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
 | [dropped-period-reads-as-zero](dropped-period-reads-as-zero.md) | A dropped period was read as an amount of 0 |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
@@ -277,6 +278,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
 | [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
 | [new-key-unsells-ledger](new-key-unsells-ledger.md) | A new key or a retirement turned past sales into give-backs in the ledger |
+| [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
+| [upgrade-unsells-ledger](upgrade-unsells-ledger.md) | An archive's upgrade turned past sales from kept into undecided |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
@@ -523,6 +526,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [archive-page-overstates](archive-page-overstates.md) | The archive's page showed more than the archive knew |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
 | [expired-ledger-says-nothing-sold](expired-ledger-says-nothing-sold.md) | After retention, the ledger said that nothing was sold |
+| [unfilled-index-answers](unfilled-index-answers.md) | An archive with no room for its new index said that it had kept nothing |
 | [pause-is-blamed-on-node](pause-is-blamed-on-node.md) | A pause of the archive was blamed on its node |
 | [series-omits-what-expired](series-omits-what-expired.md) | A series left out time that was not kept, and exited with 0 |
 | [status-page-hides-followers-trouble](status-page-hides-followers-trouble.md) | The status page shows a frozen follower as following (open) |
