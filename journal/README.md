@@ -129,6 +129,9 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 
 | Entry | Holds |
 |---|---|
+| [fixes-after-0.5](fixes-after-0.5.md) | What the first fixes after 0.5.0 cost together, and the testers' scripts on them |
+| [checks-changed-after-0.5](checks-changed-after-0.5.md) | A second reading of each check that those fixes changed |
+| [leads-after-0.5](leads-after-0.5.md) | What testers suspected, and had no time for |
 | [fleet-runs-of-0.4](fleet-runs-of-0.4.md) | What each speed step gains on the fleet |
 | [beside-etcd-and-simplex](beside-etcd-and-simplex.md) | Every run of the three systems in turn |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |

@@ -18,3 +18,6 @@ Every open bug should have [a test that is expected to fail](../docs/dev/testing
 | A role's change ends open calls | Its length is a time on real processes, which CI's load would decide |
 | The Rust client's unknown outcome for the empty value | It needs a server that closes between a request's head and its end. Not tried |
 | The rows marked "seen" or "read" that are not above | Not tried again |
+| 600 sites on one machine, whose clients share no scans | It needs a quiet machine of 32 cores |
+| What the fixers of bids, roles and the archive left, each marked "read" | They were found by reading, and there was no time to script them |
+| A node of 0.5.0 that misses an equal write | Its script needs that release |

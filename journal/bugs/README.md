@@ -185,6 +185,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [demoted-voters-leave-too-soon](demoted-voters-leave-too-soon.md) | Demoted voters left before anyone who stayed had the hand-over |
 | [early-signal-kills-node](early-signal-kills-node.md) | A reload just after the start killed the node |
 | [empty-key-on-a-full-disk](empty-key-on-a-full-disk.md) | A full disk left an empty key file |
 | [give-back-in-many-parts](give-back-in-many-parts.md) | A give-back by id missed a reservation, showed legs that were never granted, or was refused and took effect |
@@ -192,6 +193,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [init-again-half-a-cluster](init-again-half-a-cluster.md) | A second `init` completed a cluster of which half had been removed |
 | [init-not-synced](init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [interrupted-keygen](interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
+| [interrupted-way-back-stays](interrupted-way-back-stays.md) | An interrupted `roster version 8` is never undone |
 | [kill-leaves-half-an-index](kill-leaves-half-an-index.md) | After a kill while it made its index, the archive did not start |
 | [list-joins-two-moments](list-joins-two-moments.md) | `bids` said `granted` of what was being given back, or was never granted |
 | [mqtt-refused-write-loses-clearing](mqtt-refused-write-loses-clearing.md) | A refused write lost a clearing |
@@ -200,7 +202,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [shown-before-saved](shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
 | [watch-begins-below-scan](watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
 | [withdrawn-admission-leaves-ratings](withdrawn-admission-leaves-ratings.md) | A new site got the rating of an admission that had been withdrawn |
-| [demoted-voters-leave-too-soon](demoted-voters-leave-too-soon.md) | Demoted voters left before anyone who stayed had the hand-over |
 
 ## Requests or processes raced, and nothing ordered them
 
