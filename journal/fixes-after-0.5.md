@@ -27,5 +27,6 @@ Of the 70 runs of scripts for the wrong answers, the operator's steps, memory an
 | `going_back_erases_light_sites_claims` | The way back is now refused while the seller is off |
 
 Copies with only that step changed hold, and had [a second reading](checks-changed-after-0.5.md). The load of every request held in three runs of three, and with full lists in one of three. Its two failures are among [the known issues](../docs/limits.md#known-issues): a forgotten id after a restart, and merged reservations.
+With their checkers made stricter again, each load ran once more at 8a8c1db7. That of every request held. That of bids oversold nothing, and failed on [seven give-backs](bugs/unmarked-grant-loses-its-past.md).
 
 Three model testers found 19 bugs in the release. Seven more tried the fixes and found 26, most of them made by the fixes, and one an oversale. So a fix that no tester has tried is likely to have a bug: [the leads](leads-after-0.5.md) say which those are.

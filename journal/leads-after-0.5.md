@@ -8,7 +8,6 @@ Model testers tried the release, and then its fixes. Their finds are in [bugs/](
 - A lower `--ahead` or `--periods` weakens the check of a later `--free-from`.
 - A cancellation at a full list may be pushed out by later ones, and 0.5.0 ignores one that is listed under a hash.
 - `verify` may reject a true ledger in which an id's reuse is the first change after a disaster. The ledger may miss an unseen reuse of an id whose bid a disaster had restored.
-- A granted bid whose mark a crash has lost has its past zeroed by a whole give-back. Whether the ledger marks that was not checked.
 - A paused copy of a follower writes itself a sound log (H18) after its original has voted. The tester found no harm within f faults, and the fleet stalled in two tries beyond them.
 - A site that a restart retires starts as an old voter until `begin` has run there.
 - An archive misses a set-back if the slot's seq has caught up, and would then count a bid twice.

@@ -200,6 +200,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [parallel-changes-lose-one](parallel-changes-lose-one.md) | Of two changes signed at once, one was lost |
 | [ready-before-disk-is-sound](ready-before-disk-is-sound.md) | A node said that it was ready while its disk was still empty |
 | [shown-before-saved](shown-before-saved.md) | A liar's mark and a roster's proof were shown before they were saved |
+| [unmarked-grant-loses-its-past](unmarked-grant-loses-its-past.md) | A give-back lowers the past of a grant whose mark a crash has lost |
 | [watch-begins-below-scan](watch-begins-below-scan.md) | A watch began below a scan that the same node had answered |
 | [withdrawn-admission-leaves-ratings](withdrawn-admission-leaves-ratings.md) | A new site got the rating of an admission that had been withdrawn |
 

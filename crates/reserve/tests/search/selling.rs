@@ -178,6 +178,19 @@ fn a_repeat_is_granted_no_other_amount_in_a_dropped_period() {
 }
 
 #[test]
+#[should_panic = "its past is given back"]
+fn known_issue_a_grant_that_a_crash_left_unmarked_loses_its_past() {
+    let mut fleet = market();
+    let call = fleet.take(bid(0, 1, &[(0, 5, &[600; 4])]));
+    while fleet.world.calls[&call].1.is_none() {
+        fleet.wave();
+    }
+    assert_eq!(fleet.world.calls[&call].1, Some(Granted));
+    take(&mut fleet, [Crash(0), Clock(0, 7)]);
+    assert_eq!(fleet.call(cancel(0, 1)), Kept(1200), "its past is given back");
+}
+
+#[test]
 fn a_bid_that_was_never_granted_keeps_no_past() {
     let mut fleet = market();
     take(&mut fleet, [bid(0, 1, &[(0, 5, &[600; 4])]), Sign(0), Certify(0), Crash(0), Clock(0, 7)]);
