@@ -30,6 +30,7 @@ mod requests;
 mod role;
 mod roster_file;
 mod roster_note;
+mod shortage;
 mod staging;
 #[cfg(test)]
 mod testing;

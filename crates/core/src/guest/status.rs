@@ -87,6 +87,7 @@ impl Guest {
             shunned: Vec::new(),
             unread: Vec::new(),
             round_trip: Duration::ZERO,
+            shortage: Duration::ZERO,
         }
     }
 }
