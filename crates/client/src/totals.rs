@@ -67,7 +67,7 @@ pub struct TotalWatch {
     client: Client,
     query: TotalQuery,
     interval: Duration,
-    /// When the last total came, or a later call began.
+    /// When the last total or error came. A call that is cancelled leaves it as it is.
     last: Option<Instant>,
 }
 
@@ -83,7 +83,7 @@ impl TotalWatch {
             sleep_until(last + self.interval).await;
         }
         let now = Instant::now();
-        let quiet_end = self.last.replace(now).map(|last| last + QUIET_MAX);
+        let quiet_end = self.last.map(|last| last + QUIET_MAX);
         // The node would count its wait from now, so one that would end too late is cut short here.
         let mut waited = None;
         if let Some(end) = quiet_end.filter(|end| *end < now + self.client.timeout / 2) {
@@ -95,10 +95,11 @@ impl TotalWatch {
             }
         }
         let totals = match waited {
-            Some(totals) => totals?,
-            None => self.client.total(&self.query).await?,
+            Some(totals) => totals,
+            None => self.client.total(&self.query).await,
         };
         self.last = Some(Instant::now());
+        let totals = totals?;
         self.query.0.insert("after", totals.round.to_string());
         Ok(totals)
     }

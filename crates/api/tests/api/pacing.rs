@@ -84,6 +84,24 @@ async fn so_does_an_idle_clients() {
 }
 
 #[tokio::test]
+async fn a_clients_watch_of_a_total_that_is_cancelled_often_still_ends_a_silence() {
+    let mut node = Served::start(4).await;
+    let view = after(&node.genesis, []);
+    node.inbox.advanced(view.clone());
+    let mut watch = node.client.watch_total(&TotalQuery::new(""), Duration::ZERO);
+    node.serving(&view, watch.next()).await.unwrap();
+    let is_given = async {
+        for _ in 0..60 {
+            if tokio::time::timeout(Duration::from_secs(1), watch.next()).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    };
+    assert!(node.serving(&view, is_given).await);
+}
+
+#[tokio::test]
 async fn a_light_site_polls_for_few_of_the_updates_that_it_refuses_and_tells_its_limits() {
     const UPDATES: usize = 100;
     let mut site = beside_a_light_site(4).await;
