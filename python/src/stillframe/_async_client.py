@@ -430,9 +430,13 @@ def _listed(legs: Iterable[Leg]) -> list[Leg]:
     return [replace(leg, amounts=list(leg.amounts)) for leg in legs]
 
 
-def _segment(text: object) -> str:
+def _segment(name: object) -> str:
+    """Spells it as a request's body does, or an enum would name another bid than it made."""
+    text = msgspec.to_builtins(name)
+    if not isinstance(text, str):
+        raise TypeError(f"an id or a pool's name must be text, and {name!r} is not")
     # A segment of one or two dots would lead to another route.
-    return quote(str(text), safe="").replace(".", "%2E")
+    return quote(text, safe="").replace(".", "%2E")
 
 
 def _check_interval(interval: float) -> None:
