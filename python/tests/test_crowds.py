@@ -94,6 +94,8 @@ async def test_scans_share_only_a_view_that_was_asked_for_after_them(
         await release.wait()
         return answer
 
+    # Until it has seen that the view is small, a client has only one scan out.
+    await client.scan()
     vars(client._transport)["exchange"], paths = held, count_requests(client)
     early = await begin(client.scan() for _ in range(CALLS_MAX))
     for _ in early:

@@ -7,7 +7,7 @@ from typing import Any
 from harness import PATIENCE, Cluster
 
 from stillframe import AsyncClient, Unavailable
-from stillframe._lanes import Lane
+from stillframe._lanes import Lane, note_progress
 
 
 class _Skipping(selectors.SelectSelector):
@@ -25,11 +25,14 @@ class Bench:
     def __init__(self, is_large: bool = True) -> None:
         self._clock, self._lane, self.sent = _Skipping(), Lane(lambda _: is_large), 0
 
-    def run(self, calls: list[tuple[float, float, float]]) -> list[float | BaseException]:
+    def run(
+        self, calls: list[tuple[float, float, float]], is_new: bool = False
+    ) -> list[float | BaseException]:
         """How long each took, given when it begins, its timeout, and what its own scan takes."""
 
         async def scenario() -> list[float | BaseException]:
-            await self._scan(0, 1, 0)
+            if not is_new:
+                await self._scan(0, 1, 0)
             self.sent = 0
             return await asyncio.gather(*(self._scan(*it) for it in calls), return_exceptions=True)
 
@@ -38,15 +41,17 @@ class Bench:
         with asyncio.Runner(loop_factory=lambda: loop) as runner:
             return runner.run(scenario())
 
+    async def _take(self, left: float, takes: float) -> bool:
+        await asyncio.sleep(min(left, takes))
+        return left >= takes
+
     async def _scan(self, at: float, timeout: float, takes: float) -> float:
         await asyncio.sleep(at)
         began = self._clock.now
 
         async def call() -> float:
             sent_at, self.sent = self._clock.now, self.sent + 1
-            left = began + timeout - sent_at
-            await asyncio.sleep(min(left, takes))
-            if left < takes:
+            if not await self._take(began + timeout - sent_at, takes):
                 raise Unavailable("no_quorum", "too few nodes can be heard")
             return sent_at
 
@@ -67,6 +72,35 @@ def test_late_scans_of_large_views_are_few_and_each_is_fresh() -> None:
 
 def test_scans_of_small_views_wait_for_no_other() -> None:
     assert are_within(1, Bench(is_large=False).run([(0, 1, 0.99)] * 10))
+
+
+def test_scans_are_few_until_a_small_view_has_come_and_after_a_failure() -> None:
+    crowd = [(1 + it / 1000, 5.0, 0.5) for it in range(100)]
+    new, seasoned = Bench(is_large=False), Bench(is_large=False)
+    new.run(crowd, is_new=True)
+    seasoned.run([(0, 0.01, 0.02), *crowd])
+    assert new.sent <= 5
+    assert seasoned.sent <= 5
+
+
+def test_scans_end_again_once_the_node_has_forgotten_what_the_client_holds() -> None:
+    class Link(Bench):
+        """A whole view takes it for 3 s."""
+
+        sharers, is_held = 0, True
+
+        async def _take(self, left: float, takes: float) -> bool:
+            lacks = 0 if self.is_held else takes
+            self.sharers += 1
+            while lacks > 0 and left > 0:
+                await asyncio.sleep(0.1)
+                note_progress()
+                lacks, left = lacks - 0.1 / self.sharers, left - 0.1
+            self.sharers -= 1
+            self.is_held = bool(takes) and (self.is_held or lacks <= 0)
+            return lacks <= 0
+
+    assert are_within(5, Link().run([(it / 5, 5, 3) for it in range(100)])[30:])
 
 
 def test_scans_that_take_most_of_their_timeout_can_overlap() -> None:

@@ -482,6 +482,7 @@ impl Client {
         sink.expect(body.size_hint().lower());
         let timed_out = |_| self.transport.timed_out();
         while let Some(frame) = timeout_at(deadline(), body.frame()).await.map_err(timed_out)? {
+            crate::sharing::note_progress();
             sink.take(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
         }
         Ok(sink)

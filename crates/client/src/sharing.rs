@@ -6,9 +6,9 @@
 //! waits takes it, and the earlier ones share its view. python/src/stillframe/_lanes.py does the same.
 //!
 //! The scans that have the places may be slow, stuck or too hasty to succeed. So no call waits for long
-//! unless a later one, with at least its time, is out.
+//! unless a later one, with at least its time, is out, or one with as long a timeout is arriving.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -24,8 +24,24 @@ const VIEW_BYTES_MIN: usize = 48 << 10;
 /// A call waits for a place for this part of its timeout, or for [`PATIENCE_MAX`].
 const PATIENCE_DIVISOR: u32 = 5;
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
-/// Past this, it forgets which questions have large views.
+/// Past this, it forgets the sizes of the other questions' views.
 const QUESTIONS_MAX: usize = 64;
+
+tokio::task_local! {
+    /// When a part of the answer last came, for the scan that this task has sent.
+    static MOVED_AT: MovedAt;
+}
+
+type MovedAt = Arc<Mutex<Option<Instant>>>;
+
+/// Call this for each part of an answer. It counts only within [`Sharing::run`].
+pub(crate) fn note_progress() {
+    MOVED_AT.try_with(|it| *lock(it) = Some(Instant::now())).ok();
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}
 
 /// The calls of one client.
 #[derive(Default)]
@@ -36,16 +52,16 @@ struct Calls {
     next_number: u64,
     /// By what they ask for.
     groups: HashMap<String, Group>,
-    /// The questions whose last view was large.
-    large: HashSet<String>,
+    /// How many scans may be out, for each question whose last scan succeeded. Any other has one place,
+    /// since its scan may need the whole view, and all of the link for that.
+    places: HashMap<String, usize>,
 }
 
 /// Calls of which a later one can answer for an earlier one, by their rising numbers.
 #[derive(Default)]
 struct Group {
     waiting: BTreeMap<u64, Waiting>,
-    /// Each with its deadline.
-    sent: BTreeMap<u64, Instant>,
+    sent: BTreeMap<u64, Terms>,
     /// When the node last said why it could not serve one, and what it said.
     refusal: Option<(Instant, u16, String, String)>,
 }
@@ -53,32 +69,41 @@ struct Group {
 struct Waiting {
     /// It gets a later call's view, or `None` for a place.
     turn: oneshot::Sender<Option<Arc<View>>>,
+    terms: Terms,
+}
+
+#[derive(Clone)]
+struct Terms {
     deadline: Instant,
+    timeout: Duration,
+    moved_at: MovedAt,
 }
 
 impl Group {
     fn send(&mut self, number: u64) {
-        if let Some(Waiting { turn, deadline }) = self.waiting.remove(&number) {
-            self.sent.insert(number, deadline);
+        if let Some(Waiting { turn, terms }) = self.waiting.remove(&number) {
+            self.sent.insert(number, terms);
             turn.send(None).ok();
         }
     }
 
     /// Gives a place to the newest call, unless a later one is out and may yet answer for it.
-    fn admit(&mut self, is_large: bool) {
+    fn admit(&mut self, places: Option<&usize>) {
         let newest = self.waiting.keys().next_back().copied();
-        if (self.sent.len() < SCANS_MAX || !is_large)
-            && newest > self.sent.keys().next_back().copied()
+        if self.sent.len() < *places.unwrap_or(&1) && newest > self.sent.keys().next_back().copied()
         {
             newest.into_iter().for_each(|it| self.send(it));
         }
     }
 
-    /// Sends the call, or a later one with at least its time, unless such a one is out.
-    fn insist(&mut self, number: u64) {
-        let Some(own) = self.waiting.get(&number).map(|it| it.deadline) else { return };
-        if !self.sent.range(number..).any(|(_, deadline)| *deadline >= own) {
-            let newest = self.waiting.last_key_value().filter(|(_, it)| it.deadline >= own);
+    /// Sends the call, or a later one with at least its time, unless such a one is out. Nor does it take
+    /// the link from an equally patient scan that has moved `since` then.
+    fn insist(&mut self, number: u64, since: Instant) {
+        let Some(own) = self.waiting.get(&number).map(|it| it.terms.clone()) else { return };
+        let lasts = |it: &Terms| it.deadline >= own.deadline;
+        let arrives = |it: &Terms| it.timeout >= own.timeout && *lock(&it.moved_at) >= Some(since);
+        if !self.sent.iter().any(|(other, it)| *other > number && lasts(it) || arrives(it)) {
+            let newest = self.waiting.last_key_value().filter(|(_, it)| lasts(&it.terms));
             self.send(newest.map_or(number, |(newest, _)| *newest));
         }
     }
@@ -99,6 +124,7 @@ impl Call<'_> {
 
     /// Passes on the view to the earlier calls that wait. A failure may be this call's own.
     fn end(&self, outcome: Result<View, Error>) -> Result<View, Error> {
+        self.sharing.calls().note_size(&self.question, outcome.as_ref().ok());
         let view = match outcome {
             Ok(view) => Arc::new(view),
             Err(Error::Refused { status, code, message }) => {
@@ -109,7 +135,6 @@ impl Call<'_> {
             Err(error @ Error::TimedOut(_)) => return Err(self.refusal().unwrap_or(error)),
             Err(error) => return Err(error),
         };
-        self.sharing.calls().note_size(&self.question, &view);
         self.with_group(|group| {
             let later = group.waiting.split_off(&self.number);
             for earlier in std::mem::replace(&mut group.waiting, later).into_values() {
@@ -128,11 +153,11 @@ impl Call<'_> {
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        let Calls { groups, large, .. } = &mut *self.sharing.calls();
+        let Calls { groups, places, .. } = &mut *self.sharing.calls();
         let Some(group) = groups.get_mut(&self.question) else { return };
         group.waiting.remove(&self.number);
         group.sent.remove(&self.number);
-        group.admit(large.contains(&self.question));
+        group.admit(places.get(&self.question));
         if group.waiting.is_empty() && group.sent.is_empty() {
             groups.remove(&self.question);
         }
@@ -140,19 +165,21 @@ impl Drop for Call<'_> {
 }
 
 impl Calls {
-    fn note_size(&mut self, question: &str, view: &View) {
-        let bytes: usize = view.slots.iter().flat_map(|slot| &slot.value).map(|it| it.len()).sum();
-        if bytes < VIEW_BYTES_MIN {
-            self.large.remove(question);
-        } else if self.large.insert(question.into()) && self.large.len() > QUESTIONS_MAX {
-            self.large.retain(|it| it == question);
+    fn note_size(&mut self, question: &str, view: Option<&View>) {
+        self.places.remove(question);
+        let Some(view) = view else { return };
+        if self.places.len() >= QUESTIONS_MAX {
+            self.places.clear();
         }
+        let bytes: usize = view.slots.iter().flat_map(|slot| &slot.value).map(|it| it.len()).sum();
+        let places = if bytes < VIEW_BYTES_MIN { usize::MAX } else { SCANS_MAX };
+        self.places.insert(question.into(), places);
     }
 }
 
 impl Sharing {
     fn calls(&self) -> MutexGuard<'_, Calls> {
-        self.0.lock().expect("nothing panics under this lock")
+        lock(&self.0)
     }
 
     /// The view of `scan`, or that of a later call with the same `question`. `None` if neither a place nor
@@ -165,29 +192,31 @@ impl Sharing {
         timeout: Duration,
         scan: impl FnOnce(Duration) -> F,
     ) -> Option<Result<View, Error>> {
-        let (sender, mut turn) = oneshot::channel();
+        let ((sender, mut turn), moved_at) = (oneshot::channel(), MovedAt::default());
         let call = {
-            let Calls { next_number, groups, large } = &mut *self.calls();
+            let Calls { next_number, groups, places } = &mut *self.calls();
             let (number, began) = (*next_number, Instant::now());
             *next_number += 1;
             let group = groups.entry(question.clone()).or_default();
-            group.waiting.insert(number, Waiting { turn: sender, deadline: began + timeout });
-            group.admit(large.contains(&question));
+            let terms = Terms { deadline: began + timeout, timeout, moved_at: moved_at.clone() };
+            group.waiting.insert(number, Waiting { turn: sender, terms });
+            group.admit(places.get(&question));
             Call { sharing: self, question, number, began }
         };
         let (deadline, has_waited) = (call.began + timeout, turn.is_empty());
         let patience = PATIENCE_MAX.min(timeout / PATIENCE_DIVISOR);
         let shared = loop {
-            match timeout_at(deadline.min(Instant::now() + patience), &mut turn).await {
+            let since = Instant::now();
+            match timeout_at(deadline.min(since + patience), &mut turn).await {
                 Ok(shared) => break shared.ok()?,
                 Err(_) if Instant::now() >= deadline => return call.refusal().map(Err),
-                Err(_) => call.with_group(|group| group.insist(call.number)),
+                Err(_) => call.with_group(|group| group.insist(call.number, since)),
             };
         };
         let left = if has_waited { deadline - Instant::now() } else { timeout };
         Some(match shared {
             Some(view) => Ok(Arc::unwrap_or_clone(view)),
-            None => call.end(scan(left).await),
+            None => call.end(MOVED_AT.scope(moved_at, scan(left)).await),
         })
     }
 }

@@ -6,7 +6,9 @@ one. So when a place is free, the newest call that waits takes it, and the other
 
 import asyncio
 import itertools
+import math
 from collections.abc import Awaitable, Callable, Hashable
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -24,8 +26,8 @@ ended, so scans of large views that piled up after a pause would cost ever more,
 # Those may be slow, stuck or too hasty to succeed, so a call waits only so long for one of them.
 _PATIENCE_SHARE = 0.2
 _PATIENCE_SECONDS_MAX = 1.0
-# Past this, a lane forgets which keys have large answers.
-_LARGE_KEYS_MAX = 64
+# Past this, a lane forgets the sizes of the other keys' answers.
+_KEYS_MAX = 64
 
 
 @dataclass
@@ -33,6 +35,18 @@ class _Call:
     turn: asyncio.Future[Any]
     """It gets a later call's answer, or `None` for a place."""
     deadline: float
+    seconds: float
+    moved_at: float = -math.inf
+    """When a part of its own answer last came."""
+
+
+_SENT: ContextVar[_Call | None] = ContextVar("sent", default=None)
+
+
+def note_progress() -> None:
+    """Call this for each part of an answer. It counts only within `Lane.run`."""
+    if call := _SENT.get():
+        call.moved_at = _now()
 
 
 @dataclass
@@ -46,12 +60,13 @@ class _Group:
 
 
 class Lane:
-    def __init__(self, is_large: Callable[[Any], bool] = lambda _: False) -> None:
+    def __init__(self, is_large: Callable[[Any], bool] | None = None) -> None:
         self._numbers = itertools.count()
         self._groups: dict[Hashable, _Group] = {}
         self._places = CALLS_MAX
         self._is_large = is_large
-        self._large_keys: set[Hashable] = set()
+        # For the keys whose last call succeeded.
+        self._limits: dict[Hashable, int] = {}
 
     async def run(
         self,
@@ -66,7 +81,8 @@ class Lane:
         """
         loop = asyncio.get_running_loop()
         number, group = next(self._numbers), self._groups.setdefault(key, _Group())
-        own = group.waiting[number] = _Call(loop.create_future(), loop.time() + seconds)
+        own = group.waiting[number] = _Call(loop.create_future(), loop.time() + seconds, seconds)
+        outer = _SENT.set(own)
         try:
             self._admit()
             await self._wait(key, group, number, own, seconds)
@@ -75,6 +91,7 @@ class Lane:
             try:
                 answer = await call()
             except Unavailable as error:
+                self._limits.pop(key, None)
                 # A call that was sent with little time left learns less than the ones before it.
                 if error.code != "no_answer":
                     group.failure = Unavailable(error.code, error.message)
@@ -85,17 +102,18 @@ class Lane:
             return answer
         finally:
             self._leave(key, group, number)
+            _SENT.reset(outer)
 
     async def _wait(
         self, key: Hashable, group: _Group, number: int, own: _Call, seconds: float
     ) -> None:
-        earlier_failure, is_large = group.failure, key in self._large_keys
+        earlier_failure, is_large = group.failure, self._limit(key) < CALLS_MAX
         patience = min(seconds * _PATIENCE_SHARE, _PATIENCE_SECONDS_MAX) if is_large else seconds
         while not own.turn.done() and (left := own.deadline - _now()) > 0:
             # Unlike a plain `await`, this never cancels the future, which others may still set.
             await asyncio.wait([own.turn], timeout=min(left, patience))
             if is_large and left > patience and not own.turn.done():
-                self._insist(group, number)
+                self._insist(group, number, _now() - patience)
         if own.turn.done():
             return
         message = f"the call was not sent in {seconds:g} s: others still await the node"
@@ -103,21 +121,31 @@ class Lane:
             raise Unavailable(failure.code, f"{message}, and one failed: {failure}")
         raise Unavailable("no_answer", message)
 
-    def _insist(self, group: _Group, number: int) -> None:
-        """Sends the call, or a later one with at least its time, unless such a one is out."""
-        deadline = group.waiting[number].deadline
-        later = (call for other, call in group.sent.items() if other > number)
-        if self._places and not any(it.deadline >= deadline for it in later):
+    def _insist(self, group: _Group, number: int, since: float) -> None:
+        """Sends the call, or a later one with at least its time, unless such a one is out.
+
+        Nor does it take the link from an equally patient call that has moved `since` then.
+        """
+        own = group.waiting[number]
+        is_covered = any(
+            (other > number and it.deadline >= own.deadline)
+            or (it.seconds >= own.seconds and it.moved_at >= since)
+            for other, it in group.sent.items()
+        )
+        if self._places and not is_covered:
             newest = next(reversed(group.waiting))
-            self._send(group, newest if group.waiting[newest].deadline >= deadline else number)
+            self._send(group, newest if group.waiting[newest].deadline >= own.deadline else number)
+
+    def _limit(self, key: Hashable) -> int:
+        """How many may be out. A first scan, or one after a failure, may need all of the link."""
+        return CALLS_MAX if self._is_large is None else self._limits.get(key, 1)
 
     def _note_size(self, key: Hashable, answer: object) -> None:
-        if not self._is_large(answer):
-            self._large_keys.discard(key)
-        elif len(self._large_keys) < _LARGE_KEYS_MAX:
-            self._large_keys.add(key)
-        elif key not in self._large_keys:
-            self._large_keys = {key}
+        if self._is_large is None:
+            return
+        if key not in self._limits and len(self._limits) >= _KEYS_MAX:
+            self._limits.clear()
+        self._limits[key] = LARGE_CALLS_MAX if self._is_large(answer) else CALLS_MAX
 
     def _leave(self, key: Hashable, group: _Group, number: int) -> None:
         group.waiting.pop(number, None)
@@ -144,7 +172,7 @@ class Lane:
 
     def _needs_place(self, key: Hashable, group: _Group) -> bool:
         """Whether a call waits for which no later one has been sent, and may be sent itself."""
-        if not group.waiting or (key in self._large_keys and len(group.sent) >= LARGE_CALLS_MAX):
+        if not group.waiting or len(group.sent) >= self._limit(key):
             return False
         newest: int = next(reversed(group.waiting))
         return newest > max(group.sent, default=-1)

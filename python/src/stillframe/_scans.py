@@ -9,6 +9,7 @@ import msgspec
 from ._cbor import Views
 from ._deadline import Deadline
 from ._floors import named_in
+from ._lanes import note_progress
 from ._stock import Intake, Stock, is_large
 from ._transport import Query, Transport, read_as
 from ._types import Answer, Belated, View
@@ -50,6 +51,7 @@ class Scans:
         items, intake, end = Views(), Intake(stock), None
         # The connection can serve again only if the answer is read to its last byte.
         async for chunk, _ in response.content.iter_chunks():
+            note_progress()
             for item in items.feed(chunk):
                 if "status" in item:
                     problem = msgspec.convert(item, Belated)

@@ -17,6 +17,7 @@ from ._cbor import Views
 from ._deadline import Deadline, node_timeout_ms
 from ._errors import OutcomeUnknown, Refused, StillframeError, Unavailable
 from ._floors import BEHIND, Floor, Floors, Seqs, named_in
+from ._lanes import note_progress
 from ._types import Problem, View
 
 T = TypeVar("T")
@@ -188,6 +189,7 @@ async def read_as(answer: type[T], response: aiohttp.ClientResponse) -> T:
         return msgspec.json.decode(await response.read(), type=answer)
     views, whole = Views(), []
     async for chunk, _ in response.content.iter_chunks():
+        note_progress()
         whole += views.feed(chunk)
     if len(whole) != 1 or views.is_within_view():
         raise msgspec.DecodeError("it is not one whole view")

@@ -109,3 +109,38 @@ async fn a_scan_that_was_never_sent_says_why_another_failed_meanwhile() {
     assert!(bench.sent.get() < 50);
     assert!(calls.iter().all(|it| matches!(it, Err(Error::Refused { status: 504, .. }))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn scans_are_few_until_a_small_view_has_come_and_after_a_failure() {
+    let seasoned = Bench::with_views_of(0).await;
+    seasoned.scan(0, 10, 20).await.unwrap_err();
+    let new = Bench { sharing: Sharing::default(), sent: 0.into(), ..seasoned };
+    for bench in [&new, &seasoned] {
+        join_all((0..100).map(|it| bench.scan(it, 5000, 500))).await;
+        assert!(bench.sent.get() <= 5, "{}", bench.sent.get());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_end_again_once_the_node_has_forgotten_what_the_client_holds() {
+    let bench = Bench::with_views_of(VIEW_BYTES_MIN).await;
+    let (sharers, is_held) = (&Cell::new(0), &Cell::new(false));
+    // A whole view takes the link for 3 s.
+    let scan = |left: Duration| async move {
+        let (deadline, mut lacks) = (Instant::now() + left, if is_held.get() { 0.0 } else { 30.0 });
+        sharers.update(|it| it + 1);
+        while lacks > 0.0 && Instant::now() < deadline {
+            sleep(100 * MS).await;
+            note_progress();
+            lacks -= 1.0 / f64::from(sharers.get());
+        }
+        sharers.update(|it| it - 1);
+        is_held.update(|it| it || lacks <= 0.0);
+        (lacks <= 0.0).then(View::default).ok_or(Error::TimedOut(String::new()))
+    };
+    let call = async |number: u32| {
+        sleep(number * 200 * MS).await;
+        bench.sharing.run(String::new(), 5000 * MS, scan).await.is_some_and(|it| it.is_ok())
+    };
+    assert!(join_all((0..100).map(call)).await[30..].iter().all(|it| *it));
+}
