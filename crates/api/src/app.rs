@@ -45,6 +45,7 @@ pub(crate) struct App {
     pub holdings: Holdings,
     pub reservations: Reservations,
     pub diagnoses: Diagnoses,
+    pub pool_usage: crate::worker::Worker<()>,
     pub prepared: Prepared,
     pub probe: Probe,
     pub scrapes: Scrapes,
@@ -143,6 +144,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         sent: SentViews::default(),
         scans: Waits::default(),
         totaling: Totaling::default(),
+        pool_usage: Default::default(),
         updates: Waits::default(),
     });
     tokio::spawn(reserve::way_back::rewrite_claims(app.clone()));

@@ -56,6 +56,7 @@ mod totals;
 mod turns;
 mod vitals;
 mod waits;
+mod worker;
 
 pub use account::source_of;
 pub use clock::Clock;

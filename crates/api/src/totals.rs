@@ -11,14 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use stillframe_client::wire::{JSON, Problem, QUIET_MAX};
 use stillframe_core::lattice::Round;
 use stillframe_totals::Totals;
-use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::adder::{Adder, Scan};
@@ -39,6 +37,7 @@ use crate::handle::{Newest, Purpose};
 use crate::operations::fresh_view;
 use crate::request::Params;
 use crate::stream::{JSON_LINES, Reader, slices};
+use crate::worker::Worker;
 
 /// Each line of a watch costs a scan.
 const INTERVAL_DEFAULT: Duration = Duration::from_millis(200);
@@ -46,25 +45,18 @@ const INTERVAL_DEFAULT: Duration = Duration::from_millis(200);
 /// What the node keeps between totals.
 #[derive(Default)]
 pub(crate) struct Totaling {
-    adder: Arc<Mutex<Adder>>,
+    adder: Worker<Adder>,
     upkeep: Upkeep,
 }
 
 impl Totaling {
-    /// Runs `job` on another thread, since a first total parses every value, and scans must not wait
-    /// for that. Jobs run one at a time, so that totals take one core at most.
+    /// A first total parses every value, so it runs aside.
     async fn run<T: Send + 'static>(
         &self,
         deadline: Instant,
         job: impl FnOnce(&mut Adder) -> T + Send + 'static,
     ) -> Result<T, Failure> {
-        let busy = || {
-            let message = "the node has more totals to add up than it can in time: ask for fewer";
-            Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
-        };
-        let turn = timeout_at(deadline, self.adder.clone().lock_owned());
-        let mut adder = turn.await.map_err(|_| busy())?;
-        tokio::task::spawn_blocking(move || job(&mut adder)).await.map_err(|_| busy())
+        self.adder.run("totals", deadline, job).await
     }
 }
 

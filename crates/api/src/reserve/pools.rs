@@ -168,11 +168,12 @@ pub(crate) async fn pools(
     demand: Demand,
 ) -> Result<(Naming, Json<Pools>), Failure> {
     let mut visit = Visit::admit(&app, demand, query.limit())?;
+    let deadline = tokio::time::Instant::now() + query.limit();
     let (seen, me) = (visit.scan(&chosen::none()).await?.seen, app.handle.slot());
-    let (round, list) = (seen.round, move || {
+    let (round, list) = (seen.round, move |_: &mut _| {
         seen.roster.pools().all().iter().map(|it| terms_of(&seen, it, me)).collect()
     });
-    let pools = tokio::task::spawn_blocking(list).await.expect("no tally panics");
+    let pools = app.pool_usage.run("pools", deadline, list).await?;
     Ok((visit.demand.naming(round), Json(Pools { round, pools })))
 }
 
