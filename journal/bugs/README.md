@@ -50,6 +50,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [apply-compares-slots](apply-compares-slots.md) | `apply` took a re-keyed site for one that stays |
 | [apply-ignores-the-fleet](apply-ignores-the-fleet.md) | `apply` planned with no regard to the fleet |
 | [apply-plans-blind](apply-plans-blind.md) | `apply` signed a plan with no knowledge of the dead |
+| [apply-promotes-before-it-demotes-the-dead](apply-promotes-before-it-demotes-the-dead.md) | `apply` could not put a follower in a dead voter's place |
 | [bad-heading-erases-names](bad-heading-erases-names.md) | One bad byte in a heading erased every site's name |
 | [busy-period-fails-verify](busy-period-fails-verify.md) | `verify` rejected the true ledger of a busy period |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
@@ -70,9 +71,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [free-ignores-the-calendar](free-ignores-the-calendar.md) | `free` offered power in periods that were not on sale |
+| [full-list-forgets-ids](full-list-forgets-ids.md) | A full list forgets the ids of claims that hold nothing (partly fixed) |
 | [full-list-refuses-give-back](full-list-refuses-give-back.md) | A full list refused give-backs and cancellations |
 | [give-back-rewrites-the-past](give-back-rewrites-the-past.md) | A give-back lowered periods that were over, and `[]` gave a whole bid back |
-| [full-list-forgets-ids](full-list-forgets-ids.md) | A full list forgets the ids of claims that hold nothing (partly fixed) |
 | [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back was granted again, 200 periods later |
 | [going-back-goes-astray](going-back-goes-astray.md) | Going back went too far, or forward |
 | [grant-stays-unsure](grant-stays-unsure.md) | After a clean restart, a grant stayed `unsure` for good |
@@ -120,6 +121,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
+| [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
 | [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token |
@@ -137,21 +139,20 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [second-site-on-empty-volume](second-site-on-empty-volume.md) | A fleet of one took a second site that could never vote, and stayed down |
 | [seqs-run-out](seqs-run-out.md) | Nothing checked that a roster's seqs run out |
 | [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
+| [stage-refuses-tarball-site](stage-refuses-tarball-site.md) | `upgrade stage` refused a site whose token came from its unit |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [tools-write-the-old-log-format](tools-write-the-old-log-format.md) | `trust-copy`, `begin` and `first-start` wrote a log in the format of wire version 8 |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
 | [votes-bind-only-a-number](votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
 | [watch-at-retired-node-never-ends](watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
 | [watch-misses-retirement](watch-misses-retirement.md) | A watch missed a retirement |
+| [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
 | [withdraw-hides-a-change-in-force](withdraw-hides-a-change-in-force.md) | `withdraw` did not say that one of two changes was in force |
 | [withdrawn-change-comes-into-force](withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |
 | [withdrawn-restart-strands-site](withdrawn-restart-strands-site.md) | A site that began a withdrawn restart never came back |
 | [words-that-nothing-can-check](words-that-nothing-can-check.md) | A wrong word of the operator's lets old disks vote |
-| [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
-| [apply-promotes-before-it-demotes-the-dead](apply-promotes-before-it-demotes-the-dead.md) | `apply` could not put a follower in a dead voter's place |
-| [tools-write-the-old-log-format](tools-write-the-old-log-format.md) | `trust-copy`, `begin` and `first-start` wrote a log in the format of wire version 8 |
-| [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 
 ## The last copy was overwritten, or was not read
 
@@ -267,12 +268,13 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
 | [disaster-counts-bid-twice](disaster-counts-bid-twice.md) | The ledger counted a bid twice after a disaster, and `verify` rejected a true one |
-| [set-back-fails-true-ledger](set-back-fails-true-ledger.md) | `verify` rejected a true ledger that spans a set-back |
 | [displaced-in-a-switch](displaced-in-a-switch.md) | After a second switch to wire version 9, a node took its own value for a standby's |
 | [dropped-period-reads-as-zero](dropped-period-reads-as-zero.md) | A dropped period was read as an amount of 0 |
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
+| [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
+| [give-back-spells-id-otherwise](give-back-spells-id-otherwise.md) | The Python client gave back another id than it had bid with |
 | [lost-polls-look-like-overload](lost-polls-look-like-overload.md) | Lost polls were taken for an overloaded quorum |
 | [moved-follower-keeps-its-region](moved-follower-keeps-its-region.md) | A home that became a follower stayed in its old region after a move |
 | [mqtt-cleared-or-lost](mqtt-cleared-or-lost.md) | The bridge misjudged a broker that retained nothing any more |
@@ -280,37 +282,37 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
 | [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
 | [new-key-unsells-ledger](new-key-unsells-ledger.md) | A new key or a retirement turned past sales into give-backs in the ledger |
-| [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
-| [upgrade-unsells-ledger](upgrade-unsells-ledger.md) | An archive's upgrade turned past sales from kept into undecided |
+| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
 | [part-of-a-view-with-the-whole-count](part-of-a-view-with-the-whole-count.md) | A guest answered a scan of chosen slots with broken CBOR |
+| [part-passes-for-whole](part-passes-for-whole.md) | A scan with a proof at a follower showed an acknowledged slot as unwritten |
 | [pause-passes-for-a-queue](pause-passes-for-a-queue.md) | After a pause, small updates timed out at owners that had written large ones |
 | [pause-taken-for-full-link](pause-taken-for-full-link.md) | A pause was taken for a full link, and never forgotten |
 | [proxy-limit-is-unknown-outcome](proxy-limit-is-unknown-outcome.md) | A proxy's 413 was taken for an unknown outcome |
 | [python-floor-ignores-path](python-floor-ignores-path.md) | Python's floors ignored a URL's path |
 | [rating-follows-the-pools](rating-follows-the-pools.md) | A listed rating that equalled the pool's own rose with it |
+| [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
+| [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |
+| [set-back-fails-true-ledger](set-back-fails-true-ledger.md) | `verify` rejected a true ledger that spans a set-back |
 | [settling-cuts-a-range](settling-cuts-a-range.md) | `roster settle` lowered the limit of a range |
 | [settling-moves-a-limit](settling-moves-a-limit.md) | Settling a doubt brought a future limit forward |
 | [settling-pins-a-lowered-limit](settling-pins-a-lowered-limit.md) | Settling pinned a lowered limit |
 | [since-keeps-mark](since-keeps-mark.md) | A scan with `since` kept a liar's mark that had been cleared |
+| [slot-named-twice-lowers-f](slot-named-twice-lowers-f.md) | A slot that `demote` named twice lowered f for good |
 | [stale-copy-stops-original](stale-copy-stops-original.md) | After a change of the roster and a restart, an old copy stopped its original |
 | [stale-key-file-retires-site](stale-key-file-retires-site.md) | A stale key file made `apply` retire a listed site |
 | [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
+| [total-adds-replaced-keys-value](total-adds-replaced-keys-value.md) | After a key was replaced, totals added the convicted key's value again |
+| [unlanded-take-stops-holder](unlanded-take-stops-holder.md) | A take that never landed stops the holder (open) |
 | [unproven-rest-counts-as-kept](unproven-rest-counts-as-kept.md) | The ledger counted the rest of a bid that was never granted as kept |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
-| [slot-named-twice-lowers-f](slot-named-twice-lowers-f.md) | A slot that `demote` named twice lowered f for good |
-| [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
-| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
-| [unlanded-take-stops-holder](unlanded-take-stops-holder.md) | A take that never landed stops the holder (open) |
-| [part-passes-for-whole](part-passes-for-whole.md) | A scan with a proof at a follower showed an acknowledged slot as unwritten |
-| [total-adds-replaced-keys-value](total-adds-replaced-keys-value.md) | After a key was replaced, totals added the convicted key's value again |
-| [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
+| [upgrade-unsells-ledger](upgrade-unsells-ledger.md) | An archive's upgrade turned past sales from kept into undecided |
 
 ## A wait followed a stale measurement, or the wrong clock
 
@@ -321,6 +323,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [apply-passes-on-old-file](apply-passes-on-old-file.md) | `apply` reported success on an old file |
 | [armed-upgrade-switches-early](armed-upgrade-switches-early.md) | An armed upgrade switched early once the clock was set right |
 | [call-begins-from-an-old-view](call-begins-from-an-old-view.md) | A reservation began from an old view or roster |
+| [cancelled-total-watch-stays-silent](cancelled-total-watch-stays-silent.md) | A Rust watch of a total stayed silent if its calls were cancelled |
 | [clock-step-misdates-views](clock-step-misdates-views.md) | A step of the archive's clock misdated views, or changed a final answer |
 | [clock-stops-in-suspend](clock-stops-in-suspend.md) | R17's clock stopped while a machine was suspended |
 | [dead-connection-kept](dead-connection-kept.md) | A Rust client went on using a connection that had gone silent |
@@ -356,10 +359,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [sponsor-gives-up-on-entry](sponsor-gives-up-on-entry.md) | A sponsor gave up on a thin voter's entry too soon |
 | [staggered-boot-stalls](staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
 | [thin-voter-returns-too-soon](thin-voter-returns-too-soon.md) | Thin voters kept returning to rounds that they could not follow |
+| [total-watch-ignores-interval](total-watch-ignores-interval.md) | A watch of a total ignored its interval |
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [vouches-slow-after-outage](vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
 | [watch-hangs](watch-hangs.md) | `stillframe watch` hung for ever when its node went silent |
-| [total-watch-ignores-interval](total-watch-ignores-interval.md) | A watch of a total ignored its interval |
 
 ## Lateness made more work, or nothing paced the work
 
@@ -367,20 +370,21 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 |---|---|
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
 | [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sends a thin voter more, so f empty disks stop updates (open) |
+| [first-scans-jam-a-client](first-scans-jam-a-client.md) | A new client whose scans overlapped never got a view |
 | [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down (open) |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
 | [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late (open) |
+| [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
 | [mqtt-limit-by-trial](mqtt-limit-by-trial.md) | At a full light site the bridge wrote every 25 s |
+| [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter starts in the rounds after a blackout, and lags (open) |
 | [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that missed a region's word drop its entries (open) |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
 | [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site (open) |
-| [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
-| [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 
 ## Something shared had no bound, or no fair turns
 
@@ -394,8 +398,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [crowd-shuts-out-a-patient-client](crowd-shuts-out-a-patient-client.md) | A crowd that asked for metrics shut a new client out of a busy node |
 | [cut-repeated-for-every-liar](cut-repeated-for-every-liar.md) | Liars could have a cut sent again to every voter, until no round ended |
 | [cutter-loses-own-vouch](cutter-loses-own-vouch.md) | After an outage, no cut was sealed because each cutter had lost its own vouch |
-| [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
 | [dense-messages-fill-memory](dense-messages-fill-memory.md) | One liar's dense messages filled the memory of voters and guests |
+| [distant-entries-fill-the-pool](distant-entries-fill-the-pool.md) | Light sites filled the pool with entries for distant rounds |
 | [early-messages-fill-memory](early-messages-fill-memory.md) | A tunnel's early messages had no bound in bytes |
 | [failed-starts-leave-anchors](failed-starts-leave-anchors.md) | Each start on a full disk left one more file |
 | [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
@@ -424,6 +428,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [observer-uses-up-open-files](observer-uses-up-open-files.md) | One observer made voters exit |
 | [one-report-slows-every-agent](one-report-slows-every-agent.md) | One liar's report slowed every agent |
 | [open-periods-are-dropped](open-periods-are-dropped.md) | Sites dropped periods that were open for sale |
+| [pools-calls-fill-memory](pools-calls-fill-memory.md) | Many calls of `GET /v1/pools` filled a node's memory |
 | [python-calls-starve](python-calls-starve.md) | The Python client collapsed past 100 calls at once |
 | [quiet-pool-keeps-its-past](quiet-pool-keeps-its-past.md) | A quiet pool kept its past while a busy one lost open periods |
 | [reader-blocks-upgrade](reader-blocks-upgrade.md) | The read-only token could block `roster version` |
@@ -436,22 +441,22 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [revisions-stop-recording](revisions-stop-recording.md) | One site's revisions stopped the recording |
 | [send-queues-pass-memory-limit](send-queues-pass-memory-limit.md) | Displays whose network failed took a node to 460 MiB |
 | [shard-outgrows-a-message](shard-outgrows-a-message.md) | A shard could be longer than any message |
+| [shared-scans-fail-at-healthy-node](shared-scans-fail-at-healthy-node.md) | The first limit on a client's scans failed calls at a healthy node |
 | [since-forgets-view-just-sent](since-forgets-view-just-sent.md) | A node forgot a view that it had just sent |
 | [spans-fill-claims](spans-fill-claims.md) | Dropped periods filled a site's room for good |
 | [sponsor-starves-light-sites](sponsor-starves-light-sites.md) | One lying voter starved every light site |
 | [stale-views-starve-a-scan](stale-views-starve-a-scan.md) | A gateway that repeated a stale view starved a large scan |
 | [stocked-seals-split-ballots](stocked-seals-split-ballots.md) | A liar with a stock of seals held a round open for 100 round trips |
+| [stranger-fills-memory](stranger-fills-memory.md) | A stranger's one message filled a voter's memory |
 | [stranger-shuts-guests-out](stranger-shuts-guests-out.md) | A stranger shut every guest out |
 | [stranger-takes-visitors-turn](stranger-takes-visitors-turn.md) | A stranger could keep a node from hearing a visitor's news |
-| [stranger-fills-memory](stranger-fills-memory.md) | A stranger's one message filled a voter's memory |
 | [tarball-has-no-token](tarball-has-no-token.md) | The tarball's service had no token |
-| [upstream-shows-false-proofs](upstream-shows-false-proofs.md) | A voter in follower mode checked false proofs without end |
 | [unfinished-messages-fill-memory](unfinished-messages-fill-memory.md) | Guests' unfinished messages filled a voter's memory |
 | [unpolled-call-blocks-client](unpolled-call-blocks-client.md) | A Rust call that was not polled blocked its client |
 | [unread-watches](unread-watches.md) | Four unread watches stalled every call of a Rust client |
+| [upstream-shows-false-proofs](upstream-shows-false-proofs.md) | A voter in follower mode checked false proofs without end |
 | [useless-vouches-crowd-out](useless-vouches-crowd-out.md) | Useless vouches crowded out the one that a round needed |
 | [wrong-day-stops-site](wrong-day-stops-site.md) | Bids for a wrong day stopped a site until that day |
-| [shared-scans-fail-at-healthy-node](shared-scans-fail-at-healthy-node.md) | The first limit on a client's scans failed calls at a healthy node |
 
 ## Progress rested on one peer, path or address
 

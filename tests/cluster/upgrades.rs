@@ -14,7 +14,7 @@ impl Cluster {
         let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/deploy/upgrade"));
         script.env("DIR", self.folder(node)).env("PROGRAM", self.folder(node).join("program"));
         script.env("PATH", format!("{}:{}", self.dir.path().display(), env!("PATH")));
-        script.env("READY", "true");
+        script.env("READY", "true").env("ETC", self.dir.path());
         let output = script.env("RESTART", r#"touch "$DIR/restart""#).args(args).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         if output.status.success() { Ok(text) } else { Err(text) }
@@ -23,6 +23,26 @@ impl Cluster {
 
 fn now() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
+#[tokio::test]
+async fn staging_counts_the_token_that_the_unit_gives() {
+    let cluster = Cluster::running(1).await;
+    let (etc, settings) =
+        (cluster.dir.path().join("stillframe"), cluster.folder(0).join("node.toml"));
+    fs::write(settings, "[api]\nlisten = \"0.0.0.0:7400\"\n").unwrap();
+    assert_says(cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(), "it lacks both");
+    let token = etc.join("api.token");
+    fs::create_dir(&etc).unwrap();
+    fs::write(&token, "a".repeat(32)).unwrap();
+    fs::set_permissions(&token, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    let setting = format!("# A comment.\nSTILLFRAME_DEFAULT_TOKEN_FILE={}\n", token.display());
+    fs::write(etc.join("token.env"), setting).unwrap();
+    // Only TLS is missing now.
+    assert_says(
+        cluster.upgrade(0, &["stage", PROGRAM]).unwrap_err(),
+        "it lacks a certificate and key\n",
+    );
 }
 
 #[tokio::test]
