@@ -385,16 +385,20 @@ fn convicted_light_sites_are_not_counted_as_missing_voters() {
     assert!(thorough.len() < plain.len(), "{} and {}", thorough.len(), plain.len());
 }
 
-/// The seed and the limit of `a_light_site_that_signs_ahead_is_kept_to_its_rate`.
+/// The limit of `a_light_site_that_signs_ahead_is_kept_to_its_rate`, which some seeds pass by one value.
 #[test]
 #[should_panic(expected = "values in 10 s")]
 fn known_issue_a_light_site_that_signs_ahead_passes_its_rate() {
-    let hurried = Crowd { guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
-    let mut world = fleet(Setup::new(7), Crowd { light: 1, per_second: 20.0, ..hurried });
-    run(&mut world, 10);
-    let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
-    let early = answers.filter(|it| it.at < ms(10_000));
-    let count = BTreeSet::from_iter(early.map(|it| it.view.seq(7))).len();
+    let count = |seed| {
+        let hurried = Crowd { guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
+        let setup = Setup { seed, ..Setup::new(7) };
+        let mut world = fleet(setup, Crowd { light: 1, per_second: 20.0, ..hurried });
+        run(&mut world, 10);
+        let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
+        let early = answers.filter(|it| it.at < ms(10_000));
+        BTreeSet::from_iter(early.map(|it| it.view.seq(7))).len()
+    };
+    let count = (0..24).into_par_iter().map(count).max().unwrap();
     assert!(count <= 70, "the known issue has grown to {count}");
     assert!(count <= 60, "{count} values in 10 s");
 }

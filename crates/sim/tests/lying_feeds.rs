@@ -36,16 +36,22 @@ fn a_fetch_gets_past_an_even_number_of_lying_holders() {
     passes(44_851);
 }
 
+/// They answer its polls, and no other site writes.
 #[test]
-#[should_panic(expected = "has not finished Request { wish: Update")]
-fn known_issue_a_follower_keeps_two_voters_that_drop_its_entries() {
+fn a_follower_leaves_two_voters_that_drop_its_entries() {
     passes(56_845);
 }
 
+/// A bare quorum needs voters that answer only two questions a second from each hub.
 #[test]
-#[should_panic(expected = "has not finished Request { wish: Scan")]
-fn known_issue_a_flooding_follower_crowds_out_another_guests_polls() {
-    passes(66_052);
+fn a_flooding_follower_crowds_out_no_other_guests_polls() {
+    [10_584, 41_139, 66_052].into_par_iter().for_each(passes);
+}
+
+/// Hubs keep two questions each, and messages take up to a second.
+#[test]
+fn a_hub_with_no_room_keeps_polls_until_it_has_some() {
+    [8497, 11_901, 12_373].into_par_iter().for_each(passes);
 }
 
 /// Voters and followers under load in two regions 20 ms apart, three seconds after their start.

@@ -12,6 +12,7 @@ use super::difference::{Difference, Differences};
 use super::gateway::{Client, Gateway};
 use super::rations::{Rank, Rations, Work};
 use super::referrals::{Referrals, Share, Subscriber};
+use super::shares::Shares;
 use super::subscription::Subscription;
 use super::tray::{Offer, SharedTray};
 use super::window::Window;
@@ -32,9 +33,6 @@ const MESSAGE_COSTS: Duration = Duration::from_millis(2);
 const MESSAGES_SAVED: u32 = 2000;
 /// A subscription can begin with the packing of every value.
 const SUBSCRIPTION_COSTS: Duration = Duration::from_millis(500);
-/// A guest floods if so many of its polls give way to newer ones before one is served. One that is only in debt
-/// must pay the usual price, or five scans a second would keep it there.
-const FLOOD_FROM: u32 = 4;
 /// The follower unpacks each message while the next is on its way.
 const PIECE_BYTES: usize = 16 << 10;
 
@@ -76,12 +74,10 @@ struct Seat {
     window: Window,
     share: Share,
     client: Client,
-    /// Every guest has one, and is rationed by it.
-    rank: Option<Rank>,
-    /// Its newest poll and its newest entry, until their rations allow them.
-    waiting: [Option<Up>; 2],
-    /// How many polls it has sent while one was waiting, since the last was served.
-    outdated: u32,
+    rank: Rank,
+    /// Its newest poll and its newest entry, until they are allowed.
+    poll: Option<Up>,
+    entry: Option<Up>,
 }
 
 impl Seat {
@@ -116,6 +112,7 @@ pub struct Feeder {
     differences: Differences,
     referrals: Referrals,
     rations: Rations,
+    shares: Shares,
     rng: ChaCha20Rng,
     outputs: VecDeque<GatewayOutput>,
     deadline: Time,
@@ -140,7 +137,8 @@ impl Feeder {
     }
 
     pub(crate) fn handle_voter(&mut self, id: SeatId, voter: NodeId) {
-        self.seats.insert(id, Seat { guest: voter, is_voter: true, ..Seat::default() });
+        let rank = Rank { place: 0, guest: voter };
+        self.seats.insert(id, Seat { guest: voter, is_voter: true, rank, ..Seat::default() });
     }
 
     pub(crate) fn at_follower(
@@ -161,6 +159,7 @@ impl Feeder {
             differences: Differences::default(),
             referrals: Referrals::default(),
             rations: Rations::default(),
+            shares: Shares::default(),
             rng: ChaCha20Rng::from_seed(entropy),
             outputs: VecDeque::new(),
             deadline: Time::MAX,
@@ -217,15 +216,15 @@ impl Feeder {
         if is_light_site(roster, guest) && !may_lack_news() {
             return self.outputs.push_back(GatewayOutput::Close(id));
         }
-        let rank = Some(Rank::of(roster, guest, self.gateway.as_ref().map(Gateway::id)));
+        let rank = Rank::of(roster, guest, self.gateway.as_ref().map(Gateway::id));
         self.seats.insert(id, Seat { key, guest, rank, ..Seat::default() });
         let own = self.seats.iter().rev().filter(|(_, seat)| seat.key == key).nth(SEATS_EACH_MAX);
         let is_followers = |it: &Seat| roster.is_follower(it.guest) && it.is_listed_in(roster);
         let least_needed = || {
             let newest = BTreeMap::from_iter(self.seats.iter().map(|(id, it)| (it.guest, id)));
-            self.seats.iter().max_by_key(|(id, it)| {
-                (!is_followers(it), newest[&it.guest] != *id, it.rank.map(Rank::place))
-            })
+            self.seats
+                .iter()
+                .max_by_key(|(id, it)| (!is_followers(it), newest[&it.guest] != *id, it.rank.place))
         };
         let surplus = own.or_else(|| (self.seats.len() > self.seats_max).then(least_needed)?);
         if let Some((&surplus, _)) = surplus {
@@ -257,7 +256,7 @@ impl Feeder {
                 seat.position = Some(position);
                 if seat.roster < Some(roster) {
                     seat.roster = Some(roster);
-                    (seat.feed, seat.client, seat.waiting) = Default::default();
+                    (seat.feed, seat.client, seat.poll, seat.entry) = Default::default();
                 }
                 let height = self.offer.recent.front().map(|it| it.height());
                 self.send(id, Down::Pong(height.unwrap_or_default()));
@@ -267,49 +266,49 @@ impl Feeder {
             }
             Up::Unsubscribe => seat.feed = Feed::None,
             Up::Received(receipt) => seat.window.note_received(now, receipt),
-            Up::Poll { .. } | Up::Publish(_) => {
-                let at = usize::from(matches!(message, Up::Publish(_)));
-                let has_waited = seat.waiting[0].is_some();
-                seat.outdated += u32::from(has_waited && at == 0);
-                seat.waiting[at] = Some(message);
-                self.serve_waiting(now, id, has_waited);
+            Up::Poll { .. } => {
+                self.shares.note_ask(now, seat.guest);
+                seat.poll = Some(message);
+                self.serve_poll(now, id);
             }
-            Up::CallRound => self.pass_to_gateway(now, id, message),
+            Up::Publish(_) => {
+                seat.entry = Some(message);
+                self.serve_entry(now, id);
+            }
+            Up::CallRound => self.pass_to_gateway(id, message),
         }
     }
 
-    fn is_allowed(&mut self, now: Time, rank: Option<Rank>, work: Work) -> bool {
-        let ready_at = rank.map(|rank| self.rations.ready_at(now, rank, work));
-        self.is_due(now, ready_at.unwrap_or_default())
+    fn is_allowed(&mut self, now: Time, rank: Rank, work: Work) -> bool {
+        let ready_at = self.rations.ready_at(now, rank, work);
+        self.is_due(now, ready_at)
     }
 
-    fn serve_waiting(&mut self, now: Time, id: SeatId, has_waited: bool) {
-        let floods = self.seats.get(&id).is_some_and(|it| it.outdated >= FLOOD_FROM);
-        let poll = if floods { Work::LatePoll } else { Work::Poll };
-        for (at, work) in [poll, Work::Entry].into_iter().enumerate() {
-            let Some(seat) = self.seats.get(&id).filter(|it| it.waiting[at].is_some()) else {
-                continue;
-            };
-            let rank = seat.rank;
-            let is_allowed = self.is_allowed(now, rank, work);
-            let seat = self.seats.get_mut(&id).filter(|_| is_allowed);
-            let Some(seat) = seat else { continue };
-            let Some(mut message) = seat.waiting[at].take() else { continue };
-            seat.outdated *= u32::from(at > 0);
-            // The further hubs that a late poll may have are kept for regulars that do not flood.
-            let is_plain = has_waited || rank.is_some_and(|it| !self.rations.polls_regularly(it));
-            if let (Up::Poll { effort, .. }, true) = (&mut message, is_plain) {
-                *effort = 0;
-            }
-            rank.inspect(|rank| self.rations.spend(now, *rank, work, Duration::ZERO));
-            self.pass_to_gateway(now, id, message);
-        }
+    /// A poll also waits for this voter to enter the guest's roster, since the guest does not repeat it.
+    fn serve_poll(&mut self, now: Time, id: SeatId) -> Option<()> {
+        let seat = self.seats.get_mut(&id).filter(|it| it.is_served_under(&self.offer))?;
+        let gateway = self.gateway.as_ref().filter(|_| seat.poll.is_some())?;
+        let allowed = self.shares.take(now, seat.rank, &gateway.board.admission());
+        let reach = allowed.map_err(|at| self.deadline = self.deadline.min(at)).ok()?;
+        let poll = seat.poll.take()?;
+        self.outputs.extend(gateway.poll(now, (seat.guest, &mut seat.client), poll, reach));
+        Some(())
     }
 
-    fn pass_to_gateway(&mut self, now: Time, id: SeatId, message: Up) {
-        let Some(seat) = self.seats.get_mut(&id) else { return };
+    fn serve_entry(&mut self, now: Time, id: SeatId) -> Option<()> {
+        let is_ready = |it: &&Seat| it.entry.is_some() && it.is_served_under(&self.offer);
+        let rank = self.seats.get(&id).filter(is_ready)?.rank;
+        self.is_allowed(now, rank, Work::Entry).then_some(())?;
+        self.rations.spend(now, rank, Work::Entry, Duration::ZERO);
+        let entry = self.seats.get_mut(&id)?.entry.take()?;
+        self.pass_to_gateway(id, entry);
+        Some(())
+    }
+
+    fn pass_to_gateway(&mut self, id: SeatId, message: Up) {
+        let Some(seat) = self.seats.get(&id) else { return };
         let gateway = self.gateway.as_ref().filter(|_| seat.is_served_under(&self.offer));
-        match gateway.map(|it| it.handle(now, (seat.guest, &mut seat.client), message)) {
+        match gateway.map(|it| it.handle(seat.guest, message)) {
             Some(Ok(wake)) => self.outputs.extend(wake),
             Some(Err(())) => self.close(id),
             None => {}
@@ -322,10 +321,11 @@ impl Feeder {
         self.deadline = Time::MAX;
         let voter = || self.gateway.as_ref().map(|it| (it.id(), it.board.desk().hidden_voters));
         self.rations.review(now, &self.offer.roster, voter);
-        let waiting = self.seats.iter().filter(|(_, it)| it.waiting != [None, None]);
-        Vec::from_iter(waiting.map(|it| *it.0))
-            .into_iter()
-            .for_each(|id| self.serve_waiting(now, id, true));
+        let waiting = self.seats.iter().filter(|(_, it)| it.poll.is_some() || it.entry.is_some());
+        for id in Vec::from_iter(waiting.map(|it| *it.0)) {
+            self.serve_poll(now, id);
+            self.serve_entry(now, id);
+        }
         // A follower that has only the main slots cannot feed these, and they go back to a voter.
         let unfed =
             self.seats.iter().filter(|(_, it)| it.feed.is_whole() && self.offer.is_partial());
@@ -414,7 +414,7 @@ impl Feeder {
             seat.window.note_sent(now, receipt, bytes);
             let sending =
                 Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64);
-            seat.rank.inspect(|rank| self.rations.spend(now, *rank, work, sending));
+            self.rations.spend(now, seat.rank, work, sending);
             seat.share.must_stay |=
                 subscription.is_behind(&self.offer) || seat.window.is_very_far();
             seat.share.bytes += bytes * usize::from(difference.from.is_some());
@@ -489,27 +489,6 @@ mod tests {
             feeder.handle_seat(seat, keys(id).signing);
         }
         assert_eq!(closed(&mut feeder), [0, 2, 1, 5]);
-    }
-
-    #[test]
-    fn a_follower_that_scans_five_times_a_second_gets_out_of_debt_while_the_pool_is_spent() {
-        let mut feeder = feeder(3);
-        let roster = feeder.offer.roster.clone();
-        feeder.rations.review(Time::ZERO, &roster, || Some((0, 0)));
-        feeder.handle_seat(0, keys(4).signing);
-        let mut waits = Vec::new();
-        for millis in (0..4000).step_by(10) {
-            let (now, other) = (Time::from_millis(millis), Rank::of(&roster, 5, None));
-            (0..200).for_each(|_| feeder.rations.spend(now, other, Work::Poll, Duration::ZERO));
-            if millis < 30 || millis % 200 == 0 {
-                let nonce = crate::message::Nonce(Default::default());
-                let poll = Up::Poll { nonce, effort: 0, singly: false };
-                feeder.handle_message(now, 0, ToGateway::Feed(poll));
-                waits.push(feeder.seats[&0].waiting[0].is_some());
-            }
-            feeder.advance(now);
-        }
-        assert!(waits[1] && !waits[12..].contains(&true), "{waits:?}");
     }
 
     #[test]

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
-use crate::context::Budget;
 use crate::gateway::{Claims, GuestPoll, GuestReport, Stock};
 use crate::grid::Grid;
 use crate::lattice::{Height, LIVE_ROUNDS, Published, seq_of};
@@ -17,8 +16,6 @@ use crate::message::{Nonce, Request, Tags};
 use crate::read::Board;
 use crate::{GatewayOutput, NodeId, Roster, Time, Tuning};
 
-/// A correct follower polls half as often, which leaves room for its hedges.
-const POLL_COSTS: Duration = Duration::from_millis(10);
 /// Reports on a follower's earlier polls are dropped.
 pub(crate) const POLLS_MAX: usize = 8;
 
@@ -57,7 +54,6 @@ impl Poll {
 #[derive(Default)]
 pub(super) struct Client {
     polls: VecDeque<Poll>,
-    poll_budget: Budget,
     /// The slots against whose owners it has been sent a proof.
     marked: Members,
 }
@@ -86,35 +82,38 @@ impl Gateway {
         Some(Self::new(self.board.successor.get()?.clone(), self.tuning.clone()))
     }
 
-    /// Takes a poll, an entry or a call for a round from `guest`, and says whom to wake. `Err` if no correct
-    /// guest sends that.
-    pub fn handle(
+    /// Has the read path make the `guest`'s poll, and says whom to wake.
+    pub fn poll(
         &self,
         now: Time,
         (guest, client): (NodeId, &mut Client),
         message: Up,
-    ) -> Result<Option<GatewayOutput>, ()> {
-        let (wakes, whom) = match message {
-            Up::Poll { nonce, effort, singly } => {
-                let (thorough, guest) = (singly || effort > 0, Some(guest));
-                let request = Request { nonce, singly, thorough, idle: false, guest };
-                let poll = GuestPoll { request, effort, is_urgent: true };
-                let wakes = client.begin_poll(now, request) && self.board.desk().add_poll(poll);
-                (wakes, GatewayOutput::WakeReader)
-            }
+        reach: Duration,
+    ) -> Option<GatewayOutput> {
+        let Up::Poll { nonce, effort, singly } = message else { return None };
+        let (thorough, guest) = (singly || effort > 0, Some(guest));
+        let request = Request { nonce, singly, thorough, idle: false, guest };
+        client.begin_poll(request);
+        let poll = GuestPoll { request, effort, is_urgent: true };
+        self.board.admission().admit(now, poll, reach).then_some(GatewayOutput::WakeReader)
+    }
+
+    /// Takes an entry or a call for a round from `guest`, and says whom to wake. `Err` if no correct guest sends that.
+    pub fn handle(&self, guest: NodeId, message: Up) -> Result<Option<GatewayOutput>, ()> {
+        let wakes = match message {
             // As at a gateway, an observer starts no round. Voters end by themselves each that they have voted in.
             _ if !self.roster().is_follower(guest) && !self.roster().voters().contains(guest) => {
                 return Ok(None);
             }
-            Up::Publish(entry) => (self.publish(guest, *entry).ok_or(())?, GatewayOutput::WakeSite),
+            Up::Publish(entry) => self.publish(guest, *entry).ok_or(())?,
             _ => {
                 let (round, mut desk) = (self.board.witness.height().round + 1, self.board.desk());
                 let is_new = desk.wanted_round < round;
                 desk.wanted_round = desk.wanted_round.max(round);
-                (is_new, GatewayOutput::WakeSite)
+                is_new
             }
         };
-        Ok(wakes.then_some(whom))
+        Ok(wakes.then_some(GatewayOutput::WakeSite))
     }
 
     /// Says whether the node must be woken.
@@ -172,12 +171,9 @@ impl Gateway {
 }
 
 impl Client {
-    /// Says whether it is within the budget. A poll that is made again keeps what the hubs have said, unless that
-    /// has been sent on. It was then lost or too little, and must not count as had.
-    fn begin_poll(&mut self, now: Time, Request { nonce, singly, .. }: Request) -> bool {
-        if !self.poll_budget.try_spend(now, POLL_COSTS, POLL_COSTS * POLLS_MAX as u32 * 2) {
-            return false;
-        }
+    /// A poll that is made again keeps what the hubs have said, unless that has been sent on.
+    /// It was then lost or too little, and must not count as had.
+    fn begin_poll(&mut self, Request { nonce, singly, .. }: Request) {
         let at = self.polls.iter().position(|it| it.nonce == nonce);
         let old = at.and_then(|at| self.polls.remove(at)).filter(|it| !it.has_answered);
         let (unsent, claimed) = old.map(|it| (it.unsent, it.claimed)).unwrap_or_default();
@@ -190,7 +186,6 @@ impl Client {
             has_answered: false,
             is_served: false,
         });
-        true
     }
 }
 
@@ -199,7 +194,7 @@ fn a_poll_that_is_made_again_after_its_answer_waits_for_a_whole_quorum() {
     let (mut client, nonce) = (Client::default(), Nonce::default());
     let request = Request { nonce, singly: false, thorough: false, idle: false, guest: Some(4) };
     let mut ask_and_hear = |voters: &[NodeId]| {
-        assert!(client.begin_poll(Time::ZERO, request));
+        client.begin_poll(request);
         let voters = Members::from_iter(voters.iter().copied());
         let parts = vec![Tags { voted: Default::default(), voters, tags: vec![0] }];
         client.polls[0].claimed.add(&parts, 4);

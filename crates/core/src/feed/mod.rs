@@ -10,7 +10,8 @@
 //! | `difference`, `stream` | a view as changed cells, and those cells as views again |
 //! | `subscription`, `window` | which view a subscriber gets next, and when its link has room |
 //! | `referrals` | which subscribers are asked to move below others |
-//! | `rations` | what all guests together can cost a feeder |
+//! | `rations` | what all guests' entries and views together can cost a feeder |
+//! | `shares` | whose polls a voter makes first |
 //! | `gateway` | the polls, entries and news of the roster, for which a follower needs a voter |
 //! | `feeder` | the wiring, and each connection's limits |
 
@@ -19,6 +20,7 @@ mod feeder;
 mod gateway;
 mod rations;
 mod referrals;
+mod shares;
 mod stream;
 mod subscription;
 mod tray;

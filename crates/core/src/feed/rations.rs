@@ -1,4 +1,4 @@
-//! What all of a feeder's guests together can cost it, however many are hostile.
+//! What the entries and views of all of a feeder's guests can cost it, however many are hostile.
 //!
 //! Each follower tries the voters in an order of its own, so a correct one is mostly at a voter that it ranks high.
 //! One that dials every voter cannot rank them all high. For each kind of work, the few guests that rank this feeder
@@ -18,16 +18,11 @@ const REGULARS_MIN: usize = 4;
 /// A follower's are those that came first.
 const REGULARS_AT_FOLLOWER: usize = 8;
 /// A guest keeps its place for this long after it last asked.
-const IDLE_MAX: Duration = Duration::from_secs(3);
-/// Hubs have room for about twice this, from all gateways together. They drop the rest, whoever made them.
-const FLEET_POLLS_PER_SECOND: u32 = 4500;
+pub(super) const IDLE_MAX: Duration = Duration::from_secs(3);
 const POOL_SAVED: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(super) enum Work {
-    Poll,
-    /// One of a flood. Its guest gets less than one that keeps within its budget.
-    LatePoll,
     Entry,
     View,
     /// One that has no base, and so has every value.
@@ -38,8 +33,6 @@ impl Work {
     /// What it costs a regular, how much a regular can save up, and what it costs the others together.
     fn terms(self) -> [Duration; 3] {
         let millis = match self {
-            Self::Poll => [125, 1250, 60],
-            Self::LatePoll => [375, 1250, 60],
             Self::Entry => [20, 1000, 20],
             Self::View => [0, 0, 75],
             Self::WholeView => [4000, 8000, 300],
@@ -51,8 +44,8 @@ impl Work {
 /// A guest, and where this feeder is in its order.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Rank {
-    place: usize,
-    guest: NodeId,
+    pub place: usize,
+    pub guest: NodeId,
 }
 
 impl Rank {
@@ -62,10 +55,6 @@ impl Rank {
             voter.and_then(|voter| order_of(roster, guest).iter().position(|it| *it == voter));
         let place = if roster.is_follower(guest) { place.unwrap_or_default() } else { usize::MAX };
         Self { place, guest }
-    }
-
-    pub fn place(self) -> usize {
-        self.place
     }
 }
 
@@ -100,18 +89,16 @@ impl Users {
 }
 
 pub(super) struct Rations {
-    /// Of polls, of entries and of views.
-    users: [Users; 3],
+    /// Of entries and of views.
+    users: [Users; 2],
     regulars: usize,
-    /// The voters that guests can dial.
-    gateways: u32,
     review_at: Time,
 }
 
 impl Default for Rations {
     fn default() -> Self {
-        let (users, gateways, review_at) = Default::default();
-        Self { users, regulars: REGULARS_AT_FOLLOWER, gateways, review_at }
+        let (users, review_at) = Default::default();
+        Self { users, regulars: REGULARS_AT_FOLLOWER, review_at }
     }
 }
 
@@ -134,15 +121,14 @@ impl Rations {
             let locals = locals.filter(|it| it.region == *region(me)).count();
             let gateways = roster.voters().len().saturating_sub(hidden).max(1);
             let share = roster.followers().div_ceil(gateways).max(locals.div_ceil(near.max(1)));
-            (self.regulars, self.gateways) = (REGULARS_MIN + share * 2, gateways as u32);
+            self.regulars = REGULARS_MIN + share * 2;
         }
         self.users.iter_mut().for_each(|it| it.pick_regulars(now, self.regulars));
     }
 
     fn users(&mut self, work: Work) -> &mut Users {
-        let [polls, entries, views] = &mut self.users;
+        let [entries, views] = &mut self.users;
         match work {
-            Work::Poll | Work::LatePoll => polls,
             Work::Entry => entries,
             Work::View | Work::WholeView => views,
         }
@@ -152,12 +138,7 @@ impl Rations {
     pub fn ready_at(&mut self, now: Time, Rank { place, guest }: Rank, work: Work) -> Time {
         let (regulars, [cost, saved, shared]) = (self.regulars, work.terms());
         let users = self.users(work);
-        let new = || {
-            let mut user = User { since: now, served_at: now, ..User::default() };
-            // A newcomer has saved up no polls, or the start of a flood would fill the hubs.
-            matches!(work, Work::Poll | Work::LatePoll).then(|| user.own.spend(now, saved));
-            user
-        };
+        let new = || User { since: now, served_at: now, ..User::default() };
         let is_known = users.all.contains_key(&guest);
         let user = users.all.entry(guest).or_insert_with(new);
         (user.place, user.asked_at) = (place, now);
@@ -171,17 +152,10 @@ impl Rations {
         own_at.min(users.pool.ready_at(POOL_SAVED)).min(now + CHECK_EVERY)
     }
 
-    pub fn polls_regularly(&self, rank: Rank) -> bool {
-        self.users[0].all.get(&rank.guest).is_some_and(|it| it.is_regular)
-    }
-
     /// The work has been done. `sending` is what a view takes of the feeder's upload.
     pub fn spend(&mut self, now: Time, rank: Rank, work: Work, sending: Duration) {
         let [cost, saved, _] = work.terms();
         let of_pool = match work {
-            Work::Poll | Work::LatePoll => {
-                Duration::from_secs(self.gateways.into()) / FLEET_POLLS_PER_SECOND
-            }
             Work::Entry => cost,
             Work::View | Work::WholeView => sending,
         };
@@ -200,17 +174,17 @@ impl Rations {
 
 #[test]
 fn a_flood_gets_a_few_budgets_and_a_regular_never_waits() {
-    let mut rations = Rations { regulars: 8, gateways: 121, ..Rations::default() };
+    let mut rations = Rations { regulars: 8, ..Rations::default() };
     let mut served = [0; 100];
     for now in (0..1000).map(|tick| Time::from_millis(tick * 10)) {
         for guest in (0..100).rev().filter(|guest| *guest != 5 || now.as_millis() % 200 == 0) {
             let rank = Rank { place: guest as usize, guest };
-            if rations.ready_at(now, rank, Work::Poll) <= now {
-                rations.spend(now, rank, Work::Poll, Duration::ZERO);
+            if rations.ready_at(now, rank, Work::Entry) <= now {
+                rations.spend(now, rank, Work::Entry, Duration::ZERO);
                 served[guest as usize] += 1;
             }
         }
     }
     assert_eq!(served[5], 50);
-    assert!(served.iter().sum::<u32>() < 1100 && !served.contains(&0), "{served:?}");
+    assert!(served.iter().sum::<u32>() < 4500 && !served.contains(&0), "{served:?}");
 }

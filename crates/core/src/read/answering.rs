@@ -4,8 +4,9 @@
 //! fresh nor the ballot confirmed (R18). So a voter that votes soon after a question answers it again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use super::proxy::GUESTS_PER_QUESTION_MAX;
+use super::guest_line::GUESTS_PER_QUESTION_MAX;
 use super::scanner::direct_ration;
 use super::{Board, LOOK_EVERY, RoundTrips, follow_up_for, tick_length};
 use crate::context::{Budget, Context};
@@ -15,6 +16,8 @@ use crate::{NodeId, Time};
 
 const QUESTIONS_SAVED: u32 = 32;
 const RECENT_MAX: usize = 16;
+/// While its link or processor is full, a voter answers each hub only this often.
+pub(super) const SPARED_GAP: Duration = LOOK_EVERY.saturating_mul(2);
 
 struct Answered {
     hub: NodeId,
@@ -67,7 +70,7 @@ impl Answering {
         let mut is_spared = || {
             let is_for_itself = matches!(scanners[..], [(id, _)] if id == hub);
             let ration = self.sparing.entry((hub, is_for_itself)).or_default();
-            !ration.try_spend(cx.now, LOOK_EVERY * 2, LOOK_EVERY * 2)
+            !ration.try_spend(cx.now, SPARED_GAP, SPARED_GAP)
         };
         let is_own = scanners.iter().any(|(id, _)| *id == cx.me);
         // A stall alone never holds this node's own polls back further than that. Only a full processor does.

@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::admission::FLEET_POLLS_PER_SECOND;
+use super::guest_line::{GUESTS_PER_QUESTION_MAX, GuestLine};
 use super::hub::Gathered;
-use super::proxy::{GuestPolls, time_to_fill};
+use super::proxy::time_to_fill;
 use super::rota::{Rota, stride};
 use super::{RoundTrips, gap, strained_gap, tick_length};
 use crate::context::{Budget, Context};
@@ -22,17 +24,22 @@ pub(super) const POLLS_EACH_MAX: usize = 2;
 const TURNS_KEPT: usize = 32;
 /// Whatever ticks the polls name, a hub asks once a tick over time, which is within its ration at voters.
 const QUESTIONS_SAVED: u32 = 16;
+/// While polls are gathered, one hub gets all that the fleet's guests make in that time. Voters allow it 32 questions.
+const OVERFLOW_SAVED: u32 = 28;
+/// Hubs can ask for this many times the guests' budget, since turns fall unevenly.
+const OVERFLOW_ROOM: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Intake {
     /// By whether another member passed it on, and by scanner. So no one can push out what a scanner sent itself.
     waiting: BTreeMap<(bool, NodeId), VecDeque<Request>>,
-    guests: GuestPolls,
+    guests: GuestLine,
     /// The earliest turn that a poll has named, and those that have been used.
     turn: Option<(Time, Tick)>,
     used: VecDeque<Tick>,
     has_strays: bool,
     out_of_turn: Budget,
+    overflow: Budget,
     questions: Budget,
 }
 
@@ -66,7 +73,7 @@ impl Intake {
             None => self.has_strays = true,
         }
         if request.guest.is_some() {
-            return self.guests.add(from, scanner, request);
+            return self.guests.add(cx, from, scanner, request);
         }
         let place = self.waiting.entry((is_relayed, scanner)).or_default();
         place.retain(|it| it.nonce != request.nonce);
@@ -82,17 +89,26 @@ impl Intake {
         let size = cx.grid.block_members(cx.grid.block_of(cx.me)).len() as u32;
         let every = tick_length(cx) * size * 2;
         let every = every.max(strained_gap(cx) * size / 4);
-        if let Some((_, tick)) = self.turn.filter(|(at, _)| cx.is_due(*at)) {
+        let to_fill = Duration::from_secs(GUESTS_PER_QUESTION_MAX as u64) / FLEET_POLLS_PER_SECOND;
+        let overflow_costs = (tick_length(cx) / 2).max(to_fill / OVERFLOW_ROOM) * size;
+        if let Some((_, tick)) = self.turn.take_if(|(at, _)| cx.is_due(*at)) {
             self.used.truncate(TURNS_KEPT - 1);
             self.used.push_front(tick);
         } else if self.has_strays && cx.is_due(self.out_of_turn.ready_at(every * OUT_OF_TURN_SAVED))
         {
             self.out_of_turn.spend(cx.now, every);
+            self.turn = None;
+        } else if self.guests.overflows()
+            && cx.is_due(self.overflow.ready_at(overflow_costs * OVERFLOW_SAVED))
+        {
+            self.overflow.spend(cx.now, overflow_costs);
         } else {
             return None;
         }
         self.questions.spend(cx.now, tick_length(cx));
-        (self.turn, self.has_strays) = (None, false);
+        let guests = self.guests.take(self.turn.is_none());
+        self.turn.take_if(|_| self.guests.is_empty());
+        self.has_strays = false;
         let (mut polls, mut relayed) = (Vec::<(usize, NodeId, Request)>::new(), Members::default());
         for ((is_relayed, scanner), place) in std::mem::take(&mut self.waiting) {
             relayed.extend(is_relayed.then_some(scanner));
@@ -109,66 +125,12 @@ impl Intake {
         let polls = polls
             .into_iter()
             .map(|(_, scanner, request)| (scanner, request))
-            .chain(self.guests.take(cx))
+            .chain(guests)
             .collect();
+        self.guests.overflows().then(|| cx.go_on_soon());
         Some(Gathered { polls, relayed })
     }
 }
 
 #[cfg(all(test, feature = "stand-in"))]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-    use crate::crypto::SecretKeys;
-    use crate::message::Nonce;
-    use crate::read::proxy::gathering;
-    use crate::roster::{Follower, GuestEdit};
-    use crate::{Message, Output, Roster, Tuning};
-
-    #[test]
-    fn hubs_that_are_short_of_time_drop_no_poll_of_569_followers() {
-        let follower = |id| Follower {
-            keys: (&SecretKeys::stand_in(id, 0).public()).into(),
-            location: Default::default(),
-        };
-        let edit = GuestEdit::Follow((31..600).map(follower).collect());
-        let roster = Arc::new(Roster::stand_in_with(31, 1, vec![edit]).0);
-        let voter = |id| {
-            let cx = Context::new(roster.clone(), id, Tuning::default(), [0; 32], Time::ZERO);
-            (Context { strain: Duration::from_millis(200), ..cx }, Intake::default())
-        };
-        let mut voters = Vec::from_iter((0..31).map(voter));
-        let (rota, trips) = (Rota::new(&voters[0].0), RoundTrips::default());
-        let (mut sent, mut asked, mut under_way) = (0, 0, Vec::new());
-        for millis in 0..2000 {
-            voters.iter_mut().for_each(|(cx, _)| cx.now = Time::from_millis(millis.into()));
-            // Each polls five times, through its own gateway.
-            for guest in (31..600).filter(|id| millis < 1000 && id % 200 == millis % 200) {
-                let (cx, nonce) = (&voters[guest as usize % 31].0, Nonce(Default::default()));
-                let (singly, thorough, idle) = Default::default();
-                let request = Request { nonce, singly, thorough, idle, guest: Some(guest) };
-                let tick = rota.next_tick(cx, trips, 0, gathering(cx, trips));
-                let poll = Poll { scanner: cx.me, tick, hops: 0, request };
-                under_way.push((cx.me, rota.hub(cx, 0, tick), poll));
-                sent += 1;
-            }
-            for (from, hub, poll) in under_way.drain(..) {
-                let (cx, intake) = &mut voters[hub as usize];
-                intake.handle_poll(cx, (&rota, trips), from, poll);
-            }
-            for (cx, intake) in &mut voters {
-                asked += intake.take_due(cx).map_or(0, |it| it.polls.len());
-                let to_others = cx.outputs.drain(..).flat_map(|it| match it {
-                    Output::Send { to, message } => Some((to[0], message)),
-                    _ => None,
-                });
-                for (hub, message) in to_others.chain(cx.loopback.drain(..).map(|it| (cx.me, it))) {
-                    let Message::Read(Read::Poll(poll)) = message else { continue };
-                    under_way.push((cx.me, hub, poll));
-                }
-            }
-        }
-        assert_eq!((sent, asked), (569 * 5, 569 * 5));
-    }
-}
+mod tests;

@@ -4,6 +4,8 @@
 //! newest update that the wave can take. On a busy fleet a wave follows its certificate too closely to be reached
 //! after it. The follower then signs before that certificate, for the round that is ending.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,13 +20,14 @@ use crate::lattice::{Round, Seq, has_seq, may_cut};
 use crate::message::feed::Up;
 use crate::samples::Samples;
 use crate::spread::FREE_BYTES_MIN;
+use crate::timing::CALL_TIMEOUT;
 
 /// For the work at both ends. To miss a wave costs a whole period, so this part of one is added for jitter.
 const MARGIN: Duration = Duration::from_millis(3);
 const JITTER_PARTS: u32 = 8;
 /// An upstream can put an entry off by no more than this.
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
-const SLACK: Duration = Duration::from_millis(150);
+const SLACK: Duration = Duration::from_millis(130);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
 /// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
 /// A far follower allows one more.
@@ -54,11 +57,15 @@ pub(super) struct Entries {
     gateway: Option<LinkId>,
     /// Its last entry, until a view covers that.
     uncovered: Option<Arc<Held>>,
+    /// The gateways that have it, and since when.
+    sent: BTreeMap<LinkId, Time>,
     /// How many takes it has signed since its last write.
     takes: u32,
     wait: Option<Wait>,
     /// When the last wait began for which it has polled.
     polled_for: Option<Time>,
+    /// When the newest poll began that a view has settled.
+    pub fresh_at: Time,
     to_end: Samples<9>,
     ended: u64,
 }
@@ -152,21 +159,28 @@ impl Entries {
     fn sign(&mut self, cx: &mut Context) -> bool {
         let Some(held) = cx.kernel.sign_update(cx.now) else { return false };
         self.takes = if held.entry().is_take() { self.takes.saturating_add(1) } else { 0 };
-        self.uncovered = Some(held);
+        (self.uncovered, self.sent) = (Some(held), BTreeMap::new());
         true
     }
 
-    /// With no entry to send, it needs a later round in which to sign one.
-    fn send(&self, cx: &mut Context, link: LinkId) {
-        let entry = self.uncovered.as_ref().map(|it| it.published().into());
-        cx.send(link, entry.map_or(Up::CallRound, Up::Publish));
+    /// With no entry to send, it needs a later round in which to sign one. An entry that is sent again travels whole
+    /// among the voters, so a gateway gets it again only once a call would have timed out.
+    fn send(&mut self, cx: &mut Context, link: LinkId) {
+        let Some(held) = &self.uncovered else { return cx.send(link, Up::CallRound) };
+        let held_for = CALL_TIMEOUT * u32::from(cx.kernel.has_reliable_links());
+        self.sent.retain(|_, at| cx.now < *at + held_for);
+        if let Entry::Vacant(place) = self.sent.entry(link) {
+            place.insert(cx.now);
+            cx.send(link, Up::Publish(held.published().into()));
+        }
     }
 
-    /// Sends it to both voters. Says whether it was late.
+    /// Has the other voter take it too. Says whether it was late.
     fn repeat(&mut self, cx: &mut Context, gateways: &mut Gateways, gateway: LinkId) -> bool {
         let usual = if self.to_end.is_empty() { FIRST_GUESS } else { self.to_end.usual() };
         let usual = usual.max(cx.kernel.link_delay().min(WAIT_MAX * 2));
-        let late_at = |it: &Wait| it.repeated_at + doubled(usual * 2 + SLACK, it.repeats, WAIT_MAX);
+        let patience = usual * 2 + SLACK + gateways.slack();
+        let late_at = |it: &Wait| it.repeated_at + doubled(patience, it.repeats, WAIT_MAX);
         let Some(wait) = &mut self.wait else { return false };
         let is_lost = !cx.links.is_open(wait.link);
         let is_passed_over = wait.views >= PASSED_OVER_AFTER + 2 * u32::from(gateways.is_far());
@@ -179,6 +193,8 @@ impl Entries {
         (is_passed_over && !may_rest).then(|| gateways.note_entry(wait.link, false));
         if wait.repeats >= STRIKES_MAX {
             gateways.strike(wait.link, STRIKES_MAX);
+            // While no one else writes, no view comes to show that it was passed over. But a poll does.
+            (self.fresh_at >= wait.repeated_at).then(|| gateways.note_dropped_entry(wait.link));
         }
         let (views, repeats) =
             (if is_passed_over { 0 } else { wait.views }, wait.repeats + u32::from(!is_lost));

@@ -168,6 +168,11 @@ impl Gateways {
         *passed_over = passed_over.saturating_add_signed(if is_taken { -1 } else { 1 });
     }
 
+    /// An entry that went to `link` has long been in no view, and no view is on its way.
+    pub fn note_dropped_entry(&mut self, link: LinkId) {
+        self.find(link).into_iter().for_each(|it| it.passed_over = PASSED_OVER_MAX);
+    }
+
     /// Neither voter has answered a poll that is this old.
     pub fn note_unanswered(&mut self, age: Duration) {
         self.are_mute |= age > self.longest * 3 / 2 + self.slack();

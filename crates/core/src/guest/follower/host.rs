@@ -32,6 +32,11 @@ pub(crate) trait Host {
         Duration::ZERO
     }
 
+    /// Whether every message arrives, unless its link ends. Some of a voter's are datagrams.
+    fn has_reliable_links(&self) -> bool {
+        false
+    }
+
     /// Values that the next view will probably have.
     fn expect(&mut self, values: Filled);
     /// Takes a higher view, and answers whatever it can with it. `None` if it does not check.
@@ -84,6 +89,10 @@ impl Host for Guest {
 
     fn is_served_by(&self, slots: &Members) -> bool {
         self.kernel.is_served_by(slots)
+    }
+
+    fn has_reliable_links(&self) -> bool {
+        true
     }
 
     fn expect(&mut self, values: Filled) {

@@ -298,7 +298,8 @@ impl Follower {
 
     /// When the newest poll began that a view has settled since the last call. Call it before each turn.
     pub fn take_served(&mut self, cx: &Context) -> Option<Time> {
-        self.polls.take_served(cx.now, cx.kernel, self.gateways.slack())
+        let began_at = self.polls.take_served(cx.now, cx.kernel, self.gateways.slack());
+        began_at.inspect(|at| self.entries.fresh_at = *at)
     }
 
     /// `wants_poll`: there is use for a poll, though no scan may wait.

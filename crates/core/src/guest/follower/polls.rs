@@ -1,8 +1,10 @@
 //! When a follower polls, and what it does while a poll is late.
 //!
-//! Polls overlap, so that no scan waits for an earlier one's round trip.
+//! Polls overlap, so that no scan waits for an earlier one's round trip. A gateway repeats a lost poll by itself, so it
+//! is asked again only once it has answered, or has given the poll up.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stillframe_kernel::Nonce;
@@ -16,7 +18,7 @@ use crate::guest::pace::WAIT_MAX;
 use crate::message::Tags;
 use crate::message::feed::Up;
 use crate::samples::Samples;
-use crate::timing::SUSPECT_FOR;
+use crate::timing::{CALL_TIMEOUT, SUSPECT_FOR};
 
 /// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
 const POLL_COSTS: Duration = Duration::from_millis(20);
@@ -42,6 +44,8 @@ struct Poll {
     asked_at: Time,
     is_doubled: bool,
     singly: bool,
+    /// The gateways that are at work on it, and since when.
+    out_at: BTreeMap<LinkId, Time>,
     /// When it was last sent, or a quorum answered.
     since: Time,
     repeats: u32,
@@ -96,10 +100,11 @@ impl Polls {
             left -= voters.len();
             is_spoilt |= cx.kernel.take_tags_on(nonce, *voted, &voters, tags).len() < voters.len();
         }
+        poll.out_at.remove(&link);
         if is_spoilt {
             self.singly_until = cx.now + SUSPECT_FOR;
             if !std::mem::replace(&mut poll.singly, true) {
-                cx.send(link, poll.message(1));
+                poll.ask(cx, link, 1);
             }
         }
         if !poll.is_answered && cx.kernel.fresh_from(nonce).is_some() {
@@ -145,21 +150,23 @@ impl Polls {
         {
             self.budget.spend(cx.now, POLL_COSTS.max(self.to_answer.usual() / 4));
             let (nonce, singly) = (cx.kernel.add_poll(cx.now), cx.now < self.singly_until);
-            let poll = Poll {
+            let mut poll = Poll {
                 nonce,
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
                 is_doubled: gateways.is_far() && cx.kernel.link_delay().is_zero(),
                 singly,
+                out_at: BTreeMap::new(),
                 since: cx.now,
                 repeats: 0,
                 earlier_repeats: 0,
                 is_answered: false,
                 answered_at: Time::ZERO,
             };
-            let links = gateways.links().iter().filter(|link| poll.is_doubled || **link == gateway);
-            links.for_each(|link| cx.send(*link, poll.message(0)));
+            let is_doubled = poll.is_doubled;
+            let links = gateways.links().iter().filter(|link| is_doubled || **link == gateway);
+            links.for_each(|link| poll.ask(cx, *link, 0));
             self.open.push_back(poll);
             self.is_wanted = false;
         }
@@ -181,13 +188,13 @@ impl Polls {
             (poll.link, poll.asked_at, poll.since) = (gateway, cx.now, cx.now);
             poll.earlier_repeats += std::mem::take(&mut poll.repeats);
         }
-        if let Some((newest, oldest)) = lost.first().zip(lost.last()) {
-            cx.send(gateway, newest.message(oldest.earlier_repeats));
+        if let Some(effort) = lost.last().map(|oldest| oldest.earlier_repeats) {
+            lost[0].ask(cx, gateway, effort);
             self.hedges = Budget::default();
         }
     }
 
-    /// If the oldest poll with no answer is late, both voters get the newest, which serves the same scans.
+    /// If the oldest poll with no answer is late, the other voter gets the newest too, which serves the same scans.
     fn hedge(&mut self, cx: &mut Context, gateways: &mut Gateways) {
         let usual = if self.to_answer.is_empty() { FIRST_GUESS } else { self.to_answer.usual() };
         let is_spent = self.hedges.ready_at(HEDGE_COSTS * HEDGES_SAVED) > cx.now;
@@ -200,7 +207,7 @@ impl Polls {
         (!is_spent).then(|| self.hedges.spend(cx.now, HEDGE_COSTS));
         let newest = self.open.back_mut().expect("it has an oldest");
         newest.since = cx.now;
-        gateways.links().iter().for_each(|link| cx.send(*link, newest.message(repeats - 1)));
+        gateways.links().iter().for_each(|link| newest.ask(cx, *link, repeats - 1));
     }
 
     /// A poll that has its answer and no view needs the round to end. It is asked again too, since liars among its
@@ -210,7 +217,7 @@ impl Polls {
         let wait = VIEW_SLACK + self.to_answer.usual() + self.to_settle.usual() * 3;
         let wait = wait.max(cx.kernel.link_delay().min(WAIT_MAX * 4));
         if let Some(repeats) = poll.repeat_if_late(cx, wait) {
-            cx.send(gateway, poll.message(repeats - 1));
+            poll.ask(cx, gateway, repeats - 1);
             cx.send(gateway, Up::CallRound);
             gateways.strike(gateway, if repeats >= BLAMED_FROM { STRIKES_MAX } else { 0 });
         }
@@ -218,11 +225,14 @@ impl Polls {
 }
 
 impl Poll {
-    fn message(&self, effort: u32) -> Up {
-        Up::Poll {
-            nonce: self.nonce,
-            effort: effort.try_into().unwrap_or(u8::MAX),
-            singly: self.singly,
+    /// Sends it to `link`, unless that is still at work on it.
+    fn ask(&mut self, cx: &mut Context, link: LinkId, effort: u32) {
+        let held_for = CALL_TIMEOUT * u32::from(cx.kernel.has_reliable_links());
+        self.out_at.retain(|_, at| cx.now < *at + held_for);
+        if let Entry::Vacant(place) = self.out_at.entry(link) {
+            place.insert(cx.now);
+            let effort = effort.try_into().unwrap_or(u8::MAX);
+            cx.send(link, Up::Poll { nonce: self.nonce, effort, singly: self.singly });
         }
     }
 

@@ -1,0 +1,62 @@
+//! The one budget from which a voter polls for all its guests. It is less than hubs can always serve.
+//!
+//! Each poll has a **reach**: how far into the budget's savings it may draw. One of a short reach cannot touch
+//! what lies beyond, so no number of those holds up a poll of a longer reach.
+
+use std::time::Duration;
+
+use super::guest_line::GUESTS_PER_QUESTION_MAX;
+use super::tick_length;
+use crate::Time;
+use crate::context::{Budget, Context};
+use crate::gateway::{self, GuestPoll};
+
+/// What all gateways together may ask of each block. Light sites' polls may be half of it, and never wait for it.
+pub(super) const FLEET_POLLS_PER_SECOND: u32 = 2 * gateway::FLEET_POLLS_PER_SECOND;
+/// The reach of a poll beyond its guest's share. Such polls pay this many times the cost, and so leave most of the
+/// budget unused.
+pub(crate) const SPARE_REACH: Duration = Duration::from_millis(100);
+const SPARE_COSTS: u32 = 3;
+/// The read path empties the list in each turn, so this is reached only if its thread hangs.
+const WAITING_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    budget: Budget,
+    /// What it takes of the budget to send one poll to one hub of each block.
+    cost: Duration,
+    /// For the read path, each with its reach.
+    pub(super) admitted: Vec<(GuestPoll, Duration)>,
+}
+
+impl Admission {
+    /// Shares the fleet's budget among the voters that are not `hidden` from guests.
+    pub fn share_among(&mut self, cx: &Context, hidden: usize) {
+        let gateways = cx.roster.voters().len().saturating_sub(hidden).max(1) as u32;
+        // A block's hubs may ask two full questions a tick, besides their turns.
+        let of_hubs = tick_length(cx) * gateways / (2 * GUESTS_PER_QUESTION_MAX as u32);
+        self.cost = (Duration::from_secs(gateways.into()) / FLEET_POLLS_PER_SECOND).max(of_hubs);
+    }
+
+    pub fn cost(&self) -> Duration {
+        self.cost
+    }
+
+    /// When a poll of that reach may leave.
+    pub fn ready_at(&self, reach: Duration) -> Time {
+        self.budget.ready_at(reach)
+    }
+
+    /// Pays for the poll, and says whether the read path must be woken. One with no reach is never repeated.
+    pub fn admit(&mut self, now: Time, poll: GuestPoll, reach: Duration) -> bool {
+        self.budget.spend(now, self.cost * if reach == SPARE_REACH { SPARE_COSTS } else { 1 });
+        self.budget.forgive_beyond(now + Budget::SAVED + self.cost);
+        self.admitted.extend((self.admitted.len() < WAITING_MAX).then_some((poll, reach)));
+        self.admitted.len() == 1
+    }
+
+    /// Pays `times` the cost for further hubs, if half of their poll's `reach` allows.
+    pub(super) fn try_further(&mut self, now: Time, times: f64, reach: Duration) -> bool {
+        !reach.is_zero() && self.budget.try_spend(now, self.cost.mul_f64(times), reach / 2)
+    }
+}
