@@ -87,6 +87,8 @@ struct Away {
     /// Those from whom any of that has come since it last reminded them, and when that was.
     unaware: Members,
     reminded_at: Time,
+    /// When it last knew that it was heard.
+    heard_at: Time,
     /// How many upstreams it has left only because their feed filled the link.
     rotations: u32,
 }
@@ -117,6 +119,8 @@ impl FollowerMode {
                 away.session.iter_mut().for_each(|it| it.leave(from));
             }
             (Some(away), Message::Away(false)) => away.others.remove(from),
+            // It has just started, and so has heard no word.
+            (Some(away), Message::Inquiry(_)) => away.unaware.insert(from),
             (Some(away), _) if !message.passes_while_away() => {
                 away.stale_at = now;
                 away.unaware.insert(from);
@@ -211,12 +215,11 @@ impl FollowerMode {
         }
     }
 
-    /// Call this while no quorum answers. Peers that missed its return drop all that they have for it.
+    /// Call this while no quorum answers. Peers that missed its return drop all that they have for it,
+    /// so its last word must follow the outage.
     pub fn say_again_that_it_is_back(&mut self, base: &mut Base) {
-        let now = base.cx.now;
-        if self.has_just_moved(now) && now >= self.said_at + STARVED_FOR {
-            self.said_at = now;
-            base.cx.broadcast(Message::Away(false));
+        if self.has_just_moved(base.cx.now) {
+            self.moved.iter_mut().for_each(|(_, times)| *times = (*times).min(1));
         }
     }
 
@@ -267,6 +270,13 @@ impl FollowerMode {
         });
         session.advance(base, board, needs_rounds, &away.others);
         session.fall_back(base, board, drained_at);
+        // Whatever it said while no one heard it is lost, so it begins again.
+        if let Some(at) = session.progress_at {
+            let last_at = std::mem::replace(&mut away.heard_at, at).max(away.began_at);
+            if at > last_at + SILENCE_MAX + session.poll_takes() {
+                self.moved.iter_mut().for_each(|(_, times)| *times = 0);
+            }
+        }
         let is_behind =
             away.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
         is_behind.then(|| away.headroom.note_behind(base.cx.now));

@@ -9,16 +9,27 @@ use crate::message::Pushed;
 pub(super) fn entries_max(base: &Base, from: NodeId) -> usize {
     let row = base.cx.grid.row_of(from);
     let voters = if row == base.cx.row() { 1 } else { base.cx.grid.row_members(row).len() };
-    voters + base.cx.roster.followers() + base.cx.away.len()
+    voters + base.cx.roster.followers() + base.cx.away.len() + base.peers.silent.len()
 }
 
-/// A row mate may push only its own entry, and a source only those of its row. Either may push any follower's.
+/// A row mate may push its own entry, and a source those of its row. Either may push any that [`is_carried`].
 pub(super) fn may_push(base: &Base, wave: &Wave, from: NodeId, pushed: &Pushed) -> bool {
-    let (slot, grid) = (pushed.slot, &base.cx.grid);
-    let row = grid.row_of(from);
-    let is_its = || if row == base.cx.row() { slot == from } else { grid.row_of(slot) == row };
-    (base.is_following(slot) || base.cx.roster.voters().contains(slot) && is_its())
+    let slot = pushed.slot;
+    (is_carried(base, from, slot)
+        || base.cx.roster.voters().contains(slot) && is_its(base, from, slot))
         && may_spread(base, wave, slot, pushed.seq, pushed.bytes.len())
+}
+
+/// Whether an entry of `slot` in `from`'s bundle has come through a gateway.
+///
+/// A voter that is away answers no polls. So that shows it to every peer, even one that has missed its word.
+pub(super) fn is_carried(base: &Base, from: NodeId, slot: NodeId) -> bool {
+    base.is_following(slot) || base.peers.silent.contains(slot) && !is_its(base, from, slot)
+}
+
+fn is_its(base: &Base, from: NodeId, voter: NodeId) -> bool {
+    let (grid, row) = (&base.cx.grid, base.cx.grid.row_of(from));
+    if row == base.cx.row() { voter == from } else { grid.row_of(voter) == row }
 }
 
 /// The work that taking in `bundle` would cost now. So no liar can cause more by having it done ahead.
