@@ -6,6 +6,7 @@
 
 mod alarm;
 mod allowance;
+mod away_note;
 mod budget;
 mod clients;
 mod crossing;

@@ -78,6 +78,8 @@ pub struct Process {
     /// Its folder's note (R24). Once that has been lost, an earlier life's value may pass for a standby's.
     pub(crate) note: Option<stillframe_core::lattice::Seq>,
     pub(crate) has_lost_note: bool,
+    /// Its folder's note that it is in follower mode.
+    pub(crate) has_away_note: bool,
     /// When an amnesiac was first seen to be voting in this life.
     pub(crate) voting_since: Option<Time>,
     /// Loses power as it is about to give out this many more outputs.
@@ -116,6 +118,7 @@ impl Process {
             amnesiac: false,
             note: None,
             has_lost_note: false,
+            has_away_note: false,
             voting_since: None,
             rejoined_in: None,
             shared_in: 0,

@@ -178,6 +178,7 @@ impl World {
         let entropy = std::array::from_fn(|_| self.rng.u8(..));
         let mut node = Site::new(process.listed.clone(), id, keys, tuning, records, entropy, local);
         node.set_note(process.note);
+        (process.has_away_note && !process.disk.durable.is_empty()).then(|| node.begin_away());
         process.roster = node.roster().clone();
         if let Some(guests) = &mut self.guests {
             guests.open_gateway(pid, &node, self.wrappers.contains_key(&id));
@@ -392,7 +393,8 @@ impl World {
     pub(crate) fn carry_out(&mut self, pid: Pid, output: Output) {
         let id = self.processes[pid].id;
         self.watch.roster = self.processes[pid].roster.clone();
-        if let Output::Away { new, .. } = &output {
+        if let Output::Away { all, new } = &output {
+            self.processes[pid].has_away_note = all.contains(id);
             self.processes[pid].reset.extend(new.iter());
         }
         match output {

@@ -249,13 +249,14 @@ fn a_vote_is_sent_although_all_of_its_collectors_have_just_gone_away() {
 /// As when a fibre fails, and a cellular link takes over. In a smaller fleet, a probe has time to spare.
 #[test]
 fn one_whose_link_has_become_longer_and_has_room_votes_again() {
-    assert!(returns_over_a_longer_link(Setup::new(31).under_version_8()));
+    (0..6).into_par_iter().for_each(|seed| {
+        assert!(returns_over_a_longer_link(Setup { seed, ..Setup::new(31) }), "seed {seed}");
+    });
 }
 
 #[test]
-#[should_panic(expected = "it stays away")]
-fn known_issue_a_voter_stays_away_once_its_link_is_long() {
-    assert!(returns_over_a_longer_link(Setup::new(31)), "it stays away");
+fn it_does_so_under_wire_version_8_too() {
+    assert!(returns_over_a_longer_link(Setup::new(31).under_version_8()));
 }
 
 fn returns_over_a_longer_link(setup: Setup) -> bool {
@@ -269,4 +270,5 @@ fn returns_over_a_longer_link(setup: Setup) -> bool {
     world.network.lag[9] = ms(150);
     world.set_link_rate(9, None);
     sends_within(&mut world, 9, |it| matches!(it, Message::Away(false)), ms(20_000))
+        && votes_within(&mut world, 9, ms(20_000))
 }

@@ -80,8 +80,7 @@ fn known_issue_empty_disks_stall_a_quorum_that_needs_a_thin_voter() {
 
 /// Every value whole, and three more views, take the thin voter 6.5 s. It is allowed 3 s more.
 #[test]
-#[should_panic(expected = "the thin voter lags")]
-fn known_issue_a_thin_voter_lags_after_a_blackout() {
+fn a_thin_voter_serves_soon_after_a_blackout() {
     let lag = |seed, mbit| {
         let mut world = with_a_thin_voter(seed, mbit);
         (0..VOTERS).for_each(|pid| world.crash(pid));
@@ -96,11 +95,10 @@ fn known_issue_a_thin_voter_lags_after_a_blackout() {
 }
 
 /// The region leaves the rounds while no one hears it. Among 600 voters it then stays away, and most of the rest
-/// get its word only at the next repeat, 8 s after the healing. In a small fleet it would return or remind them at
-/// once. So here thin links keep it away, and its words are lost for those 8 s.
+/// have missed its word. In a small fleet it would return or remind them at once. So here thin links keep it away,
+/// and its words are lost for 8 s after the healing.
 #[test]
-#[should_panic(expected = "updates timed out")]
-fn known_issue_a_region_whose_word_was_missed_is_left_out() {
+fn a_region_whose_word_was_missed_is_not_left_out() {
     let timeouts = |are_words_lost: bool| {
         let mut setup = Setup::new(32);
         setup.tuning.wave_gap_min = ms(250);

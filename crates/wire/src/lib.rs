@@ -22,6 +22,7 @@ mod note;
 mod read;
 mod round;
 mod survey;
+mod train;
 mod tunnel;
 mod versions;
 
@@ -38,5 +39,6 @@ pub use round::{Convicted, Proof, Proposal, Pushed, Recap};
 pub use stillframe_kernel::roster::Versions;
 pub use stillframe_kernel::{Answer, LastVote, Nonce, Shard, Share, Subject};
 pub use survey::{Health, OLD_GUESTS_MAX, POSITIONS_MAX, Position, Survey};
+pub use train::TrainPacket;
 pub use tunnel::{Frame, Tunnel, Way};
 pub use versions::{OWN_VERSIONS, WIRE_VERSION, check_version};

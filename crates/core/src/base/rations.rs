@@ -27,6 +27,8 @@ pub(crate) enum Chore {
     LastingSeal,
     /// 2 KiB of zeros, by which a peer times its link.
     Ballast,
+    /// A datagram of zeros, for the same.
+    TrainPacket,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ impl Rations {
             Chore::Proofs => (Duration::from_secs(1), 0),
             Chore::LastingSeal => (Duration::from_secs(5), 2),
             Chore::Ballast => (LOOK_EVERY, 32),
+            Chore::TrainPacket => (LOOK_EVERY / 2, 160),
         };
         peer == cx.me
             || self.spent.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::summons::slack;
 use crate::context::Context;
 use crate::lattice::Round;
 use crate::members::Members;
 use crate::message::Lifeline;
-use crate::read::Board;
+use crate::read::{Board, LOOK_EVERY};
 use crate::{NodeId, Output, Time};
 
 /// A word that a member is away holds for this long.
@@ -62,7 +63,12 @@ impl Absences {
     pub fn call_back(&mut self, cx: &mut Context, open: Option<Round>, lacks_quorum: bool) -> bool {
         let looks = self.open.filter(|(round, _)| Some(*round) == open).map_or(0, |it| it.1) + 1;
         self.open = open.map(|round| (round, looks));
-        let is_due = looks.is_multiple_of(if lacks_quorum { 2 } else { STALLED_LOOKS });
+        let is_slow = LOOK_EVERY * looks < slack(&cx.roster);
+        let is_due = if lacks_quorum {
+            looks.is_multiple_of(2)
+        } else {
+            looks.is_multiple_of(STALLED_LOOKS) && !is_slow
+        };
         is_due.then(|| cx.send_all(cx.away.iter().collect(), Lifeline::Needed));
         is_due && !cx.away.is_empty()
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::probe::{Limits, Probe};
-use super::{AWAY_FOR, STARVED_FOR};
+use super::{AWAY_FOR, STARVED_FOR, Signs};
 use crate::base::Base;
 use crate::read::LOOK_EVERY;
 use crate::timing::LAPSE_AFTER;
@@ -66,8 +66,9 @@ impl Degraded {
         self.test = peer.map(|peer| Probe::begin(base, peer, limits, true));
     }
 
-    /// `trip` is the link's quickest round trip of late, and `clear_trip` the same with no queue.
-    pub(super) fn look(&mut self, base: &mut Base, trip: Duration, clear_trip: Duration) {
+    /// `clear_trip` is the link's quickest round trip with no queue.
+    pub(super) fn look(&mut self, base: &mut Base, signs: Signs, clear_trip: Duration) {
+        let Signs { trip, is_round_open, .. } = signs;
         let (is_bare, now) = (base.is_quorum_bare(), base.cx.now);
         let is_full = trip > clear_trip + LOOK_EVERY + base.pace.crowding();
         let has_failed = self.test.take_if(|it| now > it.due_at).is_some();
@@ -75,7 +76,9 @@ impl Degraded {
             self.until = now + AWAY_FOR / 6;
         }
         self.is_sparing = self.is_on(now) && (self.is_sparing || is_full || trip > STARVED_FOR);
-        if (self.is_on(now) || (is_bare && is_full)) && now >= self.test_at {
+        // On a link that is known to be thin, zeros would only hold up the values that a round waits for.
+        if if self.is_on(now) { !is_round_open } else { is_bare && is_full } && now >= self.test_at
+        {
             let fit = base.cx.others().filter(|id| !base.peers.is_passed_over(*id, now));
             let peer = base.pick_peer(Vec::from_iter(fit).into_iter());
             self.test(base, peer);

@@ -1,13 +1,14 @@
 //! Decides when a voter that is away could keep up with the rounds again.
 //!
-//! The feed must leave half of its link free, large views must come at the rate that the rounds need, and a
-//! [probe](super::probe) must come in time.
+//! The feed must leave half of its link free, large views must come at the rate that the rounds need, and its
+//! [capacity](super::capacity) must suffice. Where peers send no trains, a [probe](super::probe) must come in time instead.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::AWAY_FOR;
+use super::capacity::{Capacity, busy_rate};
 use super::probe::{Limits, Probe, needed_rate};
 use crate::base::Base;
 use crate::lattice::Round;
@@ -46,6 +47,12 @@ pub(super) struct Headroom {
     thin_until: Time,
     /// The feed alone shows that there is no room, until then.
     crowded_until: Time,
+    /// Pings are slow until then. That is a queue, unless trains show that the link has only become longer.
+    queued_until: Time,
+    /// Since when it has been asking for trains.
+    checked_from: Option<Time>,
+    /// When those last showed too little.
+    too_thin_at: Option<Time>,
     probe: Option<Probe>,
     probe_at: Time,
     /// Whether the last probe passed, and when it ended.
@@ -120,7 +127,7 @@ impl Headroom {
     }
 
     pub fn note_queue(&mut self, now: Time) {
-        self.crowded_until = self.crowded_until.max(now + LOOK_EVERY);
+        self.queued_until = now + LOOK_EVERY;
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -134,7 +141,17 @@ impl Headroom {
     }
 
     fn is_crowded(&self, now: Time) -> bool {
-        now < self.crowded_until.max(self.thin_until)
+        now < self.crowded_until.max(self.thin_until).max(self.queued_until)
+    }
+
+    /// Whether trains have lately shown that there is no room.
+    pub fn has_proved_thin(&self, now: Time) -> bool {
+        self.too_thin_at.is_some_and(|at| now < at + AWAY_FOR)
+    }
+
+    /// When the link last proved too thin.
+    pub fn thin_at(&self) -> Time {
+        self.too_thin_at.unwrap_or_default().max(self.crowded_until).max(self.thin_until)
     }
 
     /// Whether the link has room, if that has lately shown.
@@ -157,9 +174,15 @@ impl Headroom {
         self.verdict = Some((has_passed, now));
     }
 
-    /// Call this once it is worth knowing. `clear_trip` is to the nearest peer, with no queue. Each probe goes
-    /// to another of those who are not `away`, so that no liar can keep this voter out.
-    pub fn advance(&mut self, base: &mut Base, clear_trip: Duration, away: &Members) {
+    /// Call this once it is worth knowing. `clear_trip` is to the nearest peer, with no queue, and trains are
+    /// `gap` apart. Each probe goes to another of those who are not `away`, so that no liar can keep this voter out.
+    pub fn advance(
+        &mut self,
+        base: &mut Base,
+        capacity: &mut Capacity,
+        (clear_trip, gap): (Duration, Duration),
+        away: &Members,
+    ) {
         let now = base.cx.now;
         if self.probe.as_ref().is_some_and(|it| base.cx.is_due(it.due_at)) {
             self.end_probe(now, false);
@@ -170,14 +193,33 @@ impl Headroom {
             .max(self.crowded_until)
             .max(self.thin_until)
             .max(first_at + LOOK_EVERY * 4);
-        if self.probe.is_some() || !base.cx.is_due(due_at) || self.needed == 0.0 {
+        if self.probe.is_some() || capacity.is_surveying() || self.needed == 0.0 {
             return;
+        }
+        // An idle fleet needs next to nothing, but its next load would flood the link.
+        let needed = self.needed.max(busy_rate(base));
+        let Some(began_at) = self.checked_from.take() else {
+            if base.cx.is_due(due_at) {
+                self.checked_from = Some(now);
+                capacity.check(now, needed);
+                base.cx.go_on_soon();
+            }
+            return;
+        };
+        if let Some(is_below) = capacity.is_below(needed) {
+            self.probe_at = now + gap.max(((now - began_at) * 4).min(AWAY_FOR / 6));
+            self.verdict = Some((!is_below, now));
+            (!is_below).then(|| self.queued_until = now);
+            return self.too_thin_at = is_below.then_some(now);
+        }
+        if now < self.queued_until {
+            return self.end_probe(now, false);
         }
         let (cx, signers) = (&base.cx, &base.kernel.snapshot().certificate.votes.signers);
         let fit = Vec::from_iter(signers.iter().filter(|id| *id != cx.me && !away.contains(*id)));
         let is_near = |id: &NodeId| cx.grid.region_of(*id) == cx.grid.region_of(cx.me);
         let near = Vec::from_iter(cx.others().filter(|id| is_near(id) && !away.contains(*id)));
-        let bytes_a_second = self.needed;
+        let bytes_a_second = needed;
         let limits = Limits { trip: clear_trip + SLOW_BY, slack: LOOK_EVERY / 4, bytes_a_second };
         let among =
             if near.is_empty() || base.cx.below(4) == 0 && !fit.is_empty() { fit } else { near };

@@ -12,6 +12,9 @@ const BRISK_ROUND: Duration = LOOK_EVERY.saturating_mul(3);
 /// A bundle is stale if it comes this many rounds late.
 const STALE_ROUNDS: Round = 3;
 
+/// A link that so many looks find full has more to bring than a view. One that is known to be thin gets half of them.
+const FULL_LOOKS: u32 = 6;
+
 /// What a node knows of itself at one look.
 #[derive(Clone, Copy)]
 pub(crate) struct Signs {
@@ -24,6 +27,8 @@ pub(crate) struct Signs {
     pub is_slow: bool,
     /// It has caught up since it started.
     pub has_joined: bool,
+    /// A round waits for votes.
+    pub is_round_open: bool,
     /// Its quickest round trip.
     pub trip: Duration,
 }
@@ -34,6 +39,16 @@ pub(super) enum Cause {
     /// Values keep coming, and it stays behind for no cause that it can show.
     Backlog,
     Processor,
+}
+
+/// What the link's measured rate says.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Link {
+    /// It is too low for a busy fleet.
+    Thin,
+    /// Values have taken over half of it since the last look.
+    Saturated,
+    Other,
 }
 
 /// A time in which the node has lacked the view of one certificate.
@@ -54,6 +69,8 @@ struct Standstill {
     /// How many punctual looks have seen that, and how many more stale entries than others have come.
     looks: u32,
     stale_entries: isize,
+    /// How many of them have found a link of a known rate full.
+    full_looks: u32,
 }
 
 #[derive(Default)]
@@ -68,6 +85,8 @@ pub(super) struct LagDetector {
     /// When values last came, and when anything did.
     pub fed_at: Time,
     pub heard_at: Time,
+    /// What has come of values since the last look.
+    pub bulk_bytes: usize,
 }
 
 impl LagDetector {
@@ -99,8 +118,20 @@ impl LagDetector {
         certified >= held + STALE_ROUNDS && is_fed && (is_proven || is_likely)
     }
 
+    /// The bytes a second at which values have come since the last look.
+    pub fn take_rate(&mut self, now: Time) -> f64 {
+        let span = now.saturating_sub(self.looked_at).max(LOOK_EVERY);
+        std::mem::take(&mut self.bulk_bytes) as f64 / span.as_secs_f64()
+    }
+
     /// Call this at each look. Returns why the node should go, if it should.
-    pub fn look(&mut self, now: Time, signs: Signs, has_just_returned: bool) -> Option<Cause> {
+    pub fn look(
+        &mut self,
+        now: Time,
+        signs: Signs,
+        link: Link,
+        has_just_returned: bool,
+    ) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
         if certified != self.newest.0 {
@@ -117,6 +148,13 @@ impl LagDetector {
         }
         let is_fed = now < self.fed_at + STARVED_FOR;
         let is_flooded = self.is_flooded(signs, late_by < LOOK_EVERY / 2, is_fed);
+        self.standstill.full_looks += match link {
+            _ if held >= certified => 0,
+            Link::Thin => 2,
+            // One that has just returned has a view to fetch.
+            Link::Saturated => u32::from(!has_just_returned),
+            Link::Other => 0,
+        };
         // Behind a standing queue, old views still come, but the node does not catch up.
         let is_queued = is_fed && signs.trip > self.trip + LOOK_EVERY / 2 && certified > held + 1;
         self.wait.take_if(|it| held >= it.certified && !is_queued);
@@ -143,7 +181,8 @@ impl LagDetector {
         let patience = (self.trip * 8).clamp(STARVED_FOR, STARVED_FOR * 4);
         // One that has started on a full link has never seen it without its queue.
         let patience = if signs.has_joined || !signs.is_clogged { patience } else { STARVED_FOR };
-        let is_full = (signs.is_clogged || is_queued) && wait.idle + LOOK_EVERY > patience;
+        let is_full = (signs.is_clogged || is_queued) && wait.idle + LOOK_EVERY > patience
+            || self.standstill.full_looks >= FULL_LOOKS;
         if (is_full || is_flooded && !has_just_returned) && rounds > Round::from(has_just_returned)
         {
             return Some(Cause::Link);
@@ -173,10 +212,11 @@ mod tests {
                 is_clogged,
                 is_slow: false,
                 has_joined: true,
+                is_round_open: false,
                 trip: Duration::ZERO,
             };
             lag.heard_at = Time::from_millis(at);
-            Some((lag.look(Time::from_millis(at), signs, false)?, at))
+            Some((lag.look(Time::from_millis(at), signs, Link::Other, false)?, at))
         })
     }
 

@@ -7,6 +7,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `lag`, `headroom`, `probe` | when it leaves, and when it could come back |
+//! | `capacity`, `train` | its link's rate, so that it need not wait for a flood to show that |
+//! | `summons` | when it must come back |
 //! | `session`, `host`, `roll_call`, `link_delay` | runs the follower, with this voter's kernel |
 //! | `upstream`, `absences` | what the other voters do for it |
 //! | `ordering` | makes a stream of the messages between those two |
@@ -14,6 +16,7 @@
 //! | `sponsored` | serves it among voters of 0.4.1 |
 
 mod absences;
+mod capacity;
 mod degraded;
 mod headroom;
 mod host;
@@ -24,17 +27,22 @@ pub(crate) mod probe;
 mod roll_call;
 mod session;
 mod sponsored;
+mod summons;
+mod train;
 mod upstream;
 
 use std::time::Duration;
 
 use self::absences::announce;
 pub(crate) use self::absences::{AWAY_FOR, Absences};
+use self::capacity::{Capacity, busy_rate};
 use self::degraded::Degraded;
 use self::headroom::Headroom;
 pub(crate) use self::lag::Signs;
-use self::lag::{Cause, LagDetector};
+use self::lag::{Cause, LagDetector, Link};
 use self::session::Session;
+use self::summons::Summons;
+pub(crate) use self::train::Train;
 pub(crate) use self::upstream::Upstream;
 use crate::base::Base;
 use crate::context::doubled;
@@ -49,12 +57,13 @@ pub(crate) const STARVED_FOR: Duration = LOOK_EVERY.saturating_mul(4);
 /// It comes back if neither values nor a quorum's answers have come for this long, since the rest may need it.
 /// Once they call it, it waits no longer than this for their view.
 const SILENCE_MAX: Duration = STARVED_FOR.saturating_mul(3);
-/// It tries the rounds after this long, whatever it has measured. On a thin link that costs its clients seconds.
+/// It tries the rounds once nothing has shown for this long that its link is thin, though nothing has shown room.
 const TRIAL_AFTER: Duration = AWAY_FOR.saturating_mul(60);
 
 #[derive(Default)]
 pub(crate) struct FollowerMode {
     lag: LagDetector,
+    capacity: Capacity,
     away: Option<Away>,
     /// It last went only for want of processor time.
     has_good_link: bool,
@@ -65,6 +74,10 @@ pub(crate) struct FollowerMode {
     /// How often it has gone again soon after it came back of its own accord, and whether it last did so.
     relapses: u32,
     chose_return: bool,
+    /// When more voters last called it back than may lie.
+    recalled_at: Option<Time>,
+    /// The round in which it last came back unwillingly. Only a later one shows that the rest can do without it.
+    returned_in: Option<Round>,
 }
 
 #[derive(Default)]
@@ -77,11 +90,7 @@ struct Away {
     /// Those who had signed the best certificate when it went, and those that say that they are away too.
     signers: Members,
     others: Members,
-    /// Those that have said that no round ends without it, and when the last did.
-    callers: Members,
-    called_at: Option<Time>,
-    /// Since when they have been more than may lie.
-    needed_at: Option<Time>,
+    summons: Summons,
     /// When it last got what peers had sent before they heard that it is away. The feed queues behind that.
     stale_at: Time,
     /// Those from whom any of that has come since it last reminded them, and when that was.
@@ -100,7 +109,7 @@ impl FollowerMode {
 
     /// Since when a quorum has needed it, if it is away.
     pub fn called_since(&self) -> Option<Time> {
-        self.away.as_ref().and_then(|it| it.needed_at.or(it.called_at))
+        self.away.as_ref().and_then(|it| it.summons.needed_at.or(it.summons.called_at))
     }
 
     /// How much longer than usual it may go without a quorum's answers.
@@ -112,6 +121,9 @@ impl FollowerMode {
     /// Call this for each message from a peer.
     pub fn note_message(&mut self, now: Time, from: NodeId, message: &Message) {
         self.lag.heard_at = now;
+        if !self.is_away() && matches!(message, Message::Bundle(_) | Message::Supply { .. }) {
+            self.lag.bulk_bytes += borsh::object_length(message).unwrap_or_default();
+        }
         match (&mut self.away, message) {
             (None, Message::Bundle(_)) => self.lag.fed_at = now,
             (Some(away), Message::Away(true)) => {
@@ -119,8 +131,14 @@ impl FollowerMode {
                 away.session.iter_mut().for_each(|it| it.leave(from));
             }
             (Some(away), Message::Away(false)) => away.others.remove(from),
-            // It has just started, and so has heard no word.
-            (Some(away), Message::Inquiry(_)) => away.unaware.insert(from),
+            (Some(away), Message::Inquiry(_)) => {
+                // It has just started, and so has heard no word.
+                away.unaware.insert(from);
+                away.summons.note_start(now, from, false);
+            }
+            (Some(away), Message::Answer(it)) => {
+                away.summons.note_start(now, from, it.counts && !away.others.contains(from))
+            }
             (Some(away), _) if !message.passes_while_away() => {
                 away.stale_at = now;
                 away.unaware.insert(from);
@@ -151,22 +169,40 @@ impl FollowerMode {
     }
 
     /// Call this at each look, unless it is away. `signers` have signed the best certificate.
-    pub fn look(&mut self, base: &mut Base, signs: Signs, signers: &Members) {
-        let cause = self.lag.look(base.cx.now, signs, self.has_just_moved(base.cx.now));
-        self.degraded.look(base, signs.trip, self.lag.trip);
+    pub fn look(&mut self, base: &mut Base, board: &Board, signs: Signs, signers: &Members) {
+        self.capacity.look(base);
+        let rates = [busy_rate(base), self.lag.take_rate(base.cx.now) * 2.0];
+        let link = match rates.map(|it| self.capacity.is_below(it) == Some(true)) {
+            [true, _] => Link::Thin,
+            [_, true] => Link::Saturated,
+            _ => Link::Other,
+        };
+        let cause = self.lag.look(base.cx.now, signs, link, self.has_just_moved(base.cx.now));
+        // If many are thin, they would otherwise leave together and be called back, over and over.
+        let was_needed = self.recalled_at.is_some_and(|at| base.cx.now < at + TRIAL_AFTER);
+        let may_be_needed = self.returned_in.is_some_and(|it| signs.certified <= it);
+        let is_spare =
+            link == Link::Thin && !was_needed && !may_be_needed && can_be_spared(base, signers);
+        let cause = cause.or(is_spare.then_some(Cause::Link));
+        self.degraded.look(base, signs, self.lag.trip);
         // One that rebuilds is behind whatever its processor. But a full link would never bring it a view.
         let cause = cause.filter(|it| *it == Cause::Link || !base.kernel.is_rebuilding());
         if cause.is_some() {
             self.has_good_link = cause == Some(Cause::Processor);
-            self.leave(base, signers.clone());
+            (link == Link::Other).then(|| self.capacity.forget());
+            self.leave(base, board, signers.clone());
         }
+    }
+
+    pub fn serve_train(&self, base: &mut Base, peer: NodeId, request: (u32, u8)) {
+        (!self.is_away()).then(|| self.capacity.serve(base, peer, request));
     }
 
     fn has_just_moved(&self, now: Time) -> bool {
         self.moved.is_some_and(|(at, _)| now < at + AWAY_FOR)
     }
 
-    fn leave(&mut self, base: &Base, signers: Members) {
+    pub fn leave(&mut self, base: &mut Base, board: &Board, signers: Members) {
         let (now, others) = (base.cx.now, base.cx.away.clone());
         self.relapses =
             if self.chose_return && self.has_just_moved(now) { self.relapses + 1 } else { 0 };
@@ -179,6 +215,7 @@ impl FollowerMode {
             ..Away::default()
         });
         (self.moved, self.degraded) = (Some((now, 0)), Degraded::default());
+        shut_out(base, board);
     }
 
     fn come_back(&mut self, base: &mut Base, board: &Board, is_needed: bool) {
@@ -187,7 +224,8 @@ impl FollowerMode {
             // A feed that has stopped says nothing of the link as it is now.
             let is_flowing =
                 away.session.as_ref().is_some_and(|it| now < it.link_delay.flows_until());
-            match away.headroom.has_room(now).filter(|_| is_flowing) {
+            let is_thin = self.capacity.is_below(busy_rate(base)).filter(|it| *it);
+            match away.headroom.has_room(now).or(is_thin.map(|it| !it)).filter(|_| is_flowing) {
                 Some(true) => {}
                 Some(false) => self.degraded.begin(now),
                 None => self.degraded.test(base, away.session.as_ref().and_then(Session::upstream)),
@@ -224,14 +262,14 @@ impl FollowerMode {
     }
 
     pub fn handle_frame(&mut self, base: &mut Base, board: &Board, from: NodeId, frame: Tunnel) {
-        let Some(Away { session: Some(session), headroom, callers, .. }) = &mut self.away else {
+        let Some(Away { session: Some(session), headroom, summons, .. }) = &mut self.away else {
             return;
         };
         let round = base.round();
         let pieces = session.handle_frame(base, board, (from, frame));
         pieces.into_iter().for_each(|piece| headroom.note_piece(base.cx.now, piece));
         if base.round() > round {
-            *callers = Members::default();
+            summons.note_round();
         }
     }
 
@@ -246,20 +284,17 @@ impl FollowerMode {
 
     /// `from` says that no round ends without this node.
     pub fn handle_call(&mut self, base: &Base, from: NodeId) {
-        let (Some(away), roster) = (&mut self.away, &base.cx.roster) else { return };
-        away.callers.insert(from);
-        away.called_at = Some(base.cx.now);
-        if away.callers.len() > roster.voters().len() - roster.quorum() {
-            away.needed_at.get_or_insert(base.cx.now);
-        }
+        self.away.iter_mut().for_each(|it| it.summons.note_call(base, from));
     }
 
     /// `needs_rounds`: it has started, and needs further rounds before it may vote or sign.
     pub fn advance(&mut self, base: &mut Base, board: &Board, needs_rounds: bool) {
         if self.is_away() && !base.cx.is_away() {
-            base.cx.away = base.cx.roster.voters().to_members();
-            let all = base.cx.away.clone();
-            announce(&mut base.cx, board, all);
+            shut_out(base, board);
+        }
+        if self.capacity.is_surveying() {
+            let away = self.away.as_ref().map_or(&base.cx.away, |it| &it.others).clone();
+            self.capacity.advance(base, board, &away);
         }
         // Its word to all is long in leaving a thin link, so that follows its request for a tunnel.
         let Some(away) = &mut self.away else { return self.tell_all(base) };
@@ -288,21 +323,46 @@ impl FollowerMode {
         // Each move is told to every voter, so in a large fleet they must be rare.
         let least = STARVED_FOR * (1 + base.cx.roster.voters().len() as u32 / 32);
         if base.cx.is_due(left_at + doubled(least, self.relapses * 2, least * 60)) {
-            away.headroom.advance(base, session.clear_trip(), &away.others);
+            away.headroom.advance(
+                base,
+                &mut self.capacity,
+                (session.clear_trip(), least),
+                &away.others,
+            );
         }
         away.rotate(base);
         let now = base.cx.now;
         if away.is_needed(base, self.has_good_link) {
-            let was_called = away.called_at.is_some_and(|at| now < at + AWAY_FOR / 6);
+            let was_called = away.summons.called_at.is_some_and(|at| now < at + AWAY_FOR / 6);
             let is_in_touch = away.session.as_ref().is_some_and(|it| !it.voters().is_empty());
+            self.recalled_at = away.summons.needed_at.or(self.recalled_at);
             self.come_back(base, board, was_called || is_in_touch);
-            self.chose_return = false;
-        } else if away.headroom.has_room(now) == Some(true) || now >= left_at + TRIAL_AFTER {
+            (self.chose_return, self.returned_in) = (false, Some(base.round()));
+        } else if away.headroom.has_room(now) == Some(true)
+            || now >= left_at.max(away.headroom.thin_at()) + TRIAL_AFTER
+        {
             self.come_back(base, board, false);
             self.chose_return = true;
+            // The link may have another length now, and pings would take that for a queue.
+            board.notices().has_new_link = true;
         }
         self.tell_all(base);
     }
+}
+
+/// From now on this voter sends no one anything unasked.
+fn shut_out(base: &mut Base, board: &Board) {
+    base.cx.away = base.cx.roster.voters().to_members();
+    let all = base.cx.away.clone();
+    announce(&mut base.cx, board, all);
+}
+
+/// Whether a voter may leave for a load that has yet to come. The best certificate's `signers` must have done without
+/// it, and half of the faults that the fleet can bear must be left.
+fn can_be_spared(base: &Base, signers: &Members) -> bool {
+    let is_gone = |id: &NodeId| base.cx.away.contains(*id) || base.peers.is_unheard(*id);
+    let gone = base.cx.others().filter(is_gone).count();
+    !signers.contains(base.cx.me) && (gone + 1) * 2 <= base.cx.roster.faults()
 }
 
 impl Away {
@@ -317,22 +377,16 @@ impl Away {
         let is_behind =
             self.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
         let wait = SILENCE_MAX * u32::from(is_behind && !has_good_link);
-        // One caller is believed once the feed bears it out, since the others may not reach this node.
-        let is_called = self
-            .called_at
-            .is_some_and(|at| at > base.pace.round_at && base.cx.now < at + STARVED_FOR * 2);
-        if is_called
-            && !is_behind
-            && session.progress_at.is_some()
-            && base.cx.is_due(base.pace.round_at + STARVED_FOR)
-        {
+        if !is_behind && session.progress_at.is_some() && self.summons.is_borne_out(base) {
             return true;
         }
         let stops_at = session.link_delay.flows_until();
         // A poll's answers can be behind what is stale even after a view has passed that.
         let heard_at = session.progress_at.unwrap_or_default().max(self.drained_at() + STARVED_FOR);
-        let silent_at = heard_at + SILENCE_MAX;
-        self.needed_at.is_some_and(|at| base.cx.is_due((at + wait).min(stops_at).max(at)))
+        // Peers whose trains reach it can call it too, so two lost polls are no reason to return.
+        let silence = SILENCE_MAX * (1 + u32::from(self.headroom.has_proved_thin(base.cx.now)));
+        let silent_at = heard_at.max(self.summons.starting_until(base)) + silence;
+        self.summons.needed_at.is_some_and(|at| base.cx.is_due((at + wait).min(stops_at).max(at)))
             || base.cx.is_due(silent_at + session.poll_takes())
     }
 

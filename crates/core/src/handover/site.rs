@@ -141,6 +141,11 @@ impl Site {
         self.node.base.kernel.set_note(note);
     }
 
+    /// Has the voter begin in follower mode. Call this at once if its last [`Output::Away`] had itself in it.
+    pub fn begin_away(&mut self) {
+        self.node.begin_away();
+    }
+
     /// What serves followers for this site. `entropy` must be fresh.
     pub fn feeder(&self, waker: std::task::Waker, entropy: [u8; 32]) -> crate::Feeder {
         let tuning = self.node.base.cx.tuning.clone();
