@@ -126,7 +126,7 @@ New fleets run version 9, so the simulator's scripts, seeds and `measure` now do
 | `a_light_site_that_signs_ahead…` | The lie signed nothing valid. Mended, it gets 61 values in 10 s, where the test allows 60. Not traced | Under version 8 |
 | `a_light_site_is_shown…`, `a_claim_after_a_lost_disk…`, `it_serves_among_voters_that_have_no_feed` | They are about a rule of version 8, or about voters of 0.4.1 | Under version 8 |
 | The three below, and `it_stays_away_when_the_roster_changes` | **A take's two further rounds** | Under version 8, beside an expected failure under 9 |
-| `a_third_of_the_relays_forging…` | Correct voters ask for 22 to 48 lists in a second, on each of four seeds, and for none under version 8. Not traced | The same |
+| `a_third_of_the_relays_forging…` | Correct voters ask for 22 to 48 lists in a second, on each of four seeds, and for none under version 8 | [Fixed](bugs/banned-cutter-costs-lists.md), and under both |
 | Mixed seeds 673 and 1389 | [They are late](bugs/late-mixed-seeds.md#under-wire-version-9) | The same |
 | Seven whose outcome varies with the seed | See below | Under version 8 only |
 

@@ -211,6 +211,16 @@ impl Publisher {
         if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
+        // A round that a peer has cut waits for voters, and a repeat would only queue before what they need. An entry
+        // that missed that cut gets its time in the next round, and an owner that is passed over one plea a round.
+        let is_open = stock.wave.has_peer_cut;
+        let is_needless = match is_passed_over {
+            true => is_open && self.repeats > 0 && self.repeated_at >= base.pace.round_at,
+            false => is_open || !base.cx.is_due(base.pace.round_at + wait),
+        };
+        if is_needless {
+            return true;
+        }
         let voters = base.cx.roster.voters().len();
         let to_all = PLEA_TAKES * voters as u32 + base.cx.time_for(held.value().len() * voters);
         // Where waves fill the links, a plea to all takes as long as one of them.

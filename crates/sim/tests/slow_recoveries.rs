@@ -1,4 +1,4 @@
-//! Faults after which a large fleet is slow to serve again, in miniature. These bugs are open.
+//! Faults after which a large fleet is slow to serve again, in miniature.
 //!
 //! Each test first runs a control, which panics with other words. Times are simulated.
 
@@ -56,8 +56,7 @@ fn waits<const N: usize>(world: &mut World, pids: [usize; N]) -> [Duration; N] {
 
 /// Every value whole, and the call back, take the thin voter 5.4 s. It is allowed twice that.
 #[test]
-#[should_panic(expected = "updates on fibre fail")]
-fn known_issue_empty_disks_stall_a_quorum_that_needs_a_thin_voter() {
+fn updates_go_on_soon_when_empty_disks_make_a_quorum_need_a_thin_voter() {
     let stall = |seed, wiped: usize| {
         let mut world = with_a_thin_voter(seed, 3);
         for pid in (0..).step_by(3).take(wiped) {

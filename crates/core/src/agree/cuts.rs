@@ -60,6 +60,10 @@ pub(super) fn wait_of(rank: u32, step: Duration) -> Duration {
     stagger(if lands { steps } else { rank }, step)
 }
 
+fn is_of_use(base: &Base, cut: &Cut) -> bool {
+    cut.round > base.round() || cut.is_live_in(base.round())
+}
+
 /// Whether the batch lists a number that is no owner's slot, so that the kernel would refuse its cut (R3). Such a
 /// cut goes as soon as its list is known. The list itself may be sound, since a hand-over's has annexes.
 fn has_stranger(base: &Base, batch: &Batch) -> bool {
@@ -94,6 +98,8 @@ struct Offer {
     /// The memory that its slots and seqs take.
     name_bytes: usize,
     arrived_at: Time,
+    /// Its cutter is banned here, so it gets no turn. Others may seal it, and it then names the seal's entries.
+    is_shunned: bool,
     /// The cutter's rank, once the cut's round has come.
     rank: Option<u32>,
     admitted_at: Option<Time>,
@@ -118,9 +124,10 @@ impl Offer {
             return true;
         }
         // A slow voter may not know who is absent, and its steps are long. Every seal also needs a quick
-        // correct voter, which keeps the turns.
+        // correct voter, which keeps the turns. One that a quorum needs may have missed who the incumbent is.
         let is_slow = base.peers.slow.contains(base.cx.me);
-        if is_slow && rank < SINGLE_FILE && !stock.is_slight(self.gain(base)) {
+        let is_needed = !base.pace.needed_trip.is_zero();
+        if is_slow && (is_needed || rank < SINGLE_FILE && !stock.is_slight(self.gain(base))) {
             return true;
         }
         if !Cuts::is_open_to(base, rank) {
@@ -200,16 +207,29 @@ pub(crate) struct Cuts {
 }
 
 impl Cuts {
-    pub fn handle_cut(
-        &mut self,
-        base: &mut Base,
-        voter: &Voter,
-        from: NodeId,
-        mut proposal: Proposal,
-    ) {
+    pub fn handle_cut(&mut self, base: &mut Base, voter: &Voter, from: NodeId, proposal: Proposal) {
+        is_of_use(base, &proposal.cut).then(|| self.incumbency.note_cut(base, from, proposal.cut));
+        match voter.vouch_for(proposal.cut) {
+            // Liars' cuts may have pushed it out of the few that are sent again unasked.
+            Some(share) if !base.rations.is_link_full || base.allows(from, Chore::Recap) => {
+                base.cx.send(from, Message::Share(Box::new(share.clone())))
+            }
+            Some(_) => {}
+            None => self.keep(base, from, proposal, false),
+        }
+    }
+
+    /// The same for a cutter that this node has banned.
+    pub fn handle_shunned_cut(&mut self, base: &Base, from: NodeId, proposal: Proposal) {
+        self.keep(base, from, proposal, true);
+    }
+
+    fn keep(&mut self, base: &Base, from: NodeId, mut proposal: Proposal, is_shunned: bool) {
         let (cut, slots) = (proposal.cut, base.cx.roster.slots());
-        let is_of_use = cut.round > base.round() || cut.is_live_in(base.round());
-        is_of_use.then(|| self.incumbency.note_cut(base, from, cut));
+        let is_known = |it: &Offer| it.proposal.cut == cut && (is_shunned || !it.is_shunned);
+        if !is_of_use(base, &cut) || self.offers.get(&from).is_some_and(is_known) {
+            return;
+        }
         let packed = std::mem::take(&mut proposal.light_places);
         proposal
             .places
@@ -219,24 +239,20 @@ impl Cuts {
             // It could be as long as a message, and the batch can be asked for.
             proposal.places = Places::default();
         }
-        if let Some(share) = voter.vouch_for(proposal.cut) {
-            // Liars' cuts may have pushed it out of the few that are sent again unasked.
-            if !base.rations.is_link_full || base.allows(from, Chore::Recap) {
-                base.cx.send(from, Message::Share(Box::new(share.clone())));
-            }
-        } else if is_of_use
-            && self.offers.get(&from).is_none_or(|offer| offer.proposal.cut != proposal.cut)
-        {
-            let (arrived_at, (rank, admitted_at, gain, is_outdone)) =
-                (base.cx.now, Default::default());
-            let Places { common, rare } = &proposal.places;
-            let bitmaps: usize = common.iter().flat_map(|(_, it)| borsh::object_length(it)).sum();
-            let name_bytes = size_of_val(&common[..]) + bitmaps + size_of_val(&rare[..]);
-            let offer =
-                Offer { proposal, name_bytes, arrived_at, rank, admitted_at, gain, is_outdone };
-            self.offers.insert(from, offer);
-            self.shed_names();
-        }
+        let Places { common, rare } = &proposal.places;
+        let bitmaps: usize = common.iter().flat_map(|(_, it)| borsh::object_length(it)).sum();
+        let offer = Offer {
+            name_bytes: size_of_val(&common[..]) + bitmaps + size_of_val(&rare[..]),
+            proposal,
+            arrived_at: base.cx.now,
+            is_shunned,
+            rank: None,
+            admitted_at: None,
+            gain: None,
+            is_outdone: None,
+        };
+        self.offers.insert(from, offer);
+        self.shed_names();
     }
 
     /// Drops the longest names of batches until the rest fit. A batch can be asked for.
@@ -264,8 +280,8 @@ impl Cuts {
 
     /// The name of a cut's batch, if the cut has been offered.
     pub fn places(&self, cut: &Cut) -> Option<&Places> {
-        let offer = self.offers.values().find(|offer| offer.proposal.cut == *cut)?;
-        Some(&offer.proposal.places)
+        let offers = self.offers.values().filter(|offer| offer.proposal.cut == *cut);
+        Some(&offers.min_by_key(|offer| offer.is_shunned)?.proposal.places)
     }
 
     /// The owners in such a cut.
@@ -331,7 +347,7 @@ impl Cuts {
         }
         let mut queue = Vec::new();
         for (&cutter, offer) in self.offers.iter_mut().filter(|(cutter, it)| {
-            it.proposal.cut.round <= self.round && !advocates.contains(cutter)
+            it.proposal.cut.round <= self.round && !it.is_shunned && !advocates.contains(cutter)
         }) {
             // A cutter whose round has ended is a stand-in like any other.
             let (round, late) = (offer.proposal.cut.round, self.round - offer.proposal.cut.round);
@@ -369,8 +385,9 @@ impl Cuts {
         let is_late = |cut: &Cut| {
             cut.round < self.round || (cut.round == self.round && voter.first_vote_at.is_some())
         };
-        let is_due = |(cutter, Offer { proposal, .. }): &(&NodeId, &Offer)| {
+        let is_due = |(cutter, Offer { proposal, is_shunned, .. }): &(&NodeId, &Offer)| {
             is_late(&proposal.cut)
+                && !is_shunned
                 && !self.advocated.contains(&proposal.cut.round)
                 && base.order(proposal.cut.round).advocate() == **cutter
                 && has_passed_over(base, &stock.pool, proposal)
@@ -475,7 +492,7 @@ impl Cuts {
                 self.incumbency.time_cut(base, &stock.wave, (cutter, rank), offer.arrived_at);
             }
             base.stopwatch.end(Stage::Cut, offer.arrived_at);
-            stock.wave.note_cut(base, offer.arrived_at, &offer.proposal);
+            stock.wave.note_cut(base, cutter, offer.arrived_at, &offer.proposal);
             // Where so many cutters have failed, the collectors may well fail too.
             if self.first.is_some() || rank >= SINGLE_FILE {
                 voter.add_stand_in(cutter);

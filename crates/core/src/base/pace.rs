@@ -53,13 +53,13 @@ pub(crate) struct Pace {
     aged_at: Time,
     woke_at: Time,
     patience_min: Duration,
-    is_large: bool,
+    /// The voters and followers.
+    sites: usize,
     troubled_until: Time,
 }
 
 impl Pace {
     pub fn new(cx: &Context) -> Self {
-        let is_large = cx.roster.voters().len() + cx.roster.followers() > SMALL_VOTERS_MAX;
         Self {
             trips: RoundTrips::default(),
             lateness: Lateness::default(),
@@ -79,7 +79,7 @@ impl Pace {
             aged_at: cx.now,
             woke_at: Time::ZERO,
             patience_min: cx.tuning.patience_min,
-            is_large,
+            sites: cx.roster.voters().len() + cx.roster.followers(),
             troubled_until: Time::ZERO,
         }
     }
@@ -96,8 +96,14 @@ impl Pace {
         self.surge.age(now);
     }
 
+    /// So many owners have entries that the snapshot lacks. Light sites are rationed, so any number of them is no
+    /// greater load than the other sites can be.
+    pub fn note_waiting(&mut self, owners: usize) {
+        self.surge.note_waiting(owners.min(self.sites));
+    }
+
     pub fn is_large(&self) -> bool {
-        self.is_large || self.is_returning
+        self.sites > SMALL_VOTERS_MAX || self.is_returning
     }
 
     /// Whether a large fleet's processors are full, or a load has begun that may fill them.
@@ -231,4 +237,25 @@ pub(crate) fn stagger(rank: u32, step: Duration) -> Duration {
     let longest = step.max(RETRY_GAP_MAX);
     let growing = (0..rank.min(64)).map(|at| (step + step * at / 8).min(longest));
     growing.sum::<Duration>() + longest * rank.saturating_sub(64)
+}
+
+#[cfg(all(test, feature = "stand-in"))]
+mod tests {
+    use super::*;
+    use crate::crypto::SecretKeys;
+    use crate::roster::{Follower, GuestEdit, GuestKeys, Location};
+    use crate::{Roster, Tuning};
+
+    #[test]
+    fn the_followers_entries_count_as_a_load() {
+        let follower = |id| Follower {
+            keys: GuestKeys::from(&SecretKeys::stand_in(id, 0).public()),
+            location: Location { address: format!("member-{id}:1"), region: "region-0".into() },
+        };
+        let guests = vec![GuestEdit::Follow((31..600).map(follower).collect())];
+        let roster = Roster::stand_in_with(31, 1, guests).0.into();
+        let mut pace = Pace::new(&Context::new(roster, 0, Tuning::default(), [0; 32], Time::ZERO));
+        pace.note_waiting(100_000);
+        assert_eq!(pace.quorum(), Duration::from_millis(240));
+    }
 }

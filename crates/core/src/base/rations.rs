@@ -19,6 +19,8 @@ pub(crate) enum Chore {
     LowerCertificate,
     /// A cut, sent again to up to every voter.
     Repeat,
+    /// A bundle of the open round's entries, for a voter that is back.
+    Wave,
     /// A certificate, seals and shares, in answer to a recap.
     Recap,
     /// The proofs that a recap lacks. They are bulky, and no round waits for them.
@@ -50,7 +52,7 @@ impl Rations {
             Chore::Repeat => (Duration::from_millis(2) * cx.roster.voters().len() as u32, 8),
             Chore::Recap if self.is_link_full => (LOOK_EVERY * 4, 0),
             Chore::Recap => (Duration::from_millis(20), 8),
-            Chore::Proofs => (Duration::from_secs(1), 0),
+            Chore::Wave | Chore::Proofs => (Duration::from_secs(1), 0),
             Chore::LastingSeal => (Duration::from_secs(5), 2),
             Chore::Ballast => (LOOK_EVERY, 32),
             Chore::TrainPacket => (LOOK_EVERY / 2, 160),

@@ -1,4 +1,4 @@
-//! Compresses the values of a whole view for a slow link. Sites' values are much like each other.
+//! Compresses fetched values for a slow link. Sites' values are much like each other.
 
 use stillframe_kernel::budget::{self, List};
 
@@ -12,9 +12,8 @@ const ZSTD_LEVEL: i32 = 1;
 /// A chunk is full give or take one entry.
 const UNPACKED_BYTES_MAX: usize = CHUNK_BYTES + 2 * VALUE_BYTES_MAX;
 
-/// They go as they are unless packing saves at least an eighth. A certified view needs no signatures.
-pub(super) fn pack(mut entries: Vec<Published>) -> Goods {
-    entries.iter_mut().for_each(|entry| entry.signature = [0; 64]);
+/// They go as they are unless packing saves at least an eighth.
+pub(super) fn pack(entries: Vec<Published>) -> Goods {
     let whole = encode(&entries);
     let mut packed = Vec::with_capacity(whole.len() * 7 / 8);
     match zstd_safe::compress(&mut packed, &whole, ZSTD_LEVEL) {

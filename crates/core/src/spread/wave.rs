@@ -36,6 +36,8 @@ pub(crate) struct Wave {
     /// When the first entry of this round arrived, and the first cut.
     pub first_entry_at: Option<Time>,
     pub cut_at: Option<Time>,
+    /// Whether another member has cut too. One that is cut off sees only its own cuts.
+    pub has_peer_cut: bool,
     /// The owners whose entries of this round that cut has.
     in_cut: Members,
     /// The first entry's owner, and whether another has signed too.
@@ -180,8 +182,9 @@ impl Wave {
         self.cut_at.is_some() || !base.cx.grid.is_flat() && self.first_entry_at.is_some_and(is_late)
     }
 
-    /// A cut of this round has arrived `at`. Only the first counts.
-    pub fn note_cut(&mut self, base: &Base, at: Time, proposal: &Proposal) {
+    /// A cut of this round has arrived `at`. Only the first sets the beat.
+    pub fn note_cut(&mut self, base: &Base, cutter: NodeId, at: Time, proposal: &Proposal) {
+        self.has_peer_cut |= cutter != base.cx.me;
         if self.cut_at.is_none() {
             let places = proposal.places.list(base.cx.roster.slots()).into_iter().flatten();
             let new = places.filter(|(_, seq)| *seq == seq_of(base.round()));
@@ -292,6 +295,7 @@ impl Wave {
             self.starts_at =
                 wanted.clamp(self.starts_at + period / 2, latest).clamp(now, now + period);
         }
-        (self.first_entry_at, self.first_owner, self.cut_at) = (None, None, None);
+        (self.first_entry_at, self.first_owner, self.cut_at, self.has_peer_cut) =
+            Default::default();
     }
 }

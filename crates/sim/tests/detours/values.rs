@@ -69,11 +69,6 @@ fn a_relay_that_forges_is_soon_left() {
 #[test]
 fn a_third_of_the_relays_forging_is_found_out_with_no_lists() {
     forge_at_a_third_of_the_relays(Fleet::busy_under_version_8());
-}
-
-#[test]
-#[should_panic(expected = "lists were asked for")]
-fn known_issue_forging_relays_make_a_few_voters_ask_for_lists() {
     forge_at_a_third_of_the_relays(Fleet::busy());
 }
 
@@ -85,7 +80,6 @@ fn forge_at_a_third_of_the_relays(mut fleet: Fleet) {
     };
     let count = log.iter().filter(wants_list).count();
     fleet.finish();
-    assert!(count < 100, "the known issue has grown to {count}");
     assert!(count == 0, "{count} lists were asked for");
 }
 
