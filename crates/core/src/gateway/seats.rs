@@ -3,18 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stillframe_kernel::DATE_HOLDS_FOR;
-
+use super::SeatId;
 use super::task::{SMALL_BYTES_MAX, Task};
 use super::uptake::Uptake;
-use super::{RATIONS, Ration, SeatId};
 use crate::crypto::Digest;
+use crate::guest::BUSY_EVERY;
 use crate::message::guest::Errand;
 use crate::roster::SigningKey;
 use crate::{NodeId, Roster, Time};
 
 /// A guest that has just connected or been answered is given this long for its next ask.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
+/// A guest is told that the gateway is busy shortly before it would ask another.
+const POLL_LATE_AFTER: Duration = Duration::from_millis(200);
+const WORK_LATE_AFTER: Duration = Duration::from_millis(700);
 
 pub(super) struct Seat {
     pub key: SigningKey,
@@ -32,10 +34,11 @@ pub(super) struct Seat {
     pub unsent_bytes: usize,
     pub sent_at: Time,
     pub uptake: Uptake,
-    /// When it last had a turn at each of the budgets.
-    pub turn_at: [Time; RATIONS],
-    /// Since when it has had a poll that waits for its turn.
-    pub poll_waits_since: Option<Time>,
+    /// When it last had a turn at the budget for entries, and at that for retired keys.
+    pub turn_at: Time,
+    /// When to tell the guest that the gateway is busy, if it waits for more than a watch.
+    pub busy_at: Option<Time>,
+    pub said_busy_at: Option<Time>,
 }
 
 impl Seat {
@@ -47,18 +50,26 @@ impl Seat {
         self.is_retired = !self.is_listed && !votes;
     }
 
-    pub fn note_poll(&mut self, now: Time) {
-        let waits = self.tasks.iter().flatten().any(|it| it.awaits_poll());
-        self.poll_waits_since = waits.then(|| self.poll_waits_since.unwrap_or(now));
+    /// Dates its new asks. One that has given way to a later roster still counts as waiting.
+    pub fn note_asks(&mut self, now: Time) {
+        let [polls, work, _, news] = &mut self.tasks;
+        self.busy_at.take_if(|_| polls.is_none() && work.is_none() && news.is_none());
+        for (task, wait) in [(polls, POLL_LATE_AFTER), (work, WORK_LATE_AFTER)] {
+            if let Some(task) = task.as_mut().filter(|it| it.asked_at.is_none()) {
+                let late_at = *task.asked_at.insert(now) + wait;
+                let at = late_at.max(self.said_busy_at.map_or(now, |at| at + BUSY_EVERY));
+                self.busy_at = Some(self.busy_at.map_or(at, |it| it.min(at)));
+            }
+        }
     }
 
-    /// R17: a poll that has waited for seconds dates no view, and its guest must send another. So the seat keeps
-    /// its place for that one. Otherwise a long line would serve only polls that are too old, and never shorten.
-    pub fn note_turn(&mut self, now: Time, ration: Ration) {
-        let since = self.poll_waits_since.take_if(|_| matches!(ration, Ration::Polls));
-        if since.is_none_or(|at| now < at + DATE_HOLDS_FOR / 2) {
-            self.turn_at[ration as usize] = now;
-        }
+    /// Says whether to tell the guest now that the gateway is busy. An answer that is on its way says more.
+    pub fn take_busy(&mut self, now: Time) -> bool {
+        let is_due = self.busy_at.is_some_and(|at| at <= now);
+        is_due.then(|| self.busy_at = Some(now + BUSY_EVERY));
+        let is_said = is_due && self.unsent_bytes == 0 && !self.has_no_ask();
+        is_said.then(|| self.said_busy_at = Some(now));
+        is_said
     }
 
     /// Replaces the asks under an earlier roster with one task that shows the newest. An idle guest gets that too,
@@ -153,7 +164,7 @@ impl Seats {
     /// Sets aside those that have nothing to do.
     pub fn settle(&mut self) {
         for (id, mut seat) in self.busy.extract_if(.., |_, seat| seat.has_no_ask()) {
-            (seat.uptake, seat.poll_waits_since) = Default::default();
+            (seat.uptake, seat.busy_at) = Default::default();
             self.idle.insert(id, seat);
         }
     }

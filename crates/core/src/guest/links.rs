@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stillframe_kernel::DATE_HOLDS_FOR;
+
 use super::GuestOutput;
 use super::pace::crowd_time;
 use crate::context::{Budget, doubled};
@@ -24,12 +26,17 @@ pub const DIALLED_MAX: usize = 256;
 /// The same once one has answered. Handshakes may then be under way, which could fill a thin link.
 const DIALLED_WITH_LINK_MAX: usize = 32;
 pub(super) const HANDSHAKE_MAX: Duration = Duration::from_secs(4);
+/// A gateway that holds a guest's ask says this often that it is busy, so its link is never silent for that long.
+pub(crate) const BUSY_EVERY: Duration = Duration::from_secs(3);
 /// While no voter is up, thousands of guests must not dial without pause.
 pub const DIAL_EVERY: Duration = Duration::from_millis(250);
 const DIALS_SAVED: u32 = DIALLED_WITH_LINK_MAX as u32;
 /// When three gateways are all late, the fleet probably is, and handshakes would slow it further. So after
 /// this many have given way to others, one more does only after [`HANDSHAKE_MAX`], or later in a large crowd.
 const SWAPS_SAVED: u32 = 4;
+/// When all three say that they are busy, only liars would make another one better. So two give way, and then one in
+/// this time.
+const BUSY_SWAP_EVERY: Duration = Duration::from_secs(30);
 /// A site that is not listed yet may wait for weeks on a metered link. Each refusal adds [`DIAL_EVERY`] to its pause, up to this.
 pub const UNLISTED_PAUSE_MAX: Duration = Duration::from_secs(20);
 
@@ -65,7 +72,11 @@ struct Link {
     voter: NodeId,
     /// When it was dialled, or last brought bytes.
     heard_at: Time,
+    /// The voter's machine has taken the connection, so the dial stands in its line for handshakes.
+    is_connected: bool,
     is_answered: bool,
+    /// When its gateway last said that it is busy.
+    busy_at: Option<Time>,
     /// What the changes that it has sent make of the guest's roster.
     ahead: Option<Arc<Roster>>,
 }
@@ -85,10 +96,14 @@ pub(crate) struct Links {
     dials: Budget,
     /// How many dials it has made since one was last answered.
     vain_dials: u32,
+    /// How many of those a voter has taken, and then closed for want of room.
+    turned_away: u32,
     /// The roster's [`crowd_time`], if the guest is one of that crowd.
     pub crowd: Duration,
     me: NodeId,
     swaps: Budget,
+    busy_swaps: Budget,
+    returns_until: Time,
     last_id: LinkId,
     last_number: u32,
     /// The roster of the last gateway that did not know the guest, until one has served it.
@@ -153,7 +168,7 @@ impl Links {
     }
 
     pub fn next_number(&mut self) -> u32 {
-        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number = self.last_number.checked_add(1).unwrap_or(1);
         self.last_number
     }
 
@@ -188,7 +203,7 @@ impl Links {
     }
 
     pub fn note_answered(&mut self, id: LinkId) {
-        self.vain_dials = 0;
+        (self.vain_dials, self.turned_away) = (0, 0);
         if let Some(voter) = self.voter(id) {
             self.reached.retain(|it| *it != voter);
             self.reached.push_back(voter);
@@ -204,7 +219,37 @@ impl Links {
     }
 
     pub fn note_heard(&mut self, now: Time, id: LinkId) {
-        self.open.iter_mut().filter(|link| link.id == id).for_each(|link| link.heard_at = now);
+        for link in self.open.iter_mut().filter(|link| link.id == id) {
+            (link.heard_at, link.is_connected) = (now, true);
+        }
+    }
+
+    pub fn note_busy(&mut self, now: Time, id: LinkId) {
+        self.open.iter_mut().filter(|link| link.id == id).for_each(|link| link.busy_at = Some(now));
+    }
+
+    /// Whether its gateway has lately said that it is busy.
+    pub fn is_busy(&self, now: Time, id: LinkId) -> bool {
+        let busy_at = self.open.iter().find(|link| link.id == id).and_then(|link| link.busy_at);
+        busy_at.is_some_and(|at| now < at + HANDSHAKE_MAX)
+    }
+
+    /// Whether its dials have lately gone unanswered, so that all guests are probably on their way back.
+    pub fn is_returning(&self, now: Time) -> bool {
+        now < self.returns_until
+    }
+
+    /// Whether it is busy, or a crowd is on its way back and stands in that voter's lines. A gateway cannot say
+    /// that it is busy before the handshake, and one of 0.5.0 never does.
+    pub fn seems_busy(&self, now: Time, id: LinkId) -> bool {
+        let is_in_line = |it: &Link| it.id == id && (it.is_answered || it.is_connected);
+        self.is_busy(now, id)
+            || self.is_returning(now) && self.is_crowded() && self.open.iter().any(is_in_line)
+    }
+
+    /// Whether there are so many light sites that a late answer is most likely their doing.
+    pub fn is_crowded(&self) -> bool {
+        self.crowd * LINKS_MAX as u32 > DATE_HOLDS_FOR
     }
 
     /// On a thin link no view would ever end, unless one were left to. Its messages may then be far apart.
@@ -222,16 +267,25 @@ impl Links {
         id.into_iter().for_each(|id| self.close(id));
     }
 
-    /// Dials the next voter, and one more for each dial that has gone unanswered, since most voters may
+    /// Dials the next voter, and one more for each dial that has reached no machine, since most voters may
     /// be behind NAT. If there is no room, `spare` gives way, or else the oldest dial.
     pub fn dial(&mut self, now: Time, spare: Option<LinkId>) {
-        let unanswered = Vec::from_iter(self.ids().filter(|id| !self.is_answered(*id)));
-        let most = self.dialled_max();
-        if self.open.len() - unanswered.len() >= LINKS_MAX {
-            let gap = HANDSHAKE_MAX.max(self.crowd / 2);
-            if !self.swaps.try_spend(now, gap, HANDSHAKE_MAX * SWAPS_SAVED) {
-                return;
-            }
+        let answered = self.open.iter().filter(|it| it.is_answered).count();
+        let lost = self.open.iter().filter(|it| !it.is_answered && !it.is_connected).count();
+        let (most, gap) = (self.dialled_max(), HANDSHAKE_MAX.max(self.crowd / 2));
+        let may_dial = if self.ids().filter(|id| self.is_busy(now, *id)).count() == self.order.len()
+        {
+            false
+        } else if self.ids().filter(|id| self.seems_busy(now, *id)).count() >= LINKS_MAX {
+            self.busy_swaps.try_spend(now, BUSY_SWAP_EVERY, BUSY_SWAP_EVERY)
+        } else {
+            self.open.len() - lost < LINKS_MAX
+                || self.swaps.try_spend(now, gap, HANDSHAKE_MAX * SWAPS_SAVED)
+        };
+        if !may_dial {
+            return;
+        }
+        if answered >= LINKS_MAX {
             self.make_way(spare);
         } else if self.open.len() >= most {
             // On a slow link, a handshake must be left the time to end.
@@ -242,7 +296,7 @@ impl Links {
                 None => self.make_way(spare),
             }
         }
-        let count = (1 + unanswered.len()).min(most.saturating_sub(self.open.len()));
+        let count = (1 + lost).min(most.saturating_sub(self.open.len()));
         for turn in 0..count {
             // The first is always the next in the order, so that liars who answer cannot become the only ones tried.
             match turn {
@@ -287,8 +341,10 @@ impl Links {
     /// liars that hang up at once would always leave room, so that it never had to give way.
     fn dial_next(&mut self, now: Time) {
         let link_to = |voter: NodeId| self.open.iter().find(|link| link.voter == voter);
+        // In a crowd, a link that works may be silent for as long as the lines are.
+        let silence = |it: &Link| HANDSHAKE_MAX.max(self.crowd * u32::from(it.is_answered));
         let is_free = |id: &NodeId| {
-            link_to(*id).is_none_or(|it| now >= it.heard_at + HANDSHAKE_MAX && !self.is_kept(it.id))
+            link_to(*id).is_none_or(|it| now >= it.heard_at + silence(it) && !self.is_kept(it.id))
         };
         let at = self.order.iter().position(is_free).expect("there are more voters than links");
         let voter = self.order[at];
@@ -303,7 +359,19 @@ impl Links {
         let id = self.next_id();
         self.dials.spend(now, self.dial_gap());
         self.vain_dials = self.vain_dials.saturating_add(1);
-        self.open.push(Link { id, voter, heard_at: now, is_answered: false, ahead: None });
+        if self.vain_dials as usize > LINKS_MAX {
+            self.returns_until = now + DATE_HOLDS_FOR + self.crowd * 2;
+        }
+        let (is_connected, is_answered, busy_at, ahead) = Default::default();
+        self.open.push(Link {
+            id,
+            voter,
+            heard_at: now,
+            is_connected,
+            is_answered,
+            busy_at,
+            ahead,
+        });
         self.outputs.push_back(GuestOutput::Dial { link: id, voter });
     }
 
@@ -314,8 +382,25 @@ impl Links {
         let most = DIAL_EVERY.max(HANDSHAKE_MAX / self.order.len().max(LINKS_MAX) as u32);
         let longest = doubled(DIAL_EVERY, self.vain_dials / DIALS_SAVED, most);
         let longest = longest.max(doubled(DIAL_EVERY, self.vain_dials / 4, self.crowd / 4));
+        DIAL_EVERY + self.part_of(longest - DIAL_EVERY)
+    }
+
+    /// It is drawn anew after each dial.
+    fn part_of(&self, whole: Duration) -> Duration {
         let draw = hash_of("dial", &(Id(self.me), self.last_id)).0[0];
-        DIAL_EVERY + (longest - DIAL_EVERY) * draw.into() / u8::MAX.into()
+        whole * draw.into() / u8::MAX.into()
+    }
+
+    /// The other end has closed the link. A voter that does so before the handshake has no room, and each further
+    /// dial would cost it time. So a crowd soon dials only as fast as gateways can seat it.
+    pub fn note_closed(&mut self, id: LinkId) {
+        let is_turned_away = |it: &&Link| it.id == id && it.is_connected && !it.is_answered;
+        if let Some(at) = self.open.iter().find(is_turned_away).map(|it| it.heard_at) {
+            let most = doubled(DIAL_EVERY, self.turned_away * 2, Duration::MAX).min(self.crowd * 2);
+            self.pause.0 = self.pause.0.max(at + self.part_of(most));
+            self.turned_away = self.turned_away.saturating_add(1).min(DIALS_SAVED);
+        }
+        self.close(id);
     }
 
     pub fn send(&mut self, link: LinkId, message: ToGateway) {

@@ -24,9 +24,8 @@ use self::coming::Ended;
 pub(crate) use self::coming::{add_shown, can_hold};
 pub(crate) use self::follower::{Context as FollowerContext, Follower, Host};
 use self::job::Job;
-use self::links::LINKS_MAX;
+pub(crate) use self::links::{BUSY_EVERY, Links, distance, order_of};
 pub use self::links::{DIAL_EVERY, DIALLED_MAX, LinkId, UNLISTED_PAUSE_MAX};
-pub(crate) use self::links::{Links, distance, order_of};
 pub(crate) use self::pace::poll_gathering;
 use self::pace::{Pace, WAIT_MAX};
 use crate::context::Budget;
@@ -223,7 +222,7 @@ impl Guest {
     }
 
     pub fn handle_closed(&mut self, link: LinkId) {
-        self.links.close(link);
+        self.links.note_closed(link);
         self.follower.iter_mut().for_each(|it| it.note_closed(link));
     }
 
@@ -252,6 +251,10 @@ impl Guest {
     /// `None` if the gateway is of no more use, because it has lied or does not know the guest.
     fn take(&mut self, now: Time, link: LinkId, message: ToGuest) -> Option<()> {
         let number = match &message {
+            busy if *busy == ToGuest::BUSY => {
+                self.links.note_busy(now, link);
+                return Some(());
+            }
             ToGuest::Change(change) => {
                 return self.links.follow(link, self.kernel.roster(), change);
             }
@@ -279,7 +282,7 @@ impl Guest {
                 job.add_slots(link, self.kernel.roster(), slots)?;
                 if is_last
                     && let Ended::Whole(certified, items, part) =
-                        job.end_view(link, self.kernel.roster(), &mut self.links)?
+                        job.end_view(now, link, self.kernel.roster(), &mut self.links)?
                 {
                     let Some(taken) = self.kernel.take_view(&certified, &items, part) else {
                         job.note_misfit(self.kernel.roster());
@@ -368,7 +371,7 @@ impl Guest {
             self.unserved_since.take_if(|_| poll.is_some());
             self.served_at = self.served_at.max(poll.map(|job| job.began_at));
         } else if let Some(job) = self.jobs[SCANS].as_mut().filter(|_| lane == SCANS) {
-            job.ask_singly(&mut self.links);
+            job.ask_singly(now, &mut self.links, link);
         }
         Some(())
     }
@@ -440,18 +443,14 @@ impl Guest {
             return self.advance_fed(now);
         }
         self.give_up_poll(now);
-        let stale = self.take_stale_poll(now);
+        self.end_stale_poll(now);
         self.plan_poll(now);
-        match (stale, &mut self.jobs[SCANS]) {
-            (Some(stale), Some(job)) => job.take_over(now, stale, &mut self.links),
-            (Some(stale), None) => stale.end(now, None, &mut self.links, &mut self.paces[SCANS]),
-            (None, _) => {}
-        }
+        let is_idle = !self.has_calls() && self.unserved_since.is_none();
+        self.jobs[SCANS].iter_mut().for_each(|job| job.is_idle = is_idle);
         self.plan_update(now);
         // A first update takes four errands. A liar that dawdles would win each, if each raced it anew with silent ones.
         if let Some((last, job)) = self.late_win.take().zip(self.jobs[UPDATES].as_mut()) {
             job.take_over(now, last, &mut self.links);
-            job.hedge_at_once();
         }
         self.plan_watch(now);
         self.links.keep(now, Job::leader(self.jobs.iter().flatten()));
@@ -507,16 +506,27 @@ impl Guest {
     /// R17: a poll that has waited so long dates no view. Left in a crowd's lines, such polls would take every turn, and the
     /// lines would never shorten. So a fresh one takes its place if a call waits, and otherwise the guest comes back later.
     /// With no crowd, the wait is its own link's fault, and a late answer is the only kind that it can get.
-    fn take_stale_poll(&mut self, now: Time) -> Option<Job> {
+    fn end_stale_poll(&mut self, now: Time) -> Option<()> {
         let job = self.jobs[SCANS].as_ref().filter(|job| Job::leader([*job]).is_none())?;
-        let is_crowded = self.links.crowd * LINKS_MAX as u32 > DATE_HOLDS_FOR;
+        let is_crowded = self.links.is_crowded() || job.are_all_busy(now, &self.links);
         (is_crowded && self.is_due(now, job.began_at + DATE_HOLDS_FOR)).then_some(())?;
         // One that has reached no gateway stands in no line, and must go on dialling.
         let is_in_line = self.links.ids().any(|link| self.links.is_answered(link));
         let share = f64::from(self.rng.next_u32()) / f64::from(u32::MAX);
         let rest = self.spread().mul_f64(share) * u32::from(is_in_line);
         (self.rests_until, self.wants_poll) = (now + rest, true);
-        self.jobs[SCANS].take().inspect(|job| _ = self.unserved_since.get_or_insert(job.began_at))
+        let spare = Job::least_useful(&self.jobs, &self.links);
+        let job = self.finish(now, SCANS, None)?;
+        self.unserved_since.get_or_insert(job.began_at);
+        // The next may get no further than this one, and all its gateways may lie.
+        if job.has_tried_all(&self.links) && self.links.may_dial_at() <= now {
+            self.links.dial(now, spare);
+        }
+        Some(())
+    }
+
+    fn has_calls(&self) -> bool {
+        self.kernel.has_scans() || self.kernel.has_updates() || self.kernel.has_watches()
     }
 
     /// The time over which the idle guests of a crowd spread their polls.
@@ -526,9 +536,7 @@ impl Guest {
 
     /// One poll is out at a time. Scans that begin meanwhile share the next.
     fn plan_poll(&mut self, now: Time) {
-        let kernel = &self.kernel;
-        let is_awaited = kernel.has_scans() || kernel.has_updates() || kernel.has_watches();
-        if self.jobs[SCANS].is_some() || !is_awaited && !self.is_due(now, self.rests_until) {
+        if self.jobs[SCANS].is_some() || !self.has_calls() && !self.is_due(now, self.rests_until) {
             return;
         }
         // R17: watches get only what a recent poll dates, so no gateway can freeze one unnoticed.

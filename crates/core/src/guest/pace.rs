@@ -100,6 +100,12 @@ impl Pace {
         self.late = self.late << 1 | u8::from(was_race);
     }
 
+    /// Two gateways have said that they are busy. That teaches no more than two that are late do, and counts
+    /// as an earlier race.
+    pub fn note_busy_fleet(&mut self) {
+        (self.usual, self.late) = (USUAL_MAX, self.late | 2);
+    }
+
     pub fn has_raced_lately(&self) -> bool {
         self.late > 0
     }

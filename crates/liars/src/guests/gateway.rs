@@ -39,6 +39,8 @@ pub enum GatewayLie {
     Mutate,
     /// Answers truly, and adds the longest messages of empty cells or of the shortest edits. Seeds do not deal this one.
     Swell,
+    /// Says that it is busy in place of every answer, and goes on saying so. Seeds do not deal this one.
+    Busy,
     /// Lies only to those that it feeds.
     Feed(FeedLie),
 }
@@ -111,6 +113,9 @@ impl LyingGateway {
     pub fn tell(&mut self, now: Time, guest: NodeId, message: ToGuest) -> Vec<(Duration, ToGuest)> {
         let delay = DAWDLES_FOR * u32::from(self.lie == GatewayLie::Dawdle);
         match (&mut self.feeder, message) {
+            (_, ToGuest::View { .. }) if self.lie == GatewayLie::Busy => {
+                [0, 2, 4].map(|at| (Duration::from_secs(at), ToGuest::BUSY)).into()
+            }
             (Some(feeder), ToGuest::Feed(message)) => {
                 feeder.tell(now, guest, message).into_iter().map(|it| (it.0, it.1.into())).collect()
             }
@@ -137,7 +142,7 @@ impl LyingGateway {
 
     fn change(&mut self, guest: NodeId, mut message: ToGuest) -> Vec<ToGuest> {
         match (self.lie, &mut message) {
-            (GatewayLie::Silent, _) => return Vec::new(),
+            (GatewayLie::Silent | GatewayLie::Busy, _) => return Vec::new(),
             (GatewayLie::Garble, _) => message = super::garbled(&mut self.rng, message),
             (GatewayLie::Mutate, _) => return self.mutate(message),
             (

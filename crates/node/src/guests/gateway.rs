@@ -25,7 +25,7 @@ use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
-use self::budgets::{EFFORT_SHARES, processor_time, shares_for};
+use self::budgets::{Allowance, processor_time};
 pub(super) use self::hall::SILENCE_MAX;
 use self::hall::{Event, Hall, Payer, Seat};
 pub(super) use self::porch::Porch;
@@ -185,7 +185,9 @@ impl GatewayThread {
                     }
                 }
             }
-            let rest = hall.effort.take_rest();
+            let (slept, rest) = (hall.effort.slept(), hall.effort.take_rest());
+            // A healthy voter rests only by choice, and seated guests that flood must not keep others out by that.
+            hall.porch.skip(if hall.is_strained.get() { rest } else { rest.saturating_sub(slept) });
             hall.eager_turns.skip(rest);
             gateway.handle_rest(now, rest);
             gateway.advance(now);
@@ -212,8 +214,11 @@ impl GatewayThread {
                 }
             }
             hall.metrics.guests.set(gateway.seats() as i64);
-            hall.porch.set_shares(shares_for(gateway.guests_expected()));
-            hall.effort.set_shares(shares_for(gateway.seats() * EFFORT_SHARES));
+            hall.is_strained.set(gateway.is_strained(now));
+            let allowance =
+                Allowance::of(gateway.guests_expected(), gateway.seats(), hall.is_strained.get());
+            hall.porch.set_shares(allowance.handshakes);
+            hall.effort.set_shares(allowance.effort);
             hall.effort.pay_for_turn(before, rest);
         }
     }

@@ -1,6 +1,7 @@
 //! Transports on loopback, all turned by the test's own thread.
 
 mod busy;
+mod guests;
 mod strangers;
 
 use std::io::{self, Read, Write};

@@ -57,6 +57,7 @@ pub struct Visitor {
     /// The messages that it has sent and received, and their bytes.
     pub traffic: (usize, usize),
     pub dials: usize,
+    pub asks: usize,
     pub paused_until: Time,
     pub(super) lie: Option<GuestLie>,
     /// What it tells the followers that it feeds.
@@ -93,6 +94,7 @@ impl Visitor {
             timeouts: Vec::new(),
             traffic: (0, 0),
             dials: 0,
+            asks: 0,
             paused_until: Time::ZERO,
             lie,
             feed_lie: None,
@@ -307,6 +309,7 @@ impl Guests {
         let visitor = &mut self.visitors[at];
         let (arrives_at, roster) = (world.now + visitor.one_way, visitor.machine.roster().clone());
         visitor.traffic = (visitor.traffic.0 + 1, visitor.traffic.1 + length_of(&message));
+        visitor.asks += usize::from(matches!(message, ToGateway::Ask(_)));
         if message.entry().is_some()
             && visitor.hostile.as_ref().is_some_and(|it| it.liar.lie.signs())
         {

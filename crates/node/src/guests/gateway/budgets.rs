@@ -21,11 +21,28 @@ const CORE_DIVIDED_BY: u32 = 20;
 const EFFORT_SAVED: Duration = Duration::from_secs(2);
 pub const UNFINISHED_BYTES_MAX: usize = 8 << 20;
 
-/// 1,024 homes take about one share of processor time while all is well. They need more just when answers are late.
-pub const EFFORT_SHARES: usize = 4;
+/// How many times over a gateway has its budgets for handshakes and for processor time.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Allowance {
+    pub handshakes: u32,
+    pub effort: u32,
+}
 
-/// A gateway has its budget for handshakes once for each 1,024 guests. Processor time grows faster, up to half a core.
-pub fn shares_for(guests: usize) -> u32 {
+impl Allowance {
+    /// For a gateway that has so many `seats`, and whose even share of the light sites is `expected`.
+    ///
+    /// 1,024 homes take about one share of processor time while all is well, and a healthy voter leaves them room
+    /// for bursts. Late guests make more connections, so a voter that `is_strained` goes by the roster alone.
+    pub fn of(expected: usize, seats: usize, is_strained: bool) -> Self {
+        match is_strained {
+            true => Self { handshakes: 1, effort: shares_for(expected * 2) },
+            false => Self { handshakes: shares_for(expected * 2), effort: shares_for(seats * 4) },
+        }
+    }
+}
+
+/// One for each 1,024 guests, up to half a core.
+fn shares_for(guests: usize) -> u32 {
     guests.div_ceil(1024).clamp(1, CORE_DIVIDED_BY as usize / 2) as u32
 }
 
@@ -56,12 +73,21 @@ impl Turns {
     }
 
     pub async fn take(&self) {
+        self.take_if(|| true).await;
+    }
+
+    /// The same, if it `is_wanted` once the connection is at the head of the line. Says whether it was.
+    pub async fn take_if(&self, is_wanted: impl FnOnce() -> bool) -> bool {
         let mut budget = self.budget.lock().await;
+        if !is_wanted() {
+            return false;
+        }
         while self.left.get() == 0 && !budget.take(self.began.get().elapsed()) {
             sleep_until(self.began.get() + budget.ready_at()).await;
         }
         self.left.update(|it| it.checked_sub(1).unwrap_or(self.shares.get() - 1));
         self.taken_at.set(Instant::now());
+        true
     }
 }
 
@@ -90,8 +116,8 @@ impl Pauses {
     }
 }
 
-/// Keeps the work for seated guests to its part of a core, whatever they find to ask. Knocks and handshakes
-/// are no part of it, or a crowd at the door would leave nothing for those who have come in.
+/// Keeps the work for seated guests to its part of a core, whatever they find to ask. Handshakes are part of it
+/// while the voter is strained. Knocks never are, or a crowd at the door would leave nothing for those who have come in.
 pub struct Effort {
     shares: Cell<u32>,
     paid_at: Cell<Instant>,
@@ -143,6 +169,11 @@ impl Effort {
             self.turn_at.set(Instant::now() + gap);
         }
         self.pay(before);
+    }
+
+    /// The part of the next [`Effort::take_rest`] for which the thread has chosen to sleep.
+    pub fn slept(&self) -> Duration {
+        self.slept.get()
     }
 
     pub async fn next_turn(&self) {
@@ -266,4 +297,12 @@ async fn a_gateway_of_thousands_has_more_turns_and_more_processor_time() {
         effort.price(gap).as_millis()
     });
     assert_eq!(prices, [200, 200, 50, 20]);
+}
+
+#[test]
+fn further_connections_earn_the_guests_of_a_strained_voter_nothing() {
+    let [calm, raced] = [800, 2400].map(|seats| Allowance::of(800, seats, true));
+    assert_eq!(calm, raced);
+    let healthy = Allowance::of(800, 800, false);
+    assert!(calm.effort < healthy.effort && calm.handshakes < healthy.handshakes);
 }

@@ -1,6 +1,6 @@
 //! One task for each guest's connection, which reads and writes for the gateway's core.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io::{Error, Result};
 use std::rc::Rc;
 use std::time::Duration;
@@ -64,6 +64,8 @@ pub struct Hall {
     pub eager_turns: Turns,
     unfinished: RefCell<Unfinished>,
     pub effort: Effort,
+    /// See [`Gateway::is_strained`](stillframe_core::Gateway::is_strained).
+    pub is_strained: Cell<bool>,
     pub metrics: Metrics,
     old_guests: OldGuests,
 }
@@ -87,6 +89,7 @@ impl Hall {
             eager_turns: Turns::new(PIECES_SAVED, PIECE_COSTS),
             unfinished: RefCell::default(),
             effort: Effort::new(),
+            is_strained: false.into(),
             metrics,
             old_guests,
         }
@@ -98,7 +101,8 @@ impl Hall {
 
     pub async fn serve(self: Rc<Self>, seat: SeatId, socket: std::net::TcpStream) {
         let greet = async {
-            let stream = self.porch.greet(seat, socket).await?;
+            let payer = || self.is_strained.get().then_some(&self.effort);
+            let stream = self.porch.greet(seat, socket, payer).await?;
             let key = Tls::key(stream.get_ref().1).ok_or(Error::other("it has shown no key"))?;
             if stream.get_ref().1.alpn_protocol().is_none() {
                 self.old_guests.seats().insert(seat, key);

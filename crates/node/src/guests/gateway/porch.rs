@@ -9,17 +9,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io::{Error, Result};
 use std::net::IpAddr;
+use std::time::Duration;
 
+use futures_util::FutureExt;
 use stillframe_api::source_of;
 use stillframe_core::SeatId;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::budgets::Turns;
+use super::budgets::{Effort, Turns};
 use crate::guests::frames::{self, PATIENCE};
 
 pub type Knock = Option<[u8; 2]>;
@@ -125,12 +127,19 @@ impl Porch {
         self.turns.shares.set(shares);
     }
 
-    pub async fn greet(
+    /// The thread has had no time for so long, so few handshakes have become due. Those who are seated go first.
+    pub fn skip(&self, rest: Duration) {
+        self.turns.skip(rest * 7 / 8);
+    }
+
+    /// The handshake is charged to the `payer` that there is when it begins.
+    pub(super) async fn greet<'a>(
         &self,
         id: SeatId,
         socket: std::net::TcpStream,
+        payer: impl FnOnce() -> Option<&'a Effort>,
     ) -> Result<TlsStream<TcpStream>> {
-        Ok(self.greet_any(id, socket, &[]).await?.1)
+        Ok(self.pass(id, socket, &[], payer).await?.1)
     }
 
     /// It also takes those whose knock is among `others`, and says which knock it was. A voter has none.
@@ -139,6 +148,16 @@ impl Porch {
         id: SeatId,
         socket: std::net::TcpStream,
         others: &[Knock],
+    ) -> Result<(Knock, TlsStream<TcpStream>)> {
+        self.pass(id, socket, others, || None).await
+    }
+
+    async fn pass<'a>(
+        &self,
+        id: SeatId,
+        socket: std::net::TcpStream,
+        others: &[Knock],
+        payer: impl FnOnce() -> Option<&'a Effort>,
     ) -> Result<(Knock, TlsStream<TcpStream>)> {
         let caller = (source_of(socket.peer_addr()?.ip()), id);
         // Most have sent their greeting with the knock, and so cannot be displaced by those who stay silent.
@@ -150,12 +169,24 @@ impl Porch {
                 true => heard.await?,
                 false => self.silent.stay(caller, heard).await??,
             };
-            self.line.stay(caller, self.turns.take()).await?;
+            if !self.line.stay(caller, self.turns.take_if(|| !has_hung_up(&socket))).await? {
+                return Err(Error::other("it has hung up before its turn"));
+            }
             frames::prepare(&socket)?;
-            Ok((knock, self.shaking.stay(caller, self.tls.accept(socket)).await??))
+            let shaken = self.shaking.stay(caller, self.tls.accept(socket));
+            let stream = match payer() {
+                Some(effort) => effort.pay_for(shaken).await,
+                None => shaken.await,
+            };
+            Ok((knock, stream??))
         };
         timeout(PATIENCE, handshake).await?
     }
+}
+
+fn has_hung_up(socket: &TcpStream) -> bool {
+    let state = socket.ready(Interest::READABLE).now_or_never();
+    state.is_some_and(|it| it.is_err() || it.is_ok_and(|it| it.is_read_closed()))
 }
 
 /// Reads the knock, and waits for what follows it.
