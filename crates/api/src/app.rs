@@ -147,7 +147,8 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
         pool_usage: Default::default(),
         updates: Waits::default(),
     });
-    tokio::spawn(reserve::way_back::rewrite_claims(app.clone()));
+    tokio::spawn(reserve::upkeep::rewrite_claims(app.clone()));
+    tokio::spawn(reserve::upkeep::withdraw_abandoned_claims(app.clone()));
     let usual = router
         .route("/openapi.json", get(([(CONTENT_TYPE, JSON)], description)))
         .merge(page::router())

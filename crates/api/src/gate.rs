@@ -17,7 +17,7 @@ use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Body, Round, Seq, has_seq};
-use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell, watch};
+use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
@@ -66,8 +66,8 @@ pub(crate) struct Gate {
     gap_ended: Notify,
     /// Set once a [barrier](Body::barrier) has been saved.
     barrier: OnceCell<()>,
-    /// At a light site, the view that acknowledged the last update.
-    pub saved: watch::Sender<Option<Arc<Snapshot>>>,
+    /// Told of each update that is saved while the site has claims.
+    pub saved_beside_claims: Notify,
 }
 
 #[derive(Default)]
@@ -138,9 +138,19 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (fences, stamps, queued, inherited, gap_ended, barrier, saved) = Default::default();
+        let (fences, stamps, queued, inherited, gap_ended, barrier) = Default::default();
         let tickets = Tickets::new(handle.clone());
-        Self { handle, tickets, fences, stamps, queued, inherited, gap_ended, barrier, saved }
+        Self {
+            handle,
+            tickets,
+            fences,
+            stamps,
+            queued,
+            inherited,
+            gap_ended,
+            barrier,
+            saved_beside_claims: Notify::new(),
+        }
     }
 
     async fn stamps(&self) -> MutexGuard<'_, Stamps> {
@@ -474,8 +484,8 @@ impl Passed<'_> {
         let mut saved = gate.handle.during(run, pending.answer()).await?;
         unsaved.values.take();
         gate.note_fresh(&saved.snapshot);
-        if gate.handle.is_guest() {
-            gate.saved.send_replace(Some(saved.snapshot.clone()));
+        if !Body::of(saved.snapshot.claims(gate.handle.slot()).1).claims.is_empty() {
+            gate.saved_beside_claims.notify_one();
         }
         if let Some(fence) = fence {
             fence.saved();

@@ -7,8 +7,8 @@ mod gauges;
 mod patience;
 pub(crate) mod pools;
 mod receipts;
+pub(crate) mod upkeep;
 mod visit;
-pub(crate) mod way_back;
 
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -71,13 +71,13 @@ pub(crate) async fn reserve(
     let roster = visit.enter(&[&pool]).await?;
     let place = (pool_in(&roster, &pool)?.number, period);
     let request = Request::reserve(slot, place, &id, amount, is_repeatable);
-    let Answer { outcome, sight, .. } = visit.claim(&roster, &id, request).await?;
+    let Answer { outcome, sight, ground, .. } = visit.claim(&roster, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
     let receipt = keys.and_then(|keys| {
         let grant =
             |time_ms| Grant { slot, pool: pool.clone(), period, amount, id: id.clone(), time_ms };
-        app.reservations.receipts.of(grant(0), grant(now_ms()), &sight, keys)
+        app.reservations.receipts.of(grant(0), grant(now_ms()), &ground, keys)
     });
     let (reason, message) = refusal.map(|it| (it.code().into(), it.to_string())).unzip();
     let granted = outcome == Outcome::Granted;

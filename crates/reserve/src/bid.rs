@@ -90,6 +90,8 @@ pub struct Bid {
     pub(crate) first: Option<Legs>,
     /// The site's present key is not known to have granted it.
     pub(crate) is_unproven: bool,
+    /// While it is undecided: its process tells of no grant before the mark is saved. One of 0.5.0 does.
+    pub(crate) is_marked_first: bool,
     pub(crate) leave: Option<Leave>,
     /// All that it first asked for, if this process has seen that. No list has it.
     pub(crate) asked: Option<Legs>,
@@ -112,6 +114,7 @@ impl Bid {
             stage,
             first: None,
             is_unproven: !matches!(stage, Stage::Granted | Stage::GivenBack),
+            is_marked_first: false,
             leave: None,
             asked: None,
             is_cut: false,

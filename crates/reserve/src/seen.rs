@@ -12,7 +12,7 @@ use stillframe_kernel::{NodeId, Roster, Snapshot};
 
 use crate::claims::{Claims, Encoding};
 use crate::holding::holdings;
-use crate::{Bid, Holding, Name, Stage};
+use crate::{Bid, Holding, Name};
 
 /// The hash of a list's bytes, and whether they are an earlier key's.
 pub(crate) type Trace = (Digest, bool);
@@ -142,10 +142,22 @@ impl Seen {
     }
 
     /// Whether the slot has marked that claim as granted.
-    pub fn shows_mark(&self, slot: NodeId, name: Name) -> bool {
-        self.claims(slot)
-            .and_then(|it| it.bids.get(&name))
-            .is_some_and(|it| it.stage == Stage::Granted)
+    pub(crate) fn shows_mark(&self, slot: NodeId, name: Name) -> bool {
+        self.claims(slot).and_then(|it| it.bids.get(&name)).is_some_and(|it| !it.is_unproven)
+    }
+
+    /// C3: whether a bid of this view was never granted, and never will be by the process that made it, once
+    /// another holds the slot. Wire version 8 has no holders, and a restart may have lost the mark.
+    pub(crate) fn is_abandoned(&self, bid: &Bid) -> bool {
+        let restart = || self.roster.restarted_by(self.roster.number());
+        bid.is_marked_first
+            && self.roster.has_takes()
+            && bid.stage.since().is_some_and(|since| restart() <= Some(number_at(since)))
+    }
+
+    /// Whether the slot lists a claim that a process which takes it over would withdraw.
+    pub fn has_abandoned_claims(&self, slot: NodeId) -> bool {
+        self.claims(slot).is_some_and(|it| it.bids.values().any(|bid| self.is_abandoned(bid)))
     }
 
     /// What the slot lists, all of it unsure, as for a process that has had no call. `None` if that was not

@@ -27,6 +27,7 @@ struct Seller {
     desk: Desk,
     draft: Draft,
     body: Bytes,
+    last_body: Bytes,
     /// What each other site lists.
     others: Bytes,
     bids: u64,
@@ -57,8 +58,9 @@ impl Seller {
                 roster = roster.follow(&[signed]).unwrap();
             }
         }
-        let (desk, draft, body, others, bids) = Default::default();
-        let mut seller = Self { roster: Arc::new(roster), desk, draft, body, others, bids };
+        let (desk, draft, body, last_body, others, bids) = Default::default();
+        let mut seller =
+            Self { roster: Arc::new(roster), desk, draft, body, last_body, others, bids };
         seller.desk = Desk::open(0, &seller.seen());
         seller
     }
@@ -95,6 +97,7 @@ impl Seller {
     fn save(&mut self) {
         let (edition, update) = self.desk.poll_write().expect("it waits only for its writes");
         self.draft.take(update);
+        self.last_body = self.body.clone();
         self.body = self.draft.body(&self.roster, 0, self.roster.first_round(), &self.body);
         self.desk.handle_saved(edition);
     }
@@ -121,10 +124,7 @@ fn tallies_among_sellers(are_decided: bool) -> usize {
     let _alone = ALONE.lock();
     let mut seller = Seller::of(200, 0);
     seller.bid(1, NOW, 2880);
-    if are_decided {
-        seller.save();
-    }
-    seller.others = seller.body.clone();
+    seller.others = if are_decided { &seller.body } else { &seller.last_body }.clone();
     let seen = seller.seen();
     let legs = Legs::new(vec![Leg { pool: 0, from: NOW, amounts: vec![1; 2880] }]).unwrap();
     let region = Region::new(ALLOCATOR);

@@ -54,12 +54,12 @@ pub(crate) async fn bid(
     }
     let request = Request::bid(slot, &id, legs.clone());
     let name = request.name;
-    let Answer { outcome, sight, .. } = visit.claim(&roster, &id, request).await?;
+    let Answer { outcome, sight, ground, .. } = visit.claim(&roster, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
     let receipt = keys.and_then(|keys| {
         let deal = |time_ms| deal(slot, &id, false, &asked, time_ms);
-        app.reservations.receipts.of(deal(0), deal(now_ms()), &sight, keys)
+        app.reservations.receipts.of(deal(0), deal(now_ms()), &ground, keys)
     });
     let is_short = refusal.is_some_and(|it| it != Refusal::GivenBack);
     let short =
@@ -107,7 +107,7 @@ pub(crate) async fn give_back_bid(
     let legs = legs.unwrap_or_default();
     let roster = visit.enter(&pool_names(&legs)).await?;
     let keep = Keep { legs: numbered(&roster, &legs)?, elsewhere };
-    let Answer { outcome, remainder, sight } =
+    let Answer { outcome, remainder, sight, .. } =
         visit.call(&id, Request::give_back(slot, None, &id, keep)).await?;
     if let Outcome::Refused(why) = outcome {
         return Err(conflict(why));

@@ -8,13 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
-use stillframe_core::lattice::{Body, seq_of};
 use stillframe_core::roster::number_at;
 use stillframe_core::{NodeId, Snapshot};
 use stillframe_reserve::{
     CallId, Desk, Edition, Haste, Holding, Name, Outcome, Remainder, Request, Seen,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::patience::{self, Patience};
 use super::receipts::Receipts;
@@ -44,22 +43,15 @@ impl Sight {
         handle.evidence_for(&snapshot).iter().for_each(|proof| seen.disbelieve(proof.0.entry.slot));
         Some(Self { snapshot, seen })
     }
-
-    /// C8: whether `later` has the site's claims again, in an entry that it signed after this view.
-    fn is_saved_again_in(&self, later: &Snapshot, slot: NodeId) -> bool {
-        let [(_, first), (seq, second)] = [&*self.snapshot, later].map(|it| it.claims(slot));
-        seq > seq_of(self.snapshot.round()) && Body::of(first).claims == Body::of(second).claims
-    }
 }
-
-/// The views that acknowledge a light site's updates.
-type Updates = watch::Receiver<Option<Arc<Snapshot>>>;
 
 pub(super) struct Answer {
     pub outcome: Outcome,
     /// What that view shows after a give-back.
     pub remainder: Remainder,
     pub sight: Arc<Sight>,
+    /// The view that had room for a new grant, which rivals may have filled by the time its mark is saved.
+    pub ground: Arc<Sight>,
 }
 
 enum Letter {
@@ -82,16 +74,11 @@ pub(super) struct Clerk {
 
 impl Clerk {
     /// `fresh` is a scan.
-    pub(super) fn start(
-        handle: Handle,
-        fresh: Sight,
-        receipts: Arc<Receipts>,
-        updates: Updates,
-    ) -> Self {
+    pub(super) fn start(handle: Handle, fresh: Sight, receipts: Arc<Receipts>) -> Self {
         let ((letters, inbox), slot) = (mpsc::unbounded_channel(), handle.slot());
-        tokio::spawn(async move {
-            handle.while_member(run(&handle, fresh, &receipts, updates, inbox)).await
-        });
+        tokio::spawn(
+            async move { handle.while_member(run(&handle, fresh, &receipts, inbox)).await },
+        );
         Self {
             slot,
             letters,
@@ -163,7 +150,6 @@ async fn run(
     handle: &Handle,
     fresh: Sight,
     receipts: &Receipts,
-    mut updates: Updates,
     mut inbox: mpsc::UnboundedReceiver<Letter>,
 ) -> Result<(), Stopped> {
     let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
@@ -171,8 +157,8 @@ async fn run(
     let (mut replies, mut letters, mut writes) =
         (HashMap::new(), Vec::new(), VecDeque::<Write>::new());
     let mut saved = 0;
-    // Answers, each with the write that must be saved before it is given.
-    let (mut answers, mut credit) = (HashMap::<CallId, (Edition, Answer)>::new(), None);
+    // For each bid whose mark is being saved, the view that had room for it.
+    let (mut grounds, mut credit) = (HashMap::<Name, Arc<Sight>>::new(), None);
     loop {
         tokio::select! {
             count = inbox.recv_many(&mut letters, CALLS_MAX) => if count == 0 { return Ok(()) },
@@ -184,7 +170,6 @@ async fn run(
             }
             // C1: a new roster voids a write that is under way, and the desk then needs two more.
             Ok(()) = newest.changed(), if !replies.is_empty() || !writes.is_empty() => {}
-            Ok(()) = updates.changed(), if !answers.is_empty() => {}
         }
         let mut lists = Vec::new();
         for letter in letters.drain(..) {
@@ -202,9 +187,7 @@ async fn run(
                 }
                 Letter::Cancel(call, name) => {
                     replies.remove(&call);
-                    if let Some((_, Answer { sight, .. })) = answers.remove(&call) {
-                        receipts.note_unanswered(sight);
-                    }
+                    grounds.get(&name).inspect(|it| receipts.note_unanswered(Arc::clone(it)));
                     desk.cancel(call, name);
                 }
             }
@@ -229,26 +212,14 @@ async fn run(
         }
         while let Some(stillframe_reserve::Answer { call, outcome, remainder }) = desk.poll_answer()
         {
-            let Some((_, name, ..)) = replies.get(&call) else { continue };
-            // C8: with no takes, the first entry of a light site's new copy can erase a claim that is
-            // saved only once.
-            let waits = outcome == Outcome::Granted
-                && handle.is_guest()
-                && !sight.seen.roster.has_takes()
-                && !sight.seen.shows_mark(handle.slot(), *name);
-            let after = if waits { desk.write_again() } else { 0 };
-            answers.insert(call, (after, Answer { outcome, remainder, sight: sight.clone() }));
+            let Some((reply, name, ..)) = replies.remove(&call) else { continue };
+            let ground = grounds.get(&name).unwrap_or(&sight).clone();
+            reply.send(Answer { outcome, remainder, sight: sight.clone(), ground }).ok();
         }
-        // An update that was waiting is signed before the desk's next write, and serves as well.
-        let update = updates.borrow_and_update().clone();
-        let is_due = |_: &_, (after, Answer { sight, .. }): &mut (Edition, Answer)| {
-            *after <= saved || update.iter().any(|it| sight.is_saved_again_in(it, handle.slot()))
-        };
-        for (call, (_, answer)) in answers.extract_if(is_due) {
-            replies.remove(&call).map(|(reply, ..)| reply.send(answer));
-        }
-        // The call was admitted on the wait for one entry.
-        if answers.is_empty() {
+        let ground = |name| (name, grounds.remove(&name).unwrap_or_else(|| sight.clone()));
+        grounds = desk.marking().map(ground).collect();
+        // A light site admitted the call on the wait for one entry.
+        if grounds.is_empty() || replies.is_empty() {
             credit = None;
         } else if credit.is_none() {
             credit = handle.choose(Purpose::Credit, &chosen::none()).await?;

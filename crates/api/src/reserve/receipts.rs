@@ -35,7 +35,7 @@ struct Kept {
     /// a few bytes of a site's entry would keep its whole value.
     signed: VecDeque<(Digest, Bytes)>,
     bytes: usize,
-    /// The last views on which a light site made a grant that its caller did not wait for.
+    /// The last views on which the site made a grant that its caller did not wait for.
     sights: VecDeque<Arc<Sight>>,
 }
 

@@ -169,8 +169,9 @@ impl<'a> Visit<'a> {
         if pools.iter().any(|pool| pool.highest_rating(me) == 0) {
             let sites = Some(Arc::new(sites_of(roster, pools.into_iter())));
             let (outcome, sight) =
-                (Outcome::Refused(Refusal::Rating), self.scan(&sites).await?.into());
-            return Ok(Answer { outcome, remainder: Default::default(), sight });
+                (Outcome::Refused(Refusal::Rating), Arc::new(self.scan(&sites).await?));
+            let (remainder, ground) = (Default::default(), sight.clone());
+            return Ok(Answer { outcome, remainder, sight, ground });
         }
         self.call(id, request).await
     }
@@ -180,7 +181,7 @@ impl<'a> Visit<'a> {
         let (app, scanned) = (self.app, fresh.snapshot.clone());
         let clerk = app.reservations.clerk.get_or_init(|| {
             let receipts = app.reservations.receipts.clone();
-            Clerk::start(app.handle.clone(), fresh, receipts, app.gate.saved.subscribe())
+            Clerk::start(app.handle.clone(), fresh, receipts)
         });
         clerk.show(scanned);
         clerk

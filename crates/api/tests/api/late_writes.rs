@@ -1,16 +1,18 @@
-//! Writes that are saved after their call's answer: a grant's mark, and a refused claim's withdrawal.
+//! The writes that follow a claim's first: a grant's mark, and a withdrawal.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde_json::Value;
 use stillframe_api::Command;
 use stillframe_core::crypto::SecretKeys;
 use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{GuestEdit, Limits};
+use stillframe_core::roster::{Edit, GuestEdit, Limits};
 use stillframe_core::{NodeId, RequestId, Roster, Snapshot};
 use stillframe_reserve::{Desk, Name, Request, Seen, Stage};
+use tokio::task::JoinHandle;
 
 use crate::fixture::{Served, ask, healthy};
 use crate::patience::saved;
@@ -32,7 +34,7 @@ impl Site {
         let keys = vec![(&SecretKeys::stand_in(LIGHT, 0).public()).into()];
         let limits = Limits { gap_ms: 20_000, ..Limits::default() };
         let first = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(limits))]).0;
-        let roster = with_pool(&first, "line");
+        let roster = changed(&first, vec![pool("line"), Edit::Version(9)]);
         let node = Served::of(slot, roster.clone(), ([127, 0, 0, 1], 0).into(), Default::default());
         let node = node.await;
         Self { view: after(&node.genesis, []), node, slot, roster }
@@ -60,7 +62,7 @@ impl Site {
     }
 
     fn change_roster(&mut self) {
-        self.roster = with_pool(&self.roster, &format!("pool-{}", self.roster.number()));
+        self.roster = changed(&self.roster, vec![pool(&format!("pool-{}", self.roster.number()))]);
         Arc::make_mut(&mut self.view).certificate.ballot.round = self.roster.first_round();
         self.view = after(&self.view, []);
         self.node.inbox.set_roster(self.roster.clone());
@@ -75,62 +77,125 @@ impl Site {
         self.seen().bid(self.slot, Name::of_reservation(self.slot, 0, 1, "a")).map(|it| it.stage)
     }
 
-    /// Has the claim granted, and returns the write with its mark.
-    async fn grant(&mut self) -> (RequestId, Bytes) {
-        let call = ask(self.node.address, "POST /v1/reserve?timeout_ms=60000", CLAIM);
-        let driver = async {
-            let claim = self.next_write().await;
-            self.acknowledge(claim);
-            self.next_write().await
-        };
-        let ((_, answer), mark) = tokio::join!(call, driver);
-        assert_eq!(answer["granted"], true);
-        mark
+    /// The list of site 1, if that asks for as much on a view with no claims.
+    fn rivals_claim(&self) -> Bytes {
+        let empty = Seen::of(self.roster.clone(), &after(&self.node.genesis, []), None).unwrap();
+        let mut rival = Desk::open(1, &empty);
+        rival.handle_call(0, Request::reserve(1, (0, 1), "b", 6, true));
+        loop {
+            rival.advance(&empty);
+            let (edition, write) = rival.poll_write().unwrap();
+            if Body::of(&write).claims[..4] == self.roster.number().to_le_bytes() {
+                return saved(&write);
+            }
+            rival.handle_saved(edition);
+        }
+    }
+
+    /// Has the claim saved, and returns the write with its mark.
+    async fn mark(&mut self) -> (RequestId, Bytes) {
+        loop {
+            let write = self.next_write().await;
+            if self.stage().is_some() {
+                return write;
+            }
+            self.acknowledge(write);
+        }
+    }
+
+    /// Saves every write until `call` ends.
+    async fn serve<T>(&mut self, call: impl Future<Output = T>) -> T {
+        tokio::pin!(call);
+        loop {
+            tokio::select! {
+                answer = &mut call => return answer,
+                write = self.next_write() => self.acknowledge(write),
+            }
+        }
+    }
+
+    fn claim(&self) -> JoinHandle<(u16, Value)> {
+        tokio::spawn(ask(self.node.address, "POST /v1/reserve?timeout_ms=60000", CLAIM))
     }
 }
 
-fn with_pool(roster: &Roster, name: &str) -> Arc<Roster> {
-    let change = roster.propose(vec![Terms::new(name, 10, 6).into()]);
+fn pool(name: &str) -> Edit {
+    Terms::new(name, 10, 6).into()
+}
+
+fn changed(roster: &Roster, edits: Vec<Edit>) -> Arc<Roster> {
+    let change = roster.propose(edits);
     roster.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap().into()
 }
 
 #[tokio::test]
-async fn a_mark_that_a_new_roster_overtakes_is_saved_one_write_later_with_no_further_call() {
+async fn a_mark_that_a_new_roster_overtakes_is_saved_two_writes_later() {
     let mut site = Site::start(0).await;
-    let mark = site.grant().await;
+    let _call = site.claim();
+    let mark = site.mark().await;
     site.change_roster();
     let next = tokio::time::timeout(Duration::from_secs(20), site.next_write()).await;
     site.acknowledge(mark);
     site.acknowledge(next.expect("it waits for a write that cannot be signed"));
-    let again = site.next_write().await;
-    site.acknowledge(again);
+    // The first has the claim judged by the new roster.
+    for _ in 0..2 {
+        let again = site.next_write().await;
+        site.acknowledge(again);
+    }
     assert_eq!(site.stage(), Some(Stage::Granted));
 }
 
 #[tokio::test]
-#[should_panic(expected = "a crash would leave it undecided")]
-async fn known_issue_a_mark_waits_for_as_long_as_the_roster_keeps_changing() {
+async fn no_grant_is_answered_while_changes_of_the_roster_keep_its_mark_back() {
     let mut site = Site::start(0).await;
-    let mut write = site.grant().await;
+    let call = site.claim();
+    let mut write = site.mark().await;
     for _ in 0..20 {
         site.change_roster();
         site.acknowledge(write);
         write = site.next_write().await;
     }
-    assert_eq!(site.stage(), Some(Stage::Granted), "a crash would leave it undecided");
+    assert!(!call.is_finished(), "a crash would leave it undecided");
+    site.acknowledge(write);
+    let (_, answer) = site.serve(call).await.unwrap();
+    assert_eq!((&answer["granted"], site.stage()), (&true.into(), Some(Stage::Granted)));
+}
+
+#[tokio::test]
+async fn a_grant_has_its_receipt_although_a_rival_asks_while_its_mark_is_saved() {
+    let mut site = Site::start(0).await;
+    let call = site.claim();
+    let mark = site.mark().await;
+    let rival = site.rivals_claim();
+    site.view = after(&site.view, [(1, rival)]);
+    site.acknowledge(mark);
+    let (_, answer) = call.await.unwrap();
+    assert!(answer["granted"] == true && answer["receipt"].is_string(), "{answer}");
+}
+
+#[tokio::test]
+async fn a_sites_first_update_frees_what_its_last_process_left_undecided() {
+    let mut crashed = Site::start(0).await;
+    let _call = crashed.claim();
+    crashed.mark().await;
+    let mut site = Site { view: crashed.view.clone(), ..Site::start(0).await };
+    let _update = tokio::spawn(ask(site.node.address, "PUT /v1/slot", b"value"));
+    let (request, _) = site.next_write().await;
+    site.node.inbox.updated(request, site.view.round(), false, site.view.clone());
+    while site.stage().is_some() {
+        let write = tokio::time::timeout(Duration::from_secs(60), site.next_write()).await;
+        site.acknowledge(write.expect("the claim stays"));
+    }
 }
 
 #[tokio::test]
 async fn a_claim_is_not_called_refused_while_a_light_sites_gap_keeps_it_counting() {
     let mut site = Site::start(LIGHT).await;
-    let later = Seen::of(site.roster.clone(), &after(&site.view, []), None).unwrap();
-    let mut rival = Desk::open(1, &later);
-    rival.handle_call(0, Request::reserve(1, (0, 1), "b", 6, true));
-    rival.advance(&later);
-    let rival = saved(&rival.poll_write().unwrap().1);
-
+    let rival = site.rivals_claim();
     let call = ask(site.node.address, "POST /v1/reserve?timeout_ms=3000", CLAIM);
     let driver = async {
+        let first = site.next_write().await;
+        site.acknowledge(first);
         let claim = site.next_write().await;
         site.view = after(&site.view, [(1, rival)]);
         site.acknowledge(claim);

@@ -7,9 +7,9 @@ use stillframe_client::FloorKeeping;
 use stillframe_client::pools::Claim;
 use stillframe_core::NodeId;
 use stillframe_core::crypto::SecretKeys;
-use stillframe_core::lattice::{Body, Round, seq_of};
+use stillframe_core::lattice::Body;
 use stillframe_core::roster::pools::Terms;
-use stillframe_core::roster::{GuestEdit, Limits};
+use stillframe_core::roster::{Edit, GuestEdit, Limits};
 use stillframe_core::{Roster, Snapshot};
 
 use crate::fixture::{Served, healthy};
@@ -70,52 +70,48 @@ async fn no_answer_rests_on_a_view_that_has_no_certificate() {
 
 /// A site of a pool in which slot 4 is light.
 pub async fn beside_a_light_site(slot: NodeId) -> Served {
+    in_a_pool(slot, None).await
+}
+
+async fn in_a_pool(slot: NodeId, version: Option<u16>) -> Served {
     let keys = vec![(&SecretKeys::stand_in(4, 0).public()).into()];
     let first =
         Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]).0;
-    let change = first.propose(vec![Terms::new("line", 10, 6).into()]);
+    let change = first.propose(
+        [Terms::new("line", 10, 6).into()].into_iter().chain(version.map(Edit::Version)).collect(),
+    );
     let roster = first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap();
     let address = ([127, 0, 0, 1], 0).into();
     Served::of(slot, roster.into(), address, Default::default()).await
 }
 
-/// Whether the site in that slot tells of a grant, if only so many of its entries are saved. An `update`
-/// follows them, which was signed so many rounds after the last was shown.
-async fn is_granted_on(
-    slot: NodeId,
-    mut entries: usize,
-    update: Option<Round>,
-    timeout_ms: u32,
-) -> bool {
-    let mut node = beside_a_light_site(slot).await;
+/// C1: whether it is the write by which a new process comes to hold its slot, and which changes nothing.
+fn is_first(write: &[u8]) -> bool {
+    Body::of(write).claims[..4] == [u8::MAX; 4]
+}
+
+/// Whether the site in that slot tells of a grant, if only so many of its entries are saved.
+async fn is_granted_on(slot: NodeId, mut entries: usize, timeout_ms: u32) -> bool {
+    let mut node = in_a_pool(slot, Some(9)).await;
     let mut view = after(&node.genesis, []);
 
     let head = format!("POST /v1/reserve?timeout_ms={timeout_ms}");
     let body = br#"{"pool": "line", "period": 1, "amount": 1}"#;
     let call = crate::fixture::ask(node.address, &head, body);
-    let mut publisher = None;
     let driver = async {
         loop {
             match node.inbox.recv().await.unwrap() {
                 Command::Scan { request } | Command::Choose { request, .. } => {
                     node.inbox.scanned(request, view.clone())
                 }
+                Command::Update { request, value } if is_first(&value) => {
+                    node.inbox.updated(request, view.round(), false, view.clone())
+                }
                 Command::Update { request, value } if entries > 0 => {
                     // The claims follow the roster's number.
                     let body = Body { claims: &Body::of(&value).claims[4..], ..Body::of(b"") };
                     (view, entries) = (after(&view, [(slot as usize, body.encode())]), entries - 1);
                     node.inbox.updated(request, view.round(), false, view.clone());
-                }
-                Command::Update { request, value } if value == "value" => {
-                    let seq = seq_of(view.round() + update.unwrap());
-                    let mut later = after(&view, []);
-                    let view = &mut Arc::make_mut(&mut later).view;
-                    view.set(slot, stillframe_core::lattice::Version { seq, ..view.version(slot) });
-                    node.inbox.updated(request, seq, false, later);
-                }
-                Command::Update { .. } if update.is_some() && publisher.is_none() => {
-                    publisher =
-                        Some(crate::fixture::send(node.address, "PUT /v1/slot", b"value").await);
                 }
                 Command::Status { request } => node.inbox.status(request, healthy()),
                 _ => {}
@@ -129,21 +125,16 @@ async fn is_granted_on(
 }
 
 #[tokio::test]
-async fn a_grant_takes_one_saved_entry_at_a_voter_and_two_at_a_light_site() {
-    assert!(is_granted_on(0, 1, None, 30_000).await);
-    assert!(!is_granted_on(4, 1, None, 500).await);
-    assert!(is_granted_on(4, 2, None, 30_000).await);
-}
-
-#[tokio::test]
-async fn an_update_serves_as_the_second_entry_if_it_was_signed_after_the_first_was_shown() {
-    assert!(is_granted_on(4, 1, Some(1), 30_000).await);
-    assert!(!is_granted_on(4, 1, Some(0), 500).await);
+async fn a_grant_takes_two_saved_entries() {
+    for slot in [0, 4] {
+        assert!(!is_granted_on(slot, 1, 500).await);
+        assert!(is_granted_on(slot, 2, 30_000).await);
+    }
 }
 
 #[tokio::test]
 async fn a_repeat_gets_its_receipt_although_the_pool_has_filled_since_its_caller_left() {
-    let mut node = beside_a_light_site(4).await;
+    let mut node = in_a_pool(4, Some(9)).await;
     let (mut view, mut first) = (after(&node.genesis, []), None);
     let claim = Claim { id: Some("bid".into()), ..Claim::new("line", 1, 6) };
     let (client, is_granted) = (node.client.clone(), tokio::sync::Notify::new());
@@ -169,6 +160,9 @@ async fn a_repeat_gets_its_receipt_although_the_pool_has_filled_since_its_caller
                     view = after(&view, [(0, first.clone().unwrap()), (4, marked)]);
                     node.inbox.updated(request, view.round(), false, view.clone());
                     has_left.notify_one();
+                }
+                Command::Update { request, value } if is_first(&value) => {
+                    node.inbox.updated(request, view.round(), false, view.clone())
                 }
                 Command::Update { request, value } if entries == 1 => {
                     (entries, second) = (2, Some((request, saved(&value))));

@@ -2,7 +2,7 @@
 //!
 //! | Part | Holds |
 //! |---|---|
-//! | Head | [`MARK`], and in 8 bytes the latest round since which any bid is undecided |
+//! | Head | [`MARK`], and in 8 bytes the latest round since which any bid is undecided, or the next if [all](Bid::is_marked_first) are marked first |
 //! | Bids, the latest last | Flags, id, legs, and the amounts as they were first claimed |
 //! | Reservations, by id | Flags, id or tag, pool, period, amount, and the amount first claimed |
 //! | Merged amounts | For each pool: the steps between periods with two flags, and the amounts |
@@ -54,7 +54,10 @@ fn is_bounded(claims: &Claims) -> bool {
 
 pub(super) fn encode(claims: &Claims) -> Option<Vec<u8>> {
     is_bounded(claims).then_some(())?;
-    let round = claims.bids.values().filter_map(|it| it.stage.since()).max().unwrap_or_default();
+    let undecided = || claims.bids.values().filter(|it| it.stage.since().is_some());
+    let step = undecided().all(|it| it.is_marked_first).into();
+    let latest = undecided().filter_map(|it| it.stage.since()).max();
+    let round = latest.map_or(0, |it| it.saturating_add(step));
     let mut out = Writer { bytes: MARK.to_vec(), round };
     out.put(round.to_le_bytes());
 
@@ -102,6 +105,9 @@ pub(super) fn decode(slot: NodeId, bytes: &[u8]) -> Option<Claims> {
         let (name, bid) = from.reservation(slot, last)?;
         last = (name.place?, bid.id.clone());
         claims.bids.insert(name, bid).is_none().then_some(())?;
+    }
+    if claims.bids.values().all(|it| it.stage.since() != Some(from.round)) {
+        claims.bids.values_mut().for_each(|it| it.is_marked_first = it.stage.since().is_some());
     }
     for (pool, steps) in from.take::<Vec<(u16, Vec<(u128, Amount)>)>>()? {
         let mut period: Period = 0;

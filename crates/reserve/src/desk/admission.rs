@@ -85,7 +85,8 @@ impl Desk {
             None => {
                 self.check_new(request, legs, is_repeatable, seen)?;
                 let bid = Bid::new(Some(id.clone()), legs.clone(), Stage::Waiting(seen.round));
-                self.list(*name, Bid { is_repeatable, asked: Some(legs.clone()), ..bid }, seen)?;
+                let asked = Some(legs.clone());
+                self.list(*name, Bid { is_repeatable, is_marked_first: true, asked, ..bid }, seen)?;
                 true
             }
         };

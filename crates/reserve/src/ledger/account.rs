@@ -29,6 +29,8 @@ struct Claim {
     is_unknown: bool,
     /// Its site says that it was granted. What stays of one that was given back may never have been.
     is_granted: bool,
+    /// Its site says that no caller has been told of a grant.
+    is_untold: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -249,6 +251,7 @@ impl Account {
                 tag,
                 Claim {
                     is_granted,
+                    is_untold: bid.is_marked_first,
                     tag,
                     stage: bid.stage,
                     amount,
@@ -265,9 +268,10 @@ impl Account {
         if claims.has_dropped(place) {
             return proofs;
         }
+        let has_lost_mark = follows && self.unmark(&listed);
         self.unlist(&listed, follows);
         // Two claims with one id may look the same in the views that prove their amounts.
-        if self.list(&listed, view, follows) {
+        if self.list(&listed, view, follows) || has_lost_mark {
             proofs.extend(both_sides);
         }
         let merged = claims.merged.get(&place).map_or(0, |it| it.amount);
@@ -293,6 +297,19 @@ impl Account {
                 self.closed = bid.map(|_| view).or(self.closed);
             }
         }
+    }
+
+    /// Forgets the marks that landed after their processes had ended, and that the next ones have hidden (C3).
+    /// Returns whether there was any.
+    fn unmark(&mut self, listed: &BTreeMap<Tag, Claim>) -> bool {
+        let mut has_any = false;
+        for line in self.lines.iter_mut().filter(|it| it.standing == Standing::Listed) {
+            let is_untold = listed.get(&line.tag).is_some_and(|it| it.is_untold);
+            if is_untold && line.kept.take_if(|(kept, _)| *kept > 0).is_some() {
+                (line.granted, has_any) = (None, true);
+            }
+        }
+        has_any
     }
 
     fn unlist(&mut self, listed: &BTreeMap<Tag, Claim>, follows: bool) {

@@ -162,10 +162,10 @@ fn the_way_back_writes_the_old_list_once_that_loses_no_bid() {
 }
 
 #[test]
-fn a_bid_takes_one_acknowledgment_and_a_refusal_names_what_is_short() {
+fn a_bid_takes_two_acknowledgments_and_a_refusal_names_what_is_short() {
     let mut fleet = Fleet::of(start());
     fleet.take(own());
-    assert_eq!(fleet.finish(), 1);
+    assert_eq!(fleet.finish(), 2);
     let asked = [(1, 0, &[6, 5, 4, 7][..])];
     assert_eq!(fleet.call(bid(1, 1, &asked)), Refused(Refusal::Limit));
     let (seen, asked) = (fleet.world.view.seen(), legs(&asked));

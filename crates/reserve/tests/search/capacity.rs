@@ -208,7 +208,7 @@ fn a_home_reserves_two_days_one_by_one_and_gives_a_part_back() {
     let mut market = Market::new();
     for id in 0..8 {
         (NOW..NOW + 2 * DAY).for_each(|it| _ = market.fleet.take(reserve(HOME, it, id, 600)));
-        assert!(market.fleet.finish() <= 2);
+        assert!(market.fleet.finish() <= 3);
         let kept = if id == 7 { 250 } else { 0 };
         (NOW..NOW + 2 * DAY).for_each(|it| _ = market.fleet.take(give_back(HOME, it, id, kept)));
         market.fleet.finish();

@@ -61,7 +61,7 @@ impl Ledger {
     }
 
     /// Checks that the proofs of some periods give their amounts again.
-    fn check_proofs(&self, periods: Range<Period>) {
+    pub fn check_proofs(&self, periods: Range<Period>) {
         let is_wanted = |key: &Key| periods.contains(&key.period);
         let wanted = || self.accounts.iter().filter(|it| is_wanted(it.0));
         let names =

@@ -269,7 +269,7 @@ fn a_claim_that_finds_no_room_holds_up_no_other_period() {
     fleet.take(Step::Die(1));
     let calls = [reserve(0, 2, 0, 600), reserve(0, 1, most, 1), reserve(0, 3, 0, 1)];
     let [.., other] = calls.map(|it| fleet.take(it));
-    fleet.wave();
+    (0..2).for_each(|_| fleet.wave());
     assert_eq!(fleet.world.calls[&other].1, Some(Granted));
 }
 
@@ -310,8 +310,9 @@ fn a_full_list_takes_a_days_bids_in_one_write() {
     let (mut fleet, listed) = full_market();
     let mut day = listed.end..listed.end + 96;
     day.clone().for_each(|it| _ = fleet.take(reserve(0, it, 0, 1)));
-    assert_eq!(fleet.finish(), 1);
+    fleet.wave();
     assert!(day.all(|it| fleet.free(it) == 999));
+    assert_eq!(fleet.finish(), 1, "their marks");
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod known_issues;
 mod ledgers;
 mod limits;
 mod lists;
+mod marks;
 mod model;
 mod orders;
 mod receipts;

@@ -14,14 +14,22 @@ use crate::world::{Call, Request, World};
 use crate::{bid, cancel, give_back, keep, legs, reserve};
 
 /// A period lasts a second, and the clocks are at 0.
-fn market() -> Fleet {
+pub fn market() -> Fleet {
     let mut fleet = Fleet::of(World::with_calendar(Terms::new("line", 1000, 600), 99_999, 99_999));
     (0..3).for_each(|site| assert_eq!(fleet.call(cancel(site, 99)), Kept(0)));
     fleet
 }
 
-fn take(fleet: &mut Fleet, steps: impl IntoIterator<Item = Step>) {
+pub fn take(fleet: &mut Fleet, steps: impl IntoIterator<Item = Step>) {
     steps.into_iter().for_each(|it| _ = fleet.take(it));
+}
+
+/// Site 0 has its undecided bid 1 from a process that may have answered before it saved the mark.
+pub fn as_0_5_0_lists_it(fleet: &mut Fleet) {
+    let mut body = fleet.body(0).unwrap().to_vec();
+    let age = body.windows(8).position(|it| it == b"\x01\0\x05bid-1").unwrap();
+    body[age] = 0;
+    std::sync::Arc::make_mut(&mut fleet.world.view).slots[0].1 = Some(body.into());
 }
 
 fn close(site: NodeId, id: u32, from: Period, sold: &[Amount]) -> Step {
@@ -34,13 +42,13 @@ fn keep_reserved(id: u32, most: Amount) -> Step {
 }
 
 /// What the list of site 0 says of its bid 1: its standing, its first period and its amounts.
-fn listed(fleet: &Fleet) -> Option<(Standing, Period, Vec<Amount>)> {
+pub fn listed(fleet: &Fleet) -> Option<(Standing, Period, Vec<Amount>)> {
     let own = fleet.world.holdings(0).into_iter().find(|it| it.name == Name::of_bid(0, "bid-1"))?;
     Some((own.standing, own.legs[0].from, own.legs[0].amounts.clone()))
 }
 
 /// Fills the site's list with bids far ahead, until not even the shortest fits. Their ids begin at `first`.
-fn fill(fleet: &mut Fleet, site: NodeId, first: u32) {
+pub fn fill(fleet: &mut Fleet, site: NodeId, first: u32) {
     let (uneven, mut id) = (Vec::from_iter((0..512).map(|it| 200 + it % 2)), first);
     for length in [512, 32, 1] {
         loop {
@@ -98,6 +106,7 @@ fn what_stays_of_an_unsure_bid_is_sold_only_once_a_repeat_has_found_room_for_it(
     fleet.take(day());
     take(&mut fleet, [bid(1, 1, &[(0, 6, &[600])]), Sign(1), Certify(1), Step::Hear(1)]);
     take(&mut fleet, [Sign(0), Certify(0), Crash(0)]);
+    as_0_5_0_lists_it(&mut fleet);
     assert_eq!(fleet.call(close(0, 1, 5, &[450])), Kept(1050));
     assert!(fleet.world.remainder.is_unsure);
     assert_eq!(fleet.call(day()), Refused(GivenBack));
@@ -136,6 +145,7 @@ fn a_clock_that_calls_a_period_over_grants_nothing_there() {
     fleet.take(day());
     take(&mut fleet, [bid(1, 1, &[(0, 5, &[600])]), Sign(1), Certify(1), Step::Hear(1)]);
     take(&mut fleet, [Sign(0), Certify(0), Crash(0)]);
+    as_0_5_0_lists_it(&mut fleet);
     assert_eq!(fleet.call(day()), Refused(Unsure));
     fleet.take(Clock(0, 10));
     assert_eq!(fleet.call(day()), Refused(Over));
@@ -178,8 +188,7 @@ fn a_repeat_is_granted_no_other_amount_in_a_dropped_period() {
 }
 
 #[test]
-#[should_panic = "its past is given back"]
-fn known_issue_a_grant_that_a_crash_left_unmarked_loses_its_past() {
+fn a_grant_keeps_its_past_through_a_crash_just_after_its_answer() {
     let mut fleet = market();
     let call = fleet.take(bid(0, 1, &[(0, 5, &[600; 4])]));
     while fleet.world.calls[&call].1.is_none() {
@@ -194,6 +203,7 @@ fn known_issue_a_grant_that_a_crash_left_unmarked_loses_its_past() {
 fn a_bid_that_was_never_granted_keeps_no_past() {
     let mut fleet = market();
     take(&mut fleet, [bid(0, 1, &[(0, 5, &[600; 4])]), Sign(0), Certify(0), Crash(0), Clock(0, 7)]);
+    as_0_5_0_lists_it(&mut fleet);
     assert_eq!(fleet.call(cancel(0, 1)), Kept(0));
 }
 

@@ -82,12 +82,12 @@ impl Fleet {
 }
 
 #[test]
-fn an_uncontested_call_takes_one_acknowledgment() {
+fn an_uncontested_call_takes_two_acknowledgments() {
     let mut fleet = Fleet::new(3, terms());
     for (site, amount) in [(0, 3), (1, 3), (2, 4)] {
         fleet.take(reserve(site, 1, 0, amount));
     }
-    assert_eq!((fleet.finish(), fleet.free(1)), (1, 0));
+    assert_eq!((fleet.finish(), fleet.free(1)), (2, 0));
 }
 
 #[test]
@@ -315,7 +315,8 @@ fn the_first_of_slow_rivals_keeps_its_turn_and_wins_with_their_next_writes() {
         (0..6).for_each(|site| _ = fleet.take(reserve(site, 1, 0, 6)));
         fleet.take(Age(100));
         fleet.hurry(haste);
-        (0..2).for_each(|_| fleet.wave());
+        // The third has its mark.
+        (0..3).for_each(|_| fleet.wave());
         assert_eq!(fleet.world.sold(1, |_| true), 6);
     }
 }
