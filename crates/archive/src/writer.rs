@@ -274,7 +274,7 @@ impl Writer {
             since: gap.map_or(self.place.map_or(0, |it| it.time), |(from, _)| from) / 1000,
             is_set_back: rupture == Some(Cause::SetBack),
         });
-        coverage::note_misses(tables, &missed(earlier, &seen, absence))?;
+        coverage::note_misses(tables, &missed(earlier, &seen, time / 1000, absence))?;
         // Views that were kept before this one are gone, and may have shown grants.
         if head.previous != self.place.map_or(0, |it| it.time) {
             coverage::note_misses(tables, &unmarked(earlier, &seen))?;

@@ -32,8 +32,14 @@ pub struct Miss {
     pub doubt: Option<u32>,
 }
 
-/// Where sites may have claimed or given back what neither `earlier` nor `seen` shows.
-pub fn missed(earlier: Option<&Seen>, seen: &Seen, absence: Option<Absence>) -> Vec<Miss> {
+/// Where sites may have claimed or given back what neither `earlier` nor `seen` shows. That is of `now`, in
+/// seconds since 1970.
+pub fn missed(
+    earlier: Option<&Seen>,
+    seen: &Seen,
+    now: u64,
+    absence: Option<Absence>,
+) -> Vec<Miss> {
     let step = Step::new(earlier, seen, absence);
     let mut misses = Vec::new();
     for pool in seen.roster.pools().all() {
@@ -54,8 +60,9 @@ pub fn missed(earlier: Option<&Seen>, seen: &Seen, absence: Option<Absence>) -> 
                 |first| past.clone().filter(|it| it.contains(&first)).map_or(first, |it| it.end);
             let ends = Vec::from_iter(ends.iter().filter(|it| it.0 == pool).map(|it| it.1));
             let ends = ends.chunk_by(|a, b| a + 1 == *b).map(|it| it[0]..=it[it.len() - 1]);
-            let ranges =
-                step.lapses(old, new).into_iter().chain(step.unaccounted(slot, pool, old, new));
+            let lapses = step.lapses(old, new).into_iter();
+            let lapses = lapses.map(|it| (it.0, end_in_pool(seen, (slot, pool), it, now)));
+            let ranges = lapses.chain(step.unaccounted(slot, pool, old, new));
             let ranges = ranges.map(|(first, last)| clip(first)..=last).chain(ends);
             let miss = |periods| Miss { pool, slot, periods, doubt: None };
             misses.extend(ranges.filter(|it| !it.is_empty()).map(miss));
@@ -85,6 +92,32 @@ pub fn unmarked(earlier: Option<&Seen>, seen: &Seen) -> Vec<Miss> {
         }
     }
     misses
+}
+
+/// Where a lapse ends in one of its site's pools. It spans them all, so its last period may be of a finer
+/// calendar, by which this pool's would be many years off.
+fn end_in_pool(
+    seen: &Seen,
+    (slot, pool): (NodeId, u16),
+    (first, last): (Period, Period),
+    now: u64,
+) -> Period {
+    let pools = seen.roster.pools();
+    let Some(calendar) = pools.numbered(pool).and_then(|it| it.calendar) else { return last };
+    let finest = pools.of(slot).filter_map(|it| it.calendar).map(|it| it.seconds).min();
+    // The site's own clock may be ahead of `now`.
+    let latest = now.max(last.saturating_mul(finest.unwrap_or_default().into()));
+    let end = *calendar.on_sale(latest).end();
+    if first <= end && end.saturating_add(end / 10) < last { end } else { last }
+}
+
+/// The first period of the pool that may have been on sale after `seen`, which a ledger has dated `since`.
+///
+/// The ledger's clock may have been fast, so some site must have claimed as far ahead of it as the pool allows.
+fn first_on_sale(seen: &Seen, pool: u16, since: u64) -> Option<Period> {
+    let calendar = seen.roster.pools().numbered(pool)?.calendar?;
+    let latest = seen.believed().flat_map(|(_, claims)| claims.periods(pool)).max()?;
+    Some(latest.saturating_sub(calendar.ahead.into()).min(*calendar.on_sale(since).start()))
 }
 
 fn spans(claims: &Claims, pool: u16) -> &[(Period, Period)] {
@@ -148,9 +181,8 @@ impl<'a> Step<'a> {
                 _ => continue,
             };
             // A calendar that came later says nothing of what was on sale then.
-            let then = self.earlier.and_then(|it| it.roster.pools().numbered(pool.number));
-            let on_sale =
-                then.and_then(|it| it.calendar).map_or(0, |it| *it.on_sale(absence.since).start());
+            let on_sale = self.earlier.and_then(|it| first_on_sale(it, pool.number, absence.since));
+            let on_sale = on_sale.unwrap_or_default();
             for slot in slots {
                 let (old, pool) = (self.old(slot), pool.number);
                 // The last period counts too, in case a clock is a little off.
@@ -194,8 +226,10 @@ impl<'a> Step<'a> {
     ) -> Option<(Period, Period)> {
         let absence = self.absence?;
         let is_crowded = |it: &Seen| it.is_crowded_under_version_8(slot);
-        // A list of version 9 does not show how full it was under version 8.
-        let has_switched = self.earlier.is_some() && self.seen.needs_version_9(slot);
+        // A list of version 9 does not show how full it was under version 8, nor one of that what it has forgotten.
+        let has_switched = self
+            .earlier
+            .is_some_and(|it| it.needs_version_9(slot) || self.seen.needs_version_9(slot));
         let may_have_lacked_room = self.earlier.into_iter().chain([self.seen]).any(is_crowded)
             || self.passes_version_8 && (has_switched || old.dropped != new.dropped);
         (absence.is_set_back || may_have_lacked_room).then_some(())?;
@@ -265,6 +299,9 @@ impl<'a> Step<'a> {
                 },
             ));
         }
+        // A site forgets its spent bids, and all lapses, as it writes its list for wire version 8.
+        let gone = old.named().filter(|it| self.passes_version_8 && !new.bids.contains_key(it.0));
+        places.extend(gone.flat_map(|(_, bid)| bid.legs.held()).map(|(place, _)| place));
         // One that was undecided may have been granted before that.
         let asked = old
             .bids

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use stillframe_kernel::NodeId;
-use stillframe_kernel::roster::pools::Terms;
+use stillframe_kernel::roster::Edit;
+use stillframe_kernel::roster::pools::{Calendar, PoolEdit, Terms};
+use stillframe_kernel::{NodeId, Roster};
 use stillframe_reserve::Outcome::{self, Granted};
 use stillframe_reserve::ledger::{
     Absence, Account, Balance, Key, Miss, ViewName, changed, missed, replay,
@@ -13,9 +14,9 @@ use stillframe_reserve::{Amount, Keep, Period, Seen};
 
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Rekey, Retire, Version};
-use crate::world::Step::{self, Backup, Change, Crash};
+use crate::world::Step::{self, Backup, Change, Clock, Crash};
 use crate::world::{Call, Request, World};
-use crate::{bid, give_back, keep, legs, reserve};
+use crate::{bid, cancel, give_back, keep, legs, reserve};
 
 const NOW: Period = 2_000_000;
 
@@ -23,6 +24,8 @@ const NOW: Period = 2_000_000;
 pub struct Ledger {
     views: Vec<Seen>,
     is_away: bool,
+    /// By its own clock, in seconds.
+    now: u64,
     /// Each with the proofs that it has handed over.
     accounts: BTreeMap<Key, (Account, Vec<ViewName>)>,
     misses: Vec<Miss>,
@@ -37,8 +40,9 @@ impl Ledger {
             let (account, proofs) = self.accounts.entry(key).or_default();
             proofs.extend(account.observe(key, &seen, name as ViewName, follows));
         }
-        let absence = (std::mem::take(&mut self.is_away) || !follows).then(Absence::default);
-        self.misses.extend(missed(last, &seen, absence));
+        let absence = Absence { since: self.now, ..Absence::default() };
+        let absence = (std::mem::take(&mut self.is_away) || !follows).then_some(absence);
+        self.misses.extend(missed(last, &seen, self.now, absence));
         self.views.push(seen);
     }
 
@@ -260,4 +264,59 @@ fn the_proofs_of_a_busy_period_show_all_of_it() {
     }
     assert_eq!(market.ledger.amounts(0, NOW), Some([11_000, 11_000 - 3 * 220]));
     market.ledger.check_proofs(NOW..NOW + 1);
+}
+
+#[test]
+fn a_bid_that_was_given_back_unseen_before_the_way_back_is_marked() {
+    for is_away in [true, false] {
+        let mut fleet = Fleet::of(World::with_bids(3, Terms::new("line", 1000, 600)));
+        let mut ledger = Ledger::default();
+        assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600])])), Granted);
+        ledger.look(&fleet);
+        fleet.call(cancel(0, 1));
+        fleet.take(Change(Version(8), None));
+        assert_eq!(fleet.call(reserve(0, 9, 2, 1)), Granted);
+        ledger.is_away = is_away;
+        ledger.look(&fleet);
+        assert_eq!(ledger.amounts(0, 5), None);
+    }
+}
+
+#[test]
+fn a_forgotten_bid_in_two_calendars_marks_no_far_future() {
+    const TIME: u64 = 3600 * 500_000;
+    let pool = |(name, seconds): (&str, u32)| {
+        let calendar =
+            PoolEdit::Calendar { pool: name.into(), calendar: Calendar { seconds, ahead: 200 } };
+        [Terms::new(name, 1000, 600).into(), Edit::Pool(calendar)]
+    };
+    let edits = [("hours", 3600), ("quarters", 900)].into_iter().flat_map(pool);
+    let edits = edits.chain([Edit::Version(9)]).collect();
+    let mut fleet = Fleet::of(World::founded(Roster::stand_in(3, 1).0, edits));
+    let mut ledger = Ledger { now: TIME, ..Ledger::default() };
+    ledger.look(&fleet);
+    fleet.take(Clock(0, TIME));
+    for id in 0..400 {
+        assert_eq!(fleet.call(bid(0, id, &[(0, 500_024, &[5]), (1, 2_000_096, &[5])])), Granted);
+        fleet.call(cancel(0, id));
+    }
+    ledger.look(&fleet);
+    assert_eq!([500_024, 500_300].map(|it| ledger.amounts(0, it)), [None, Some([0, 0])]);
+}
+
+#[test]
+fn a_ledgers_fast_clock_unmarks_nothing_that_a_disaster_may_have_lost() {
+    for has_sales in [false, true] {
+        let mut fleet = Fleet::of(World::with_calendar(Terms::new("line", 1000, 600), 200, 2000));
+        let mut ledger = Ledger { now: 1700, ..Ledger::default() };
+        [0, 1].into_iter().for_each(|site| _ = fleet.take(Clock(site, 1000)));
+        has_sales.then(|| fleet.call(reserve(1, 1150, 1, 1)));
+        fleet.take(Backup);
+        ledger.look(&fleet);
+        assert_eq!(fleet.call(reserve(0, 1096, 1, 600)), Granted);
+        fleet.take(Change(Disaster, None));
+        ledger.look(&fleet);
+        assert_eq!(ledger.amounts(0, 1096), None);
+        assert_eq!(ledger.amounts(0, 900).is_some(), has_sales);
+    }
 }

@@ -276,7 +276,7 @@ impl World {
         Self::under(voters.follow(&[signed]).unwrap())
     }
 
-    fn founded(roster: Roster, edits: Vec<Edit>) -> Self {
+    pub fn founded(roster: Roster, edits: Vec<Edit>) -> Self {
         Self::under(roster.founded(edits, &operator()).unwrap())
     }
 
