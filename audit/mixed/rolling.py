@@ -47,8 +47,8 @@ class Rolling(Changes):
             self.end_calm(site)
 
     def close_the_way_back(self, old: int, seller: Site) -> None:
-        def refuses(words: str, *flags: str) -> None:
-            done = self.roster("version", old, *flags)
+        def refuses(words: str) -> None:
+            done = self.roster("version", old)
             expect(seller, "way-back", done.returncode and words in done.stderr, done)
             expect(
                 seller, "way-back", f"Wire version: {old + 1}" in self.roster("show").stdout, "it was signed"
@@ -64,7 +64,7 @@ class Rolling(Changes):
             "add", "--follower", "--region=r0", "--key", new / "public.key", "--address=192.0.2.20:11400"
         )
         self.insist("submit")
-        refuses("cannot go back", "--despite-bids")
+        refuses("cannot go back")
 
     def roll(self, sites: list[Site], is_next: bool) -> None:
         for site in sites:

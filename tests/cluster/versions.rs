@@ -13,7 +13,7 @@ const UNSPOKEN: u16 = WIRE_VERSION + 1;
 
 impl Cluster {
     /// Adds it to the operator's file as one that may have been submitted, and asks no voter.
-    fn sign_version(&self, version: u16) {
+    pub fn sign_version(&self, version: u16) {
         let path = self.dir.path().join("roster.toml");
         let (roster, operator) = (read_roster(&path).unwrap(), path.with_file_name("operator.key"));
         let change = roster.propose(vec![Edit::Version(version)]);

@@ -16,7 +16,7 @@ use super::names;
 /// A node waits 4 s for answers, and keeps one that comes later for the next request.
 const REQUESTS_MAX: usize = 2;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(id = "switch")]
 pub struct Switch {
     /// The wire version to put in force. `stillframe --version` says which ones a program speaks
@@ -29,21 +29,18 @@ pub struct Switch {
     /// Switch though some light sites or observers cannot follow. Their scans fail until they are upgraded
     #[arg(long)]
     leave_guests: bool,
-    /// Go back to version 8 though some sites hold bids that its release cannot read
-    #[arg(long)]
-    pub despite_bids: bool,
     #[command(flatten)]
     pub connection: Connection,
 }
 
 impl Switch {
-    /// The switch that undoes this one, with as many voters and guests left behind as may be.
-    pub fn undoing(&self) -> Self {
+    /// The switch that undoes this one. Unless this one `is_recent`, sites may have gone over to the earlier
+    /// release, so it leaves no voter behind, and no guest that is known.
+    pub fn undoing(&self, is_recent: bool) -> Self {
         Self {
             version: self.version + 1,
-            leave_behind: Some(usize::MAX),
-            leave_guests: true,
-            despite_bids: false,
+            leave_behind: Some(if is_recent { usize::MAX } else { 0 }),
+            leave_guests: is_recent,
             connection: self.connection.clone(),
         }
     }

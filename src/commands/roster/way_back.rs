@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use stillframe_cli::say;
 use stillframe_client::Client;
-use stillframe_core::lattice::Body;
 use stillframe_core::{NodeId, Roster, Snapshot};
 use stillframe_reserve::{Seen, last_sold};
 
@@ -23,16 +22,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Obstacle {
     Retired,
-    /// Its bids do not fit the old list, and its rating would not cover them.
-    Uncovered,
+    /// They do not fit the old list. No rating covers them, since any later change could lower or end that.
     Bids,
     /// Its site writes its claims anew, if it runs.
     Unconverted,
 }
 
 impl Obstacle {
-    fn of(slot: NodeId, seen: &Seen, snapshot: &Snapshot, despite_bids: bool) -> Option<Self> {
-        let (roster, (seq, body)) = (&seen.roster, snapshot.claims(slot));
+    fn of(slot: NodeId, seen: &Seen, snapshot: &Snapshot) -> Option<Self> {
+        let (roster, (_, body)) = (&seen.roster, snapshot.claims(slot));
         let points = snapshot.claims_cell(slot) != snapshot.view.newest_cell(slot);
         if !points && !seen.needs_version_9(slot) {
             return None;
@@ -41,17 +39,7 @@ impl Obstacle {
         if !roster.owners().contains(slot) {
             return pools().any(|it| last_sold(body, it.number).is_some()).then_some(Self::Retired);
         }
-        if !seen.outgrows_version_8(slot) {
-            return Some(Self::Unconverted);
-        }
-        let is_uncovered = roster.pools().is_of_earlier_key(slot, seq)
-            || Body::of(body).is_of_earlier_key
-            || pools().any(|it| it.terms.rating_of(slot) < it.highest_rating(slot));
-        match (is_uncovered, despite_bids) {
-            (true, _) => Some(Self::Uncovered),
-            (false, false) => Some(Self::Bids),
-            (false, true) => points.then_some(Self::Unconverted),
-        }
+        Some(if seen.outgrows_version_8(slot) { Self::Bids } else { Self::Unconverted })
     }
 
     fn explain(self, roster: &Roster, slots: &[NodeId]) -> String {
@@ -61,15 +49,9 @@ impl Obstacle {
                 "{count} retired slot(s) show claims that release 0.4.1 would count for nothing, and no \
                  site can write them anew: {sites}. So this fleet cannot go back"
             ),
-            Self::Uncovered => format!(
-                "{count} site(s) hold bids that wire version 8 cannot list: {sites}. Each has had a higher \
-                 rating or another key, so release 0.4.1 would count too little. Have them give back what \
-                 `stillframe bids` lists"
-            ),
             Self::Bids => format!(
-                "{count} site(s) hold bids that wire version 8 cannot list: {sites}. Release 0.4.1 would \
-                 count each at its full rating in every period, and could not sell there. Have them give \
-                 back what `stillframe bids` lists, or give --despite-bids"
+                "{count} site(s) hold bids that wire version 8 cannot list: {sites}. Release 0.4.1 could \
+                 count too little for those. Have them give back what `stillframe bids` lists"
             ),
             Self::Unconverted => format!(
                 "{count} site(s) have not written their claims as wire version 8 lists them: {sites}. \
@@ -80,11 +62,7 @@ impl Obstacle {
 }
 
 /// The slots that have each obstacle, by a scan under `roster`.
-async fn obstacles(
-    roster: &Roster,
-    client: &Client,
-    despite_bids: bool,
-) -> Result<BTreeMap<Obstacle, Vec<NodeId>>> {
+async fn obstacles(roster: &Roster, client: &Client) -> Result<BTreeMap<Obstacle, Vec<NodeId>>> {
     let mut found = BTreeMap::<_, Vec<_>>::new();
     if roster.pools().all().is_empty() {
         return Ok(found);
@@ -93,7 +71,7 @@ async fn obstacles(
         .await
         .context("the sites' claims could not be read. Submit any pending change first")?;
     for slot in 0..roster.slots() as NodeId {
-        if let Some(obstacle) = Obstacle::of(slot, &seen, &snapshot, despite_bids) {
+        if let Some(obstacle) = Obstacle::of(slot, &seen, &snapshot) {
             found.entry(obstacle).or_default().push(slot);
         }
     }
@@ -101,8 +79,8 @@ async fn obstacles(
 }
 
 /// Refuses for any obstacle that would outlast the switch. `roster` is in force.
-pub async fn check(roster: &Roster, client: &Client, despite_bids: bool) -> Result<()> {
-    let found = obstacles(roster, client, despite_bids).await.context("nothing was changed")?;
+pub async fn check(roster: &Roster, client: &Client) -> Result<()> {
+    let found = obstacles(roster, client).await.context("nothing was changed")?;
     match found.first_key_value().filter(|(it, _)| **it != Obstacle::Unconverted) {
         Some((it, slots)) => bail!("nothing was changed: {}", it.explain(roster, slots)),
         None => Ok(()),
@@ -111,14 +89,10 @@ pub async fn check(roster: &Roster, client: &Client, despite_bids: bool) -> Resu
 
 /// Waits for as long as the sites go on converting their claims, now that `roster` has put version 8 in force.
 /// Returns why release 0.4.1 must not run, if any obstacle is left.
-pub async fn await_conversion(
-    roster: &Roster,
-    client: &Client,
-    despite_bids: bool,
-) -> Result<Option<String>> {
+pub async fn await_conversion(roster: &Roster, client: &Client) -> Result<Option<String>> {
     let (mut fewest, mut until) = (usize::MAX, Instant::now() + FOLLOW_WITHIN);
     loop {
-        match obstacles(roster, client, despite_bids).await {
+        match obstacles(roster, client).await {
             Ok(found) => {
                 let Some((obstacle, slots)) = found.first_key_value() else { return Ok(None) };
                 if slots.len() < fewest {
