@@ -1,7 +1,7 @@
 //! Keeps an update that has waited since before the node caught up from replacing a standby's (R19).
 //!
-//! Until then the kernel takes all that the slot holds for an earlier process's work. But peers say
-//! whether the key has been elsewhere, and the disk says how far its own last process came.
+//! Until then the kernel takes all that the slot holds for an earlier process's work. But the disk says how
+//! far its own last process came, and peers say whether the key has been elsewhere.
 
 use std::collections::BTreeSet;
 
@@ -19,16 +19,32 @@ pub struct Arrival {
     pub shown_seq: Seq,
     /// The waiting updates that set a value.
     values: BTreeSet<RequestId>,
+    /// The disk has a vote, so it can tell by itself that an entry is another folder's.
+    has_voted: bool,
+    /// The process began under wire version 8, where a folder's note says too little (R24).
+    pub began_without_takes: bool,
 }
 
 impl Arrival {
     /// For a disk whose last vote was in that round.
-    pub fn after(voted: Round) -> Self {
-        Self::new(seq_of(voted))
+    pub fn after(voted: Round, has_takes: bool) -> Self {
+        Self { has_voted: voted > 0, began_without_takes: !has_takes, ..Self::new(seq_of(voted)) }
     }
 
     pub fn new(stored_seq: Seq) -> Self {
-        Self { stored_seq, shown_seq: 0, values: BTreeSet::new() }
+        Self {
+            stored_seq,
+            shown_seq: 0,
+            values: BTreeSet::new(),
+            has_voted: false,
+            began_without_takes: false,
+        }
+    }
+
+    /// Whether the disk alone shows that another folder has written. Its own last process may have signed for
+    /// the round after its last vote.
+    pub fn is_behind(&self) -> bool {
+        self.has_voted && self.shown_seq > self.stored_seq + (seq_of(1) - seq_of(0))
     }
 
     pub fn note(&mut self, command: &Command) {
@@ -52,11 +68,19 @@ impl Arrival {
 #[test]
 fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_disk_lacks() {
     let dropped = |(shown_round, seconds)| {
-        let mut arrival = Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9) };
+        let mut arrival = Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9, false) };
         for (request, value) in [(1, "value".into()), (2, Body::setting_claims(0, b"claims"))] {
             arrival.note(&Command::Update { request, value });
         }
         arrival.overtaken(Time::from_secs(seconds))
     };
     assert_eq!([(10, 60), (9, 60), (10, 1)].map(dropped), [Some([1].into()), None, None]);
+}
+
+#[test]
+fn a_disk_that_has_voted_tells_of_a_standby_that_no_peer_has_met() {
+    let is_behind = |(voted, shown)| {
+        Arrival { shown_seq: seq_of(shown), ..Arrival::after(voted, false) }.is_behind()
+    };
+    assert_eq!([(9, 11), (9, 10), (0, 11)].map(is_behind), [true, false, false]);
 }
