@@ -225,6 +225,9 @@ class Load:
             kind, body["receipt"] = "reserve", rng.random() < 0.3
         was_upgraded = self.site.is_upgraded.value
         reply = self.http.request("POST", f"/v1/{kind}{query}", json.dumps(body).encode())
+        if self.plan.from_release and self.site.role == "light" and reply[0] == 409:
+            # It is granted nothing new until the fleet is at wire version 9.
+            event["patient"] &= "old_wire_version" not in reply[1]
         self.finish(kind, event | body, reply)
         if reply[0] == 200 and reply[1].get("receipt"):
             may_be_old = self.plan.from_release and not (was_upgraded and self.site.is_upgraded.value)

@@ -188,9 +188,7 @@ def test_a_limit_for_a_range_holds_only_there_and_says_what_is_oversold(
     assert [it.period for it in sites[1].bid([Leg("line", NOW + 3, [101, 101])]).short] == [NOW + 3]
     market.change(0, "pool", "line", "--limit=150")
     assert sites[1].pool("line", NOW, 2).limit == [150, 150]
-    status, words = run(
-        market, "roster", "version", "8", "--despite-bids", f"--node={market.urls[0]}"
-    )
+    status, words = run(market, "roster", "version", "8", f"--node={market.urls[0]}")
     assert (status, "cannot go back" in words) == (1, True), words
 
 
@@ -209,14 +207,17 @@ def test_an_idle_site_lists_its_claims_as_version_8_does_after_the_way_back(
     back = "roster", "version", "8", f"--node={market.urls[0]}"
     status, words = run(market, *back)
     assert (status, "cannot list: 2." in words) == (1, True), words
-    assert run(market, *back, "--despite-bids")[0] == 0
+    assert sites[2].give_back_bid("day").kept == 0
+    assert run(market, *back)[0] == 0
     # That list has no ids.
     for slot in 1, HOME:
         wait_for("the old list", lambda site=sites[slot]: site.bids()[0].id is None)  # type: ignore[misc]
     with pytest.raises(Refused, match="version 9"):
         sites[1].bid(day(1))
-    assert sites[0].free("line", NOW).free == 500
-    assert [sites[it].give_back_bid(name).kept for it, name in ((1, "sale"), (2, "day"))] == [0, 0]
+    with pytest.raises(Refused, match="version 9"):
+        sites[HOME].reserve("line", NOW, 1)
+    assert sites[0].free("line", NOW).free == 800
+    assert sites[1].give_back_bid("sale").kept == 0
     assert sites[0].free("line", NOW).free == 900
 
 

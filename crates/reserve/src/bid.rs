@@ -95,6 +95,8 @@ pub struct Bid {
     pub(crate) leave: Option<Leave>,
     /// All that it first asked for, if this process has seen that. No list has it.
     pub(crate) asked: Option<Legs>,
+    /// That of all that it first asked for, once it has lost a period. Release 0.5.0 makes none.
+    pub(crate) fingerprint: Option<u32>,
     /// Periods that were no longer known may have been taken out of its legs.
     pub(crate) is_cut: bool,
     /// A give-back came after some of its periods were dropped, and no calendar said that those were over.
@@ -117,6 +119,7 @@ impl Bid {
             is_marked_first: false,
             leave: None,
             asked: None,
+            fingerprint: None,
             is_cut: false,
             has_late_give_back: false,
             is_repeatable: true,

@@ -37,6 +37,11 @@ impl Claims {
         blank.filter(|place| self.held(bid, *place) == Some(Held::Unknown))
     }
 
+    /// Whether the bid's legs are all that it first asked for.
+    pub fn is_whole(&self, bid: &Bid) -> bool {
+        bid.stage != Stage::GivenBack && !bid.is_cut && self.unknown(bid).next().is_none()
+    }
+
     /// The bid as a list with no spans can have it: it names only periods in which it is known.
     pub fn cut_to_known(&self, bid: &Bid) -> Bid {
         let is_known = |place| self.held(bid, place) != Some(Held::Unknown);
@@ -52,6 +57,9 @@ impl Claims {
     pub fn is_repeat(&self, bid: &Bid, asked: &Legs) -> bool {
         if let Some(first) = &bid.asked {
             return first.holds_same(asked);
+        }
+        if let Some(fingerprint) = bid.fingerprint {
+            return asked.fingerprint() == fingerprint;
         }
         let first =
             if bid.stage == Stage::GivenBack { bid.first.as_ref() } else { Some(&bid.legs) };

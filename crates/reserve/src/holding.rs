@@ -152,31 +152,30 @@ pub(crate) struct Review<'a> {
 
 impl<'a> Review<'a> {
     /// `shown` are the tallies of the places where it holds anything, in a view in which it counts for that.
-    /// Its repeat asks for the `unlisted` amounts too, which only the process that saw it whole can check.
+    /// Its repeat asks for the `unlisted` amounts too, which need the process that saw it whole, or its fingerprint.
     ///
     /// Periods that are over keep no open one from being sold. But a clock can be wrong, so none is
-    /// sold on a clock's word: the bid needs room there, or the mark of its grant.
+    /// sold on a clock's word: the bid needs room there, or the mark of its grant. That excuses no rival's
+    /// listed claim, which may have been granted on a give-back that this process has hidden.
     pub fn of(
         (seen, slot): (&Seen, NodeId),
         bid: &Bid,
         shown: &'a Tallies,
-        unlisted: impl Iterator<Item = (Place, Amount)>,
+        unlisted: impl Iterator<Item = Place>,
         now: u64,
     ) -> Self {
         let doubts = Doubts::of(seen, slot);
         let pools = seen.roster.pools();
-        let is_vouched_for = |(place @ (pool, _), amount): &(Place, Amount)| {
-            let rating = pools.numbered(*pool).map_or(0, |it| it.highest_rating(slot));
-            let is_harmless = is_over(pools, *place, now) && *amount <= rating;
-            !bid.is_unproven && !doubts.cover(*place) && (bid.asked.is_some() || is_harmless)
-        };
-        let except = unlisted.filter(|it| !is_vouched_for(it)).map(|(place, _)| place).collect();
+        let is_checked = bid.asked.is_some() || bid.fingerprint.is_some();
+        let is_vouched_for = |place| is_checked && !bid.is_unproven && !doubts.cover(place);
+        let except = unlisted.filter(|it| !is_vouched_for(*it)).collect();
         let mut review = Self { leave: Leave { except }, blocks: Vec::new() };
         for tally in shown.0.iter().filter(|tally| !tally.has_room_at(slot)) {
             let is_over = is_over(pools, tally.place, now);
             let is_own = bid.leave.as_ref().is_some_and(|it| !it.except.contains(&tally.place));
             let is_past = is_over || tally.worst_basis() == Basis::Dropped;
-            if tally.believes(slot) && (is_own || is_past && !bid.is_unproven) {
+            let is_excused = is_past && !bid.is_unproven && tally.has_room_for_listed();
+            if tally.believes(slot) && (is_own || is_excused) {
                 continue;
             }
             match is_over {

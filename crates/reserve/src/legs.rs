@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use stillframe_kernel::roster::pools::AMOUNT_MAX;
 
+use stillframe_kernel::crypto::hash_of;
+
 use crate::{Amount, Period};
 
 /// The most legs of one bid.
@@ -119,6 +121,12 @@ impl Legs {
 
     pub fn at(&self, place: Place) -> Option<Amount> {
         self.iter().find_map(|leg| leg.at(place))
+    }
+
+    /// Tells a caller's other amounts from these. It need not stop a liar.
+    pub(crate) fn fingerprint(&self) -> u32 {
+        let hash = hash_of("legs", &self.held()).0;
+        u32::from_le_bytes(std::array::from_fn(|at| hash[at]))
     }
 
     pub fn total(&self) -> Amount {

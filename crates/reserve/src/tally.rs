@@ -124,6 +124,8 @@ pub struct Tally {
     /// What the sites with no row count for together, and on which bases.
     others: u128,
     other_bases: Vec<Basis>,
+    /// What all sites list together, with none raised to its rating.
+    listed: Amount,
     takes_operators_word: bool,
 }
 
@@ -158,6 +160,7 @@ impl Tally {
                 bidder,
                 others: baseline.total,
                 other_bases: baseline.bases.clone(),
+                listed: 0,
                 baseline,
                 takes_operators_word: seen.takes_operators_word,
             }));
@@ -182,6 +185,7 @@ impl Tally {
     /// A site whose list is not the whole truth is raised to its full rating.
     fn close_row(&mut self) {
         let Some(mut count) = self.open_row.take() else { return };
+        self.listed = sum([self.listed, count.amount()]);
         if let Some(unlisted) = find(&self.baseline.unbelieved, count.slot) {
             count.basis = unlisted.basis;
             self.others -= u128::from(unlisted.amount());
@@ -262,6 +266,11 @@ impl Tally {
         self.is_open
             && !self.is_lost
             && self.count(slot).is_some_and(|own| own.basis == Basis::Listed)
+    }
+
+    /// Whether the limit has room for the claims that sites still list.
+    pub(crate) fn has_room_for_listed(&self) -> bool {
+        self.listed <= self.limit
     }
 
     /// C2: whether every claim that counts at the site may be granted on this view.

@@ -282,7 +282,9 @@ fn failure_of(outcome: Outcome) -> Option<Failure> {
         ),
         Outcome::NeedsNewerVersion => (
             "old_wire_version",
-            "bids need wire version 9: finish the upgrade, or use /v1/reserve until then".into(),
+            "bids, and a light site's reservations, need wire version 9: have the operator run \
+             `stillframe roster version 9`"
+                .into(),
         ),
         Outcome::Granted | Outcome::Refused(_) | Outcome::Kept(_) | Outcome::Unknown => {
             return None;

@@ -6,7 +6,7 @@
 //! | Bids, the latest last | Flags, id, legs, and the amounts as they were first claimed |
 //! | Reservations, by id | Flags, id or tag, pool, period, amount, and the amount first claimed |
 //! | Merged amounts | For each pool: the steps between periods with two flags, and the amounts |
-//! | Dropped spans | For each pool |
+//! | Dropped spans | For each pool. Those of pools from [`FINGERPRINTS`] on are bids' short tags and fingerprints |
 //! | Forgotten bids | The count of turns, and each lapse. It is left out if there are neither |
 //!
 //! No change of a bid's stage makes the list longer.
@@ -20,7 +20,7 @@ use stillframe_kernel::lattice::Round;
 
 use super::{Claims, Merged, PERIODS_MAX, RESERVATIONS_MAX};
 use crate::bid::{Bid, Name, Stage};
-use crate::dropped::SPANS_MAX;
+use crate::dropped::{Dropped, SPANS_MAX};
 use crate::forgotten::{Forgotten, LAPSES_MAX, Lapse};
 use crate::{Amount, BID_PERIODS_MAX, Leg, Legs, Period, Place};
 
@@ -43,6 +43,9 @@ const WAS_GRANTED: u8 = 1 << 6;
 const HAS_LATE_GIVE_BACK: u8 = 1 << 6;
 /// Of any bid.
 const IS_CUT: u8 = 1 << 7;
+
+/// No pool has so high a number, so release 0.5.0 carries such spans on and counts them for nothing.
+const FINGERPRINTS: u16 = 1 << 13;
 
 /// Among amounts, each of which is written as one more than it is: the last comes so many times again.
 const REPEAT: u64 = 0;
@@ -84,7 +87,11 @@ pub(super) fn encode(claims: &Claims) -> Option<Vec<u8>> {
         steps.push((step << 2 | flags, it.amount));
     }
     out.put(Vec::from_iter(merged.into_iter().map(|(pool, (_, steps))| (pool, steps))));
-    out.put(&claims.dropped);
+    let prints =
+        claims.named().filter_map(|(name, it)| Some((short(name), it.fingerprint?.into())));
+    let (prints, mut spans) = (Vec::from_iter(prints), claims.dropped.clone());
+    spans.extend((FINGERPRINTS..).zip(prints.chunks(SPANS_MAX).map(|it| Dropped(it.into()))));
+    out.put(spans);
     let Forgotten { turns, lapses, .. } = &claims.forgotten;
     if *turns > 0 || !lapses.is_empty() {
         out.put((turns, lapses));
@@ -119,6 +126,12 @@ pub(super) fn decode(slot: NodeId, bytes: &[u8]) -> Option<Claims> {
         }
     }
     claims.dropped = from.take()?;
+    let prints = claims.dropped.split_off(&FINGERPRINTS).into_values().flat_map(|it| it.0);
+    let prints = BTreeMap::from_iter(prints);
+    for (name, bid) in claims.bids.iter_mut().take_while(|it| it.0.place.is_none()) {
+        let print = prints.get(&short(name)).filter(|_| bid.stage != Stage::GivenBack);
+        bid.fingerprint = print.and_then(|it| u32::try_from(*it).ok());
+    }
     if !from.bytes.is_empty() {
         let (turns, lapses): (u64, Vec<Lapse>) = from.take()?;
         (lapses.len() <= LAPSES_MAX).then_some(())?;
@@ -126,6 +139,11 @@ pub(super) fn decode(slot: NodeId, bytes: &[u8]) -> Option<Claims> {
     }
     let has_few_spans = claims.dropped.values().all(|it| it.0.len() <= SPANS_MAX);
     (from.bytes.is_empty() && has_few_spans && is_bounded(&claims)).then_some(claims)
+}
+
+/// Four bytes of a varint.
+fn short(name: &Name) -> u64 {
+    u64::from_le_bytes(name.tag) >> 36
 }
 
 fn next((pool, period): Place) -> Place {
@@ -306,7 +324,6 @@ mod tests {
     use super::*;
     use crate::Keep;
     use crate::claims::Encoding;
-    use crate::dropped::Dropped;
 
     fn sample() -> Claims {
         let mut claims = Claims::default();

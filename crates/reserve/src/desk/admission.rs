@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{Arrival, Desk, covers, lasting_refusal};
+use super::{Arrival, Desk, covers, lasting_refusal, may_grant};
 use crate::claims::Encoding;
 use crate::holding::Doubts;
 use crate::room::Need;
@@ -74,9 +74,7 @@ impl Desk {
                 } else {
                     bid.clone()
                 };
-                let is_whole = bid.stage != Stage::GivenBack && bid.legs.holds_same(legs);
-                let is_known =
-                    is_whole && !bid.is_cut && self.claims.unknown(&bid).next().is_none();
+                let is_known = self.claims.is_whole(&bid) && bid.legs.holds_same(legs);
                 let asked = bid.asked.clone().or(is_known.then(|| legs.clone()));
                 let bid = Bid { is_repeatable: true, is_of_earlier_key: false, asked, ..bid };
                 self.claims.bids.insert(*name, bid);
@@ -124,7 +122,7 @@ impl Desk {
         if let Some(why) = ended.or_else(|| self.off_sale(seen, legs)) {
             return Err(Outcome::Refused(why));
         }
-        if name.place.is_none() && !seen.roster.has_takes() {
+        if name.place.is_none() && !seen.roster.has_takes() || !may_grant(seen, self.me) {
             return Err(Outcome::NeedsNewerVersion);
         }
         // C5: it may repeat a grant that was lost. If it were listed, a give-back could call that cancelled.

@@ -157,6 +157,8 @@ impl Desk {
         (legs != bid.legs || is_late && !bid.has_late_give_back).then(|| Bid {
             legs,
             first,
+            // No repeat is granted any more.
+            fingerprint: None,
             stage: Stage::GivenBack,
             has_late_give_back: bid.has_late_give_back || is_late,
             // Nothing stays that could be in question.

@@ -3,12 +3,12 @@
 use stillframe_kernel::NodeId;
 use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
-use stillframe_reserve::Outcome::{Full, Granted, Kept, OtherAmount, Refused};
+use stillframe_reserve::Outcome::{Full, Granted, Kept, NeedsNewerVersion, OtherAmount, Refused};
 use stillframe_reserve::Refusal::{Dropped, GivenBack, Over, Unsure};
 use stillframe_reserve::{Amount, Desk, Keep, Name, Period, Request as Asked, Seen, Standing};
 
 use crate::waves::Fleet;
-use crate::world::Change::Disaster;
+use crate::world::Change::{Disaster, Version};
 use crate::world::Step::{self, Backup, Cancel, Certify, Change, Clock, Crash, Sign};
 use crate::world::{Call, Request, World};
 use crate::{bid, cancel, give_back, keep, legs, reserve};
@@ -181,10 +181,72 @@ fn a_repeat_is_granted_no_other_amount_in_a_dropped_period() {
     assert_eq!(fleet.free(0), 400);
     assert!(matches!(fleet.call(days(600)), OtherAmount(_)));
     assert_eq!(fleet.call(days(200)), Granted);
-    // A new process cannot tell the two apart, and no calendar says that the period is over.
     fleet.take(Crash(0));
-    assert_eq!(fleet.call(days(600)), Refused(Dropped));
-    assert!(matches!(listed(&fleet), Some((Standing::Kept, 1.., _))));
+    assert!(matches!(fleet.call(days(600)), OtherAmount(_)));
+    assert_eq!(fleet.call(days(200)), Granted);
+}
+
+#[test]
+fn a_fast_clock_lets_no_repeat_raise_a_dropped_period() {
+    let (mut fleet, _) = with_a_dropped_past();
+    take(&mut fleet, [Crash(0), Clock(0, 50)]);
+    let raised = bid(0, 1, &[(0, 5, &[600]), (0, 6, &Vec::from_iter(201..300))]);
+    assert!(matches!(fleet.call(raised), OtherAmount(_)));
+}
+
+#[test]
+fn a_bid_that_lost_its_past_with_no_fingerprint_is_kept_and_not_granted() {
+    let (mut fleet, day) = with_a_dropped_past();
+    // The fingerprint is another bid's once the first byte of its tag has changed.
+    let mut body = fleet.body(0).unwrap().to_vec();
+    let pool = body.windows(3).rposition(|it| it == b"\x80\x40\x01").unwrap();
+    body[pool + 3] ^= 1;
+    std::sync::Arc::make_mut(&mut fleet.world.view).slots[0].1 = Some(body.into());
+    take(&mut fleet, [Crash(0), Clock(0, 50)]);
+    assert_eq!(fleet.call(day), Refused(Dropped));
+    assert_eq!(listed(&fleet), Some((Standing::Kept, 49, Vec::from_iter(244..300))));
+}
+
+/// Site 1 is granted period 5 on a give-back of site 0, whose next process hides that and has a fast clock.
+fn after_a_hidden_give_back() -> (Fleet, Step) {
+    let (mut fleet, day) = (market(), bid(0, 1, &[(0, 5, &[600; 20])]));
+    assert_eq!(fleet.call(day.clone()), Granted);
+    take(&mut fleet, [cancel(0, 1), Sign(0), Crash(0), Clock(0, 10), cancel(0, 2), Sign(0)]);
+    take(&mut fleet, [Step::Surface(0), bid(1, 1, &[(0, 5, &[600])])]);
+    (0..2).for_each(|_| take(&mut fleet, [Sign(1), Certify(1), Step::Hear(1)]));
+    fleet.finish();
+    assert_eq!(fleet.world.sold(5, |site| site == 1), 600);
+    (fleet, day)
+}
+
+#[test]
+fn a_mark_excuses_no_rivals_listed_claim_in_a_period_that_a_clock_calls_over() {
+    let (mut fleet, day) = after_a_hidden_give_back();
+    assert_eq!(fleet.call(day), Refused(Over));
+    assert_eq!(listed(&fleet), Some((Standing::Kept, 6, vec![600; 19])));
+}
+
+/// `journal/what-a-site-may-sell.md` says why this is expected to fail.
+#[test]
+#[should_panic(expected = "is oversold")]
+fn known_issue_two_fast_clocks_and_a_forgotten_give_back_oversell() {
+    let (mut fleet, day) = after_a_hidden_give_back();
+    fleet.take(Clock(1, 10));
+    fill(&mut fleet, 1, 100);
+    fleet.call(day);
+}
+
+#[test]
+fn a_light_site_grants_nothing_new_under_wire_version_8() {
+    let mut fleet = Fleet::of(World::with_a_home(Terms::new("line", 1000, 600)));
+    assert_eq!(fleet.call(reserve(3, 1, 1, 100)), Granted);
+    let undecided = fleet.take(reserve(3, 1, 2, 100));
+    take(&mut fleet, [Sign(3), Certify(3), Change(Version(8), None)]);
+    assert_eq!(fleet.call(reserve(3, 1, 3, 100)), NeedsNewerVersion);
+    assert_eq!((fleet.world.calls[&undecided].1, fleet.free(1)), (Some(NeedsNewerVersion), 900));
+    fleet.take(Crash(3));
+    let calls = [reserve(3, 1, 1, 100), give_back(3, 1, 1, 40), reserve(0, 1, 1, 600)];
+    assert_eq!(calls.map(|it| fleet.call(it)), [Granted, Kept(40), Granted]);
 }
 
 #[test]
