@@ -104,6 +104,7 @@ impl<P: Machine> Driver<P> {
         } else if let Message::Health(survey, health) = message {
             self.handle_health(now, from, survey, *health);
         } else if let Message::Confined { roster } = message {
+            self.surveys.note_confined(from);
             self.requests.inbox.note_confined(from, roster);
         } else if message.lane() == Lane::Read && !self.has_reader {
             let has_room = self.to_reads.give(from, ForReads::Message(message), length);
