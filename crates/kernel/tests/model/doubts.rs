@@ -110,6 +110,24 @@ fn answers_to_its_inquiry_end_a_doubt_with_no_handshake() {
     assert!(stays_in_doubt(&[4, 5], &[without[0], without[1], with_bids[2]], true), "H6");
 }
 
+#[test]
+fn members_that_hold_a_bid_deny_its_roster_only_until_they_close() {
+    let stays_in_doubt = |have_closed: bool| {
+        let listed = grown(world::roster(0), &[4, 5]).into();
+        let mut kernel = world::open(&listed, OWNER, Member::born(0, OWNER).disk.1.clone());
+        let nonce = kernel.inquiry().unwrap().0;
+        for from in [1, LIAR] {
+            let (mut other, first) = (Member::voting(from, 4), answer(from, nonce, true));
+            have_closed.then(|| other.kernel.close(world::roster(1).digest()));
+            let denial = other.kernel.denial(OWNER, &first);
+            [first].into_iter().chain(denial).for_each(|it| kernel.handle_answer(from, it));
+        }
+        kernel.weigh_doubt();
+        kernel.is_in_doubt()
+    };
+    assert_eq!([false, true].map(stays_in_doubt), [false, true], "H6");
+}
+
 /// Whether `later` can have a certificate, if any f of its members lie. `bids` has what each has answered
 /// under the first roster: whether it held a bid.
 fn may_be_in_force_after(

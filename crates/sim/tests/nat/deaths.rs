@@ -97,8 +97,7 @@ fn changes_after_a_blackout(public: NodeId) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the hidden sites stay in doubt")]
-fn known_issue_hidden_sites_that_hold_a_bid_stay_in_doubt() {
+fn hidden_sites_that_hold_a_bid_end_their_doubt() {
     assert!(changes_after_a_blackout(13));
     assert!(changes_after_a_blackout(4), "the hidden sites stay in doubt");
 }
