@@ -58,8 +58,8 @@ pub(crate) struct Owner {
     /// The number of the last update that was a value, and of the last that was not.
     last_value: u64,
     last_claims: u64,
-    /// Values have waited for claims, and so go before the next claims.
-    is_values_turn: bool,
+    /// How many entries of claims in a row the values have waited for.
+    claims_ahead: u8,
     /// What this process signed above its last acknowledged entry, oldest first.
     uncovered: Vec<Signed>,
     signed_seq: Seq,
@@ -213,7 +213,7 @@ impl Owner {
         // key may save a newer one, which the old value must not replace.
         if self.waiting_values.is_empty() {
             self.newest.forget_value();
-            self.is_values_turn = false;
+            self.claims_ahead = 0;
         }
     }
 
@@ -250,7 +250,8 @@ impl Owner {
         self.hold.note_view(&snapshot.view, snapshot.round());
         for shown in Vec::from_iter(self.shown_in(snapshot)) {
             self.takeover = self.takeover.max(shown.takeover);
-            self.is_values_turn = shown.kind == Kind::Claims && !self.waiting_values.is_empty();
+            let is_ahead = shown.kind == Kind::Claims && !self.waiting_values.is_empty();
+            self.claims_ahead = if is_ahead { self.claims_ahead.saturating_add(1) } else { 0 };
             if is_timely(shown.at, now) || !self.is_awaiting(&shown) {
                 self.acknowledge(&mut tenure, shown, snapshot)
             }

@@ -218,17 +218,17 @@ async fn run(
         }
         let ground = |name| (name, grounds.remove(&name).unwrap_or_else(|| sight.clone()));
         grounds = desk.marking().map(ground).collect();
-        // A light site admitted the call on the wait for one entry.
-        if grounds.is_empty() || replies.is_empty() {
-            credit = None;
-        } else if credit.is_none() {
-            credit = handle.choose(Purpose::Credit, &chosen::none()).await?;
-        }
         desk.nudge();
         if let Some((edition, update)) = desk.poll_write() {
             let answer = handle.write(update).await?.answer();
             writes.truncate(WRITES_MAX - 1);
             writes.push_back(async move { Ok((edition, answer.await?.snapshot)) }.boxed());
+        }
+        // A light site admitted the call on the wait for one entry. A value would use a credit that came first.
+        if grounds.is_empty() || replies.is_empty() {
+            credit = None;
+        } else if credit.is_none() {
+            credit = handle.choose(Purpose::Credit, &chosen::none()).await?;
         }
     }
 }

@@ -64,7 +64,9 @@ impl Owner {
             return (!self.waiting.is_empty()).then_some(Kind::Both);
         }
         let [value, claims] = [Kind::Value, Kind::Claims].map(|it| self.lacks(it, snapshot));
-        let is_values_turn = value && (self.is_values_turn || !claims);
+        // A grant takes two, and a value between them would cost a light site two more gaps.
+        let has_waited = self.claims_ahead > u8::from(roster.is_light(slot));
+        let is_values_turn = value && (has_waited || !claims);
         // C1: a value has no claims, so it must wait until the annex has any that the slot holds.
         let are_apart =
             || is_annex(snapshot.claims_cell(slot)) || !self.has_claims(roster, slot, snapshot);

@@ -131,8 +131,7 @@ fn a_seller_saves_its_claims_again_by_itself_once_the_fleet_has_gone_back() {
 fn values_and_claims_that_wait_together_take_turns() {
     let mut state = State::new(NEW, 1, 1, Left::PLENTY);
     state.run(0, 5);
-    assert_eq!((state.copy(0).is_granted, state.copy(0).saved.len()), (false, 1));
-    state.save_value(0);
+    assert_eq!((state.copy(0).is_granted, state.copy(0).saved.len()), (true, 0));
     state.run(0, 1);
     assert_eq!((state.copy(0).is_granted, state.copy(0).saved.len()), (true, 1));
 }

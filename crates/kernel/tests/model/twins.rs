@@ -19,11 +19,13 @@ use crate::world::{self, LIAR, NOW};
 
 const QUORUM: [NodeId; 3] = [0, 1, LIAR];
 
-/// Two rosters in which the site is in a pool, each with the kernels that make a quorum's tags.
-static ROSTERS: LazyLock<[(Arc<Roster>, [Kernel; 3]); 2]> = LazyLock::new(|| {
+/// Rosters in which the site is in a pool, each with the kernels that make a quorum's tags. The search leaves out
+/// the last, which has wire version 9.
+static ROSTERS: LazyLock<[(Arc<Roster>, [Kernel; 3]); 3]> = LazyLock::new(|| {
     let first = world::changed(&ROSTER, vec![Terms::new("line", 1000, 600).into()]);
     let second = world::changed(&first, vec![Edit::Guests(GuestEdit::Cap(5))]);
-    [first, second].map(|roster| {
+    let third = world::changed(&second, vec![Edit::Version(9)]);
+    [first, second, third].map(|roster| {
         let voters = QUORUM.map(|id| {
             let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 1 << 40 };
             Kernel::new(roster.clone(), id, world::keys(id, 0).clone(), storage, Nonce::default())
@@ -272,6 +274,23 @@ fn under_wire_version_8_two_copies_that_claim_in_step_erase_a_grant() {
     assert!(state.land(0, &second));
     state.land(1, &hides_second);
     assert_eq!(state.claims(), 7, "C8: claims that were saved twice were erased");
+}
+
+#[test]
+fn a_light_sites_value_waits_for_a_claim_and_its_mark_but_no_longer() {
+    let roster = &ROSTERS[2].0;
+    let mut state = State { roster: 2, round: roster.first_round() + 1, ..State::new() };
+    state.show(0, true);
+    state.round += 2;
+    state.guest(0).handle_update(0, vec![1].into(), None);
+    let mut are_claims = Vec::new();
+    while are_claims.len() < 3 {
+        let entry = state.send(0, Body::setting_claims(roster.number(), &[state.round as u8]));
+        state.land(0, &entry);
+        state.round += 2;
+        are_claims.extend((!entry.entry().is_take()).then(|| entry.entry().cell() != LIGHT));
+    }
+    assert_eq!(are_claims, [true, true, false]);
 }
 
 /// The server takes fences only from that round on.
