@@ -30,7 +30,7 @@ The rule goes by outcome, so it also covers a writable folder on a full disk. It
 
 We expected that a waiting voter would answer no poll either. It does answer, with its last synced vote, so scans can go on while updates stop. That is harmless, since only certificates of the new roster make the old one's views stale.
 
-If the further message is lost, or the node that takes the change runs 0.4.1, a change can still go ahead that needs such voters. Updates then stop until the file is copied, and each of those voters says so.
+If the further message [was lost](bugs/confined-voters-word-is-lost.md), or the node that takes the change runs 0.4.1, a change can still go ahead that needs such voters. Updates then stop until the file is copied, and each of those voters says so.
 
 ## A guest that can save no mark
 

@@ -25,9 +25,16 @@ One of the spare bits keeps the mark of a grant while a bid is `unsure`. A proce
 
 ## What is left
 
-The mark is trusted in past periods. For that to oversell, a give-back must be overwritten as above, its caller must forget that it sent it, and the period must be open although the site's clock or a neighbour calls it past.
+Two narrow oversales were left at first.
 
-After a restart, a repeat's amounts in dropped periods that are over cannot be checked. For that to oversell, the caller must raise them under the same id, and the site's clock must be so fast that an open period was dropped.
+**A mark was trusted in any past period.** A give-back is overwritten as above, its caller forgets that it sent it, and the period is open although the site's clock or a neighbour calls it past. The search's world then sold 1,200 of 1,000.
+The mark now excuses only what other sites have dropped or are in doubt for, and never what they list (`a_mark_excuses_no_rivals_listed_claim_in_a_period_that_a_clock_calls_over`). That costs a repeat after a restart its past periods if their limit has been cut below their claims.
+
+It still oversells if the rival that was granted has also dropped that open period, which takes a second wrong clock: `known_issue_two_fast_clocks_and_a_forgotten_give_back_oversell`. The next process cannot see the write that it hides, so only an acknowledged warning ahead of each give-back would end it.
+That doubles the writes of every give-back, and was not built.
+
+**A repeat could raise the amounts of dropped periods** after a restart, under a fast clock. A bid that loses its first period now gets a fingerprint of all that it asked for, and a repeat must match that (`a_fast_clock_lets_no_repeat_raise_a_dropped_period`).
+It takes 10 bytes, as a dropped span of a pool that cannot exist, which 0.5.0 carries on and counts for nothing. A bid that 0.5.0 has cut has none, so its repeat is refused, and `bids` shows the rest as `kept`. Checking the room instead would not do, since the site no longer knows its own other bids there.
 
 ## The model test
 

@@ -22,7 +22,7 @@ Light sites use the same rule, and were not tried.
 | **Move it when the folder signs** | Passes only if the folder wrote under that roster too |
 | Note every seq that it signs | Never passes. But that writes a file for each update, and a note that lags brings the bug back |
 
-**Cost.** Where the folder and its standby both wrote under one roster of version 8, an update that has waited since the node's start may replace the standby's value, as after a first upgrade, when there is no note. The two calls overlap, so either order is right. `early_update_replaces_standbys_across_a_switch` shows it on real processes.
+**Cost.** Where the folder and its standby both wrote under one roster of version 8, an update that has waited since the node's start may replace the standby's value, as after a first upgrade, when there is no note. The two calls overlap, so either order is right. `early_update_replaces_standbys_across_a_switch` showed it on real processes, until [the disk came to tell](late-update-undoes-standbys.md#by-the-disk-if-it-has-voted).
 A folder that 0.4.1 has run meanwhile still has an old note, and fails its first waiting updates once.
 
 **Tests.** `a_restart_in_a_second_switch_displaces_no_one`, and `an_early_value_gives_way_to_one_of_version_8_only_if_that_is_from_another_folder` in the model check.

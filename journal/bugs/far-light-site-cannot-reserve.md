@@ -8,6 +8,6 @@
 
 **Fix.** That update has the same claims, and was signed after a view showed them, which is all that C8 asks. The grant is told on its acknowledgment. The tester's reservations now take 4.2 s, though 1 of 11 still timed out.
 
-**Test.** `an_update_serves_as_the_second_entry_if_it_was_signed_after_the_first_was_shown`.
+That rule and its test went when [every grant came to wait for its mark](../marking-first.md), which no update can carry. A value that is signed before the mark is asked for still delays it.
 
 **Cost.** None.

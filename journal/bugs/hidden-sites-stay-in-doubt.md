@@ -8,9 +8,18 @@
 
 A first attempt added two notes that asked for the progress. Release 0.4.0 would not have answered them.
 
-**Cost.** None. A hidden site still waits if many members hold a bid and the change adds so many voters that the old ones alone cannot deny its quorum.
+**Cost.** None.
 
 **Test.** `hidden_sites_end_their_doubt_after_a_blackout_though_they_never_shake_hands`, `answers_to_its_inquiry_end_a_doubt_with_no_handshake`
 
-**What is left.** `known_issue_hidden_sites_that_hold_a_bid_stay_in_doubt` shows that wait: 13 sites are to become 19, and one stays down after the blackout. It arises only where the old sites that run are no quorum of the new roster.
-An answer would have to say that its sender has not closed. A second attempt said that in place of the last vote of an answer that does not count. But a muster reads that vote too, so no node got ready. It needs a new field, and so a new wire version.
+## Members that hold a bid
+
+A hidden site still waited if many members held a bid: 13 sites are to become 19, and one stays down after the blackout. It arises only where the old sites that run are no quorum of the new roster.
+An answer would have to say that its sender has not closed. A second attempt said that in place of the last vote of an answer that does not count. But a muster reads that vote too, so no node got ready. We took it to need a new wire version.
+
+**Fix.** An answer that counts already says that its sender has not closed. A member that holds a bid, and whose answer does not count, now sends a second that does, under a hash of the nonce. Only the doubt reads that one, and 0.5.0 skips it as it does any answer to another nonce.
+A relay can forge an inquiry, but gets no such answer from a member that has closed, and cannot undo the hash to have one pass for a first answer.
+
+**Cost.** One more small message from such a member for each inquiry. Members of 0.5.0 send none, so a roll can still wait.
+
+**Tests.** `hidden_sites_that_hold_a_bid_end_their_doubt`, `members_that_hold_a_bid_deny_its_roster_only_until_they_close`.

@@ -53,3 +53,13 @@ A spare that already runs can write while the site's entry is on its way, which 
 There is also a voter that catches up through peers which never met its standby, or have restarted since (`early_update_misses_unmet_standby`). The two updates overlap in time, so scans stay linearizable.
 
 The commit "Try taking every voter's key to have been elsewhere" went by the disk alone. `.ci/checks/open -k unmet` then held. But its control, with the voter's `data/` deleted and no standby, lost the waiting update, which is saved today. Lost disks are far commoner.
+
+## By the disk, if it has voted
+
+That try failed only for a disk with nothing on it. So a voter whose disk has a vote now needs no peer's word, if the slot's value is over a round past that vote. A process that began under wire version 8 keeps this rule when the fleet switches before it has caught up.
+
+**Tests.** `early_update_replaces_standbys_under_version_8`, `early_update_replaces_standbys_across_a_switch`, `a_disk_that_has_voted_tells_of_a_standby_that_no_peer_has_met`.
+
+**Cost.** Under version 8, updates that have waited over 3 s for a start also fail with 504 on an old disk, or at a voter that had written without voting.
+
+**Left.** Under version 8, a voter with an empty disk, whose peers have not met its standby, still cannot tell. Nor do two copies that run at once have takes there, so they can both stop or sign one seq.

@@ -50,3 +50,18 @@ On a line of 30 ms, its slowest update after two abandoned ones took 0.3 s in pl
 |---|---|
 | The commit "Try marking a light site's takeover in the cell that has no claims on their way" sent the first entry to the slot | Failed. An entry there must repeat the value. In `cargo test -p stillframe-kernel --test model a_mark_undoes`, that undid an acknowledged update after one crossing |
 | The commit "Try marking a light site's takeover in a third cell, in an abstract model" | It holds there, with no help from gateways: no grant is erased in 34 million states, while today's rule erases one. **Not built in the product.** It changes the hash of any view with a mark, which released guests and `verify` could not check, so it needs new versions of the wire, the guests' link and the disk |
+
+## No new grant at a light site under wire version 8
+
+A site that only claims can write only its annex, as the first attempt showed. In one cell that keeps its highest seq, each of two copies can have an entry on its way that hides the other's last. Whichever finishes first grants, and the other's entry then erases that.
+So no number of entries is enough, and version 8 has no safe grant for a site that sees only the views that a gateway shows it.
+
+**Fix (C8).** A light site refuses a new reservation there with 409 `old_wire_version`. Its earlier grants stand, and can be repeated and given back. The second entry is now [every site's mark](../marking-first.md).
+
+**Test.** `a_light_site_grants_nothing_new_under_wire_version_8`. The kernel's own test still shows the entries that hide each other.
+
+**Cost.** In a fleet that is still at version 8, a light site cannot sell from its upgrade until the switch.
+
+**A wrong belief.** We had said that a cluster with no operator's key can sell power twice for good. It has no pools, since only that key makes one, and no light sites. A way to version 9 for it would be a second kind of change with no signature, and was not built.
+
+**Left.** Two copies of a voter could do the same, by reading. They must both skip the views in between, twice running, while no peer tells them of each other. Refusing voters too would stop all selling in a roll from 0.4.1.

@@ -6,4 +6,6 @@
 
 **Cause.** A grant is answered [before it is saved as granted](undecided-claim-stays.md). The next process cannot tell it from a bid that lost, whose past a ledger must not take for sold. We matched the seven to this by their answers, and did not trace each to its crash.
 
-**Fix.** None: this is open, as `known_issue_a_grant_that_a_crash_left_unmarked_loses_its_past`. Saving the mark before the answer would end it, and cost each grant a round.
+**Fix.** The mark is [saved before the answer](../marking-first.md), which costs each grant one more acknowledgment.
+
+**Test.** `a_grant_keeps_its_past_through_a_crash_just_after_its_answer`.

@@ -13,6 +13,11 @@ Only a site can write its claims anew, and only under version 8. So the command 
 **Rejected.** Asking beforehand which sites run: no voter knows of every light site, and one can stop after its answer. Leaving version 8 in force and failing: only an exit status would then stand between the operator and the loss.
 Letting a retired slot pass while a doubt covers its claims: `settle` can end that doubt later.
 
-**Tests.** `a_retired_sites_claims_close_the_way_back`, `the_way_back_is_undone_unless_every_seller_has_written_its_claims_anew`, `no_flag_leaves_a_bid_to_a_rating_that_has_been_lowered`.
+**Tests.** `a_retired_sites_claims_close_the_way_back`, `the_way_back_is_undone_unless_every_seller_has_written_its_claims_anew`.
 
 **Cost.** A fleet that has retired a seller under version 9 cannot go back. Every seller must run while the command does. A try that fails takes 75 s, in which no bids are taken, and two changes of the roster.
+
+## The flag that kept bids
+
+`--despite-bids` left bids for 0.4.1 to count at their site's rating. By reading, a later retirement, new key or lower rating then freed them from the operator's `--free-from` on, and the check of that word leaves out the site's own claims.
+A check in `submit` would not do, since the operator has gone back to 0.4.1 too. So the flag is gone. **Cost:** a fleet must give its bids back before it goes back. The second test of [an interrupted way back](interrupted-way-back-stays.md) shows the refusal.

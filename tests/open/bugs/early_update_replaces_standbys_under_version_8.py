@@ -2,7 +2,7 @@
 
 Steps: under wire version 8, a voter starts while it is cut off, and gets an update with a long timeout.
 Its standby saves a value and stops. The peers restart, and the line comes back.
-Got: the update replaces the standby's value. See journal/bugs/late-update-undoes-standbys.md.
+See journal/bugs/late-update-undoes-standbys.md.
 Control: no standby runs, and the update must be saved.
 """
 
