@@ -29,6 +29,9 @@ struct Claim {
     is_unknown: bool,
     /// Its site says that it was granted. What stays of one that was given back may never have been.
     is_granted: bool,
+    /// It was given back in a list of wire version 8, which does not say whether it was granted. Nothing stays of
+    /// one that is undecided, so it was, unless a process had taken it over.
+    is_granted_unless_unsure: bool,
     /// Its site says that no caller has been told of a grant.
     is_untold: bool,
 }
@@ -82,8 +85,9 @@ impl Line {
         if is_blank {
             return;
         }
+        let is_granted = claim.is_granted || claim.is_granted_unless_unsure && !self.is_final;
         (self.standing, self.is_final) = (Standing::Listed, claim.stage.since().is_none());
-        self.granted = self.granted.or(claim.is_granted.then_some(view));
+        self.granted = self.granted.or(is_granted.then_some(view));
         let is_decided = matches!(claim.stage, Stage::Granted | Stage::GivenBack);
         // A refused id may be tried again with another amount, between two views.
         let amount = claim.first.unwrap_or(claim.amount);
@@ -251,6 +255,9 @@ impl Account {
                 tag,
                 Claim {
                     is_granted,
+                    is_granted_unless_unsure: bid.stage == Stage::GivenBack
+                        && !bid.is_of_earlier_key
+                        && !seen.needs_version_9(key.slot),
                     is_untold: bid.is_marked_first,
                     tag,
                     stage: bid.stage,

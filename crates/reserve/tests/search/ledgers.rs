@@ -320,3 +320,24 @@ fn a_ledgers_fast_clock_unmarks_nothing_that_a_disaster_may_have_lost() {
         assert_eq!(ledger.amounts(0, 900).is_some(), has_sales);
     }
 }
+
+#[test]
+fn under_wire_version_8_what_stays_of_a_claim_is_kept_unless_it_was_seen_unsure() {
+    for has_crashed in [false, true] {
+        let (mut fleet, mut ledger) =
+            (Fleet::new(3, Terms::new("line", 1000, 600)), Ledger::default());
+        fleet.take(reserve(0, 5, 1, 600));
+        fleet.wave();
+        ledger.look(&fleet);
+        if has_crashed {
+            fleet.take(Crash(0));
+            fleet.call(reserve(0, 6, 2, 1));
+            ledger.look(&fleet);
+        }
+        fleet.call(give_back(0, 5, 1, 250));
+        ledger.look(&fleet);
+        let Balance { kept, undecided, .. } = ledger.balance(0, 5);
+        assert_eq!([kept, undecided], if has_crashed { [0, 250] } else { [250, 0] });
+        ledger.check_proofs(5..6);
+    }
+}
