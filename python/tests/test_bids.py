@@ -177,7 +177,7 @@ def test_the_commands_bid_list_give_back_and_read(market: Cluster) -> None:
 def test_a_limit_for_a_range_holds_only_there_and_says_what_is_oversold(
     market: Cluster, sites: Sites, capfd: pytest.CaptureFixture[str]
 ) -> None:
-    assert sites[0].bid([Leg("line", NOW, [600, 600, 600, 100])])
+    assert sites[0].bid([Leg("line", NOW, [600, 600, 600, 100])], id="hour")
     status, words = run(market, "roster", "pool", "line", "--limit=200", f"--free-from={NOW + 1}")
     assert (status, "--from and --until" in words) == (1, True), words
     market.change(0, "pool", "line", "--limit=200", f"--from={NOW + 1}", f"--until={NOW + 3}")
@@ -188,6 +188,7 @@ def test_a_limit_for_a_range_holds_only_there_and_says_what_is_oversold(
     assert [it.period for it in sites[1].bid([Leg("line", NOW + 3, [101, 101])]).short] == [NOW + 3]
     market.change(0, "pool", "line", "--limit=150")
     assert sites[1].pool("line", NOW, 2).limit == [150, 150]
+    sites[0].give_back_bid("hour")
     status, words = run(market, "roster", "version", "8", f"--node={market.urls[0]}")
     assert (status, "cannot go back" in words) == (1, True), words
 
