@@ -28,6 +28,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [bids](bids.md) | A claim is a bid over ranges of periods, and a full list refuses it | Stands |
 | [takes-under-test](takes-under-test.md) | What a model tester tried against takes and claims, and a second reading of the changed checks | Stands |
 | [what-a-site-may-sell](what-a-site-may-sell.md) | Leave to sell lives in the process, and a bid's past needs a mark or is left out | Stands |
+| [marking-first](marking-first.md) | A grant is saved as granted before its answer, so the next process can free what is undecided | Stands |
 | [bids-and-roles-under-test](bids-and-roles-under-test.md) | What a model tester tried against bids, roles and paged views, and a run of every weakening | Stands |
 | [wire-9](wire-9.md) | A process takes its slot before it writes, and claims stay in the annex | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
@@ -132,6 +133,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [fixes-after-0.5](fixes-after-0.5.md) | What the first fixes after 0.5.0 cost together, and the testers' scripts on them |
 | [checks-changed-after-0.5](checks-changed-after-0.5.md) | A second reading of each check that those fixes changed |
 | [leads-after-0.5](leads-after-0.5.md) | What testers suspected, and had no time for |
+| [second-reading-of-open-losses](second-reading-of-open-losses.md) | Which open losses and wrong answers have a fix left to try |
 | [fleet-runs-of-0.4](fleet-runs-of-0.4.md) | What each speed step gains on the fleet |
 | [beside-etcd-and-simplex](beside-etcd-and-simplex.md) | Every run of the three systems in turn |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes in 0.3.0 cost together |

@@ -87,6 +87,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
 | [ledger-misses-go-unmarked](ledger-misses-go-unmarked.md) | Sales that were missed across a disaster or a switch of the wire version summed to 0 |
+| [way-back-hides-give-back](way-back-hides-give-back.md) | The ledger kept a bid that was given back before the way back |
 | [ledger-refuses-times](ledger-refuses-times.md) | `history ledger --from` refused a time |
 | [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
 | [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
@@ -195,6 +196,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [init-not-synced](init-not-synced.md) | `init` ended before its keys and rosters were safe on disk |
 | [interrupted-keygen](interrupted-keygen.md) | A `keygen` that was cut short left a folder that the next one refused |
 | [interrupted-way-back-stays](interrupted-way-back-stays.md) | An interrupted `roster version 8` is never undone |
+| [confined-voters-word-is-lost](confined-voters-word-is-lost.md) | A change counted on a voter whose word that it cannot follow was lost |
 | [kill-leaves-half-an-index](kill-leaves-half-an-index.md) | After a kill while it made its index, the archive did not start |
 | [list-joins-two-moments](list-joins-two-moments.md) | `bids` said `granted` of what was being given back, or was never granted |
 | [mqtt-refused-write-loses-clearing](mqtt-refused-write-loses-clearing.md) | A refused write lost a clearing |
@@ -296,6 +298,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
+| [version-8-sale-stays-undecided](version-8-sale-stays-undecided.md) | Under wire version 8 the ledger left sales undecided |
+| [lapse-marks-far-future](lapse-marks-far-future.md) | One outage of an archive marked a site's next 170 years |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |
 | [set-back-fails-true-ledger](set-back-fails-true-ledger.md) | `verify` rejected a true ledger that spans a set-back |
@@ -533,6 +537,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [archive-page-overstates](archive-page-overstates.md) | The archive's page showed more than the archive knew |
 | [away-voter-says-no-quorum](away-voter-says-no-quorum.md) | A voter that was away said that it had lost its quorum |
 | [expired-ledger-says-nothing-sold](expired-ledger-says-nothing-sold.md) | After retention, the ledger said that nothing was sold |
+| [fast-clock-unmarks-disaster](fast-clock-unmarks-disaster.md) | An archive's fast clock hid a sale that a disaster had lost |
 | [unfilled-index-answers](unfilled-index-answers.md) | An archive with no room for its new index said that it had kept nothing |
 | [pause-is-blamed-on-node](pause-is-blamed-on-node.md) | A pause of the archive was blamed on its node |
 | [series-omits-what-expired](series-omits-what-expired.md) | A series left out time that was not kept, and exited with 0 |
