@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::news::Favour;
 use super::{Note, Site};
+use crate::context::doubled;
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, View};
 use crate::roster::number_at;
+use crate::timing::SAMPLE_MAX;
 use crate::{NodeId, Time};
 
 /// The kept views have at most so many slots together, at 40 bytes each. The last is kept whatever its size.
@@ -59,7 +61,9 @@ impl Site {
         let unasked = Vec::from_iter(base.cx.others().filter(|it| !search.asked.contains(it)));
         let Some(peer) = base.cx.pick(&unasked) else { return };
         search.asked.insert(peer);
-        search.ask_at = base.cx.after(base.pace.patience());
+        // On a thin link the views that it has asked for are still queuing.
+        let underway = search.shown.values().flatten().count() as u32;
+        search.ask_at = base.cx.after(doubled(base.pace.patience(), underway, SAMPLE_MAX));
         self.send(vec![peer], Note::Behind(number));
     }
 

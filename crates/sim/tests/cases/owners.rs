@@ -41,24 +41,15 @@ fn it_does_where_waves_are_rare() {
     with_seeds(0..8, &setup, owner_behind_a_twin);
 }
 
-/// Under wire version 9, one of these seeds does not reach the case.
 #[test]
 fn it_does_on_far_links_with_the_least_caps() {
-    let mut setup = spread_out(4, 4, 147).under_version_8();
+    let mut setup = spread_out(4, 4, 147);
     setup.tuning.least_caps = true;
     with_seeds(0..6, &setup, owner_behind_a_twin);
+    with_seeds(0..6, &setup.under_version_8(), owner_behind_a_twin);
 }
 
 #[test]
 fn it_does_where_values_are_relayed() {
     with_seeds(0..16, &spread_out(13, 4, 60), owner_behind_a_twin);
-}
-
-/// The seeds of `it_does_on_far_links_with_the_least_caps`.
-#[test]
-#[should_panic(expected = "the cutter did not stand")]
-fn known_issue_a_cutter_with_a_twin_does_not_stand_on_far_links() {
-    let mut setup = spread_out(4, 4, 147);
-    setup.tuning.least_caps = true;
-    with_seeds(0..6, &setup, owner_behind_a_twin);
 }

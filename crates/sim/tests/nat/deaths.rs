@@ -59,12 +59,11 @@ fn hidden_sites_turn_to_the_live_relay_as_soon_as_they_miss_their_own() {
     assert!(took < ms(2400), "{took:?}");
 }
 
-/// Its outcome varies with the seed under either wire version: see `journal/wire-9.md`.
 #[test]
 fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
-    let are_called = |seed| {
+    let are_called = |seed, wire_version| {
         let (mut world, _) =
-            fleet(Setup { seed, ..Setup::new(16).under_version_8() }, &(6..16).collect());
+            fleet(Setup { seed, wire_version, ..Setup::new(16) }, &(6..16).collect());
         let values = ValueKind::Random(2048);
         let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, values, impatience: 0.0 };
         world.clients.loads.fill(load);
@@ -77,7 +76,9 @@ fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
         (12..16).for_each(|pid| world.set_link_rate(pid, None));
         serves(&mut world, 6..12, ms(5000))
     };
-    assert_eq!([0, 1, 2, 3].map(are_called), [true; 4]);
+    for version in [8, 9] {
+        assert_eq!([0, 1, 2, 3].map(|seed| are_called(seed, version)), [true; 4], "{version}");
+    }
 }
 
 /// The blackout strikes as the bid spreads. With one site down, the rest are too few to deny the larger roster's quorum.
@@ -100,24 +101,4 @@ fn changes_after_a_blackout(public: NodeId) -> bool {
 fn hidden_sites_that_hold_a_bid_end_their_doubt() {
     assert!(changes_after_a_blackout(13));
     assert!(changes_after_a_blackout(4), "the hidden sites stay in doubt");
-}
-
-/// The seeds and the limit of `hidden_voters_that_are_away_are_called_back_once_their_relays_have_died`.
-#[test]
-#[should_panic(expected = "they are called back late")]
-fn known_issue_hidden_voters_whose_relays_have_died_are_called_back_late() {
-    for seed in 0..4 {
-        let (mut world, _) = fleet(Setup { seed, ..Setup::new(16) }, &(6..16).collect());
-        let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, ..Load::default() };
-        world.clients.loads.fill(Load { values: ValueKind::Random(2048), ..load });
-        (0..16).for_each(|pid| world.begin_load(pid));
-        for (bits, span) in [(None, 2000), (Some(300_000), 15_000)] {
-            (12..16).for_each(|pid| world.set_link_rate(pid, bits));
-            world.run_for(ms(span)).unwrap();
-        }
-        assert_eq!(world.status(0).unwrap().margin(&world.roster), 1, "seed {seed}");
-        (1..6).for_each(|pid| world.crash(pid));
-        (12..16).for_each(|pid| world.set_link_rate(pid, None));
-        assert!(serves(&mut world, 6..12, ms(5000)), "they are called back late in seed {seed}");
-    }
 }
