@@ -46,6 +46,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
 | [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Replaced by [follower-mode](follower-mode.md) |
 | [follower-mode](follower-mode.md) | A voter that cannot keep up runs a follower with its own kernel | Stands |
+| [known-links](known-links.md) | A voter measures its link, and leaves the rounds before a load can flood it | Stands |
 | [archive](archive.md) | A client of one node keeps views as changed cells, and a ledger of what sites listed | Stands |
 | **Speed** | | |
 | [polls](polls.md) | Scans ask voters under pairwise keys, not through the lead | Stands, but [hubs](hubs.md) replaced its portals |

@@ -363,6 +363,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [sponsor-gives-up-on-entry](sponsor-gives-up-on-entry.md) | A sponsor gave up on a thin voter's entry too soon |
 | [staggered-boot-stalls](staggered-boot-stalls.md) | Nodes that started early took the wait for their peers' speed |
 | [thin-voter-returns-too-soon](thin-voter-returns-too-soon.md) | Thin voters kept returning to rounds that they could not follow |
+| [long-link-keeps-voter-away](long-link-keeps-voter-away.md) | A voter stayed away once its link had become longer |
+| [hourly-trial-floods-thin-voter](hourly-trial-floods-thin-voter.md) | A thin voter tried the rounds every hour |
 | [total-watch-ignores-interval](total-watch-ignores-interval.md) | A watch of a total ignored its interval |
 | [turns-follow-unshared-measure](turns-follow-unshared-measure.md) | Large values held up small ones, since nodes disagreed on whose turn it was |
 | [vouches-slow-after-outage](vouches-slow-after-outage.md) | After a long outage, a liar's cuts had slowed every cutter's vouches |
@@ -385,8 +387,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
-| [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter starts in the rounds after a blackout, and lags (open) |
-| [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that missed a region's word drop its entries (open) |
+| [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter started in the rounds after a blackout, and lagged |
+| [thin-voters-meet-the-first-wave](thin-voters-meet-the-first-wave.md) | Thin voters' calls failed as a load began (partly fixed) |
+| [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that had missed a region's word dropped its entries |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
 | [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site (open) |
 
