@@ -74,7 +74,7 @@ async fn a_later_run_undoes_the_way_back_only_if_that_leaves_no_voter_behind() {
     assert_says(cluster.go_back().unwrap_err(), "1 voter(s) would be left behind");
     assert_eq!(cluster.wire_version().await, 8);
     cluster.start(4);
-    cluster.update(4, "back").await;
+    cluster.ready(4).await;
     assert_says(cluster.go_back().unwrap_err(), "under its later wire version again");
     assert_eq!(cluster.wire_version().await, 9);
 }
