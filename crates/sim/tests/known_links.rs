@@ -173,6 +173,23 @@ fn one_that_comes_back_uncalled_stays_until_a_round_ends_without_it() {
     assert_eq!(senders(&mut world, 10_000, leaves), []);
 }
 
+#[test]
+fn a_minority_that_is_cut_off_does_not_bring_it_back_but_a_lost_quorum_does() {
+    let mut world = fleet(0, 200, 199..200, BITS_A_VOTER);
+    assert_eq!(senders(&mut world, 13_000, leaves), [199]);
+    let is_inside = |id| id >= 170;
+    let has_returned = Rc::new(RefCell::new(false));
+    let seen = has_returned.clone();
+    world.filter(move |parcel, to| {
+        *seen.borrow_mut() |= returns(parcel.message.bare());
+        if is_inside(parcel.from) == is_inside(to) { Verdict::Pass } else { Verdict::Drop }
+    });
+    world.run_for(ms(9000)).unwrap();
+    assert!(!has_returned.take());
+    (0..66).for_each(|pid| world.crash(pid));
+    assert_eq!(senders(&mut world, 4000, returns), [199]);
+}
+
 /// Its peers' messages keep coming, as they do while only its own are lost. So it stays away.
 #[test]
 fn every_peer_hears_that_it_is_away_soon_after_a_cut_has_lost_its_words() {

@@ -10,7 +10,7 @@ pub struct TrainPacket {
     /// The number of the request.
     pub train: u32,
     /// How many follow this one.
-    pub left: u8,
+    pub left: u16,
     /// The sender's own link is known to be quick, so it is not what slows the train.
     pub is_quick: bool,
     padding: [u8; PADDING_BYTES],
@@ -20,7 +20,7 @@ impl TrainPacket {
     /// About what one takes of a link.
     pub const BYTES: usize = PADDING_BYTES + 64;
 
-    pub fn new(train: u32, left: u8, is_quick: bool) -> Self {
+    pub fn new(train: u32, left: u16, is_quick: bool) -> Self {
         Self { train, left, is_quick, padding: [0; _] }
     }
 }

@@ -55,7 +55,7 @@ impl Rations {
             Chore::Wave | Chore::Proofs => (Duration::from_secs(1), 0),
             Chore::LastingSeal => (Duration::from_secs(5), 2),
             Chore::Ballast => (LOOK_EVERY, 32),
-            Chore::TrainPacket => (LOOK_EVERY / 2, 160),
+            Chore::TrainPacket => (LOOK_EVERY / 2, 660),
         };
         peer == cx.me
             || self.spent.entry((peer, chore)).or_default().try_spend(cx.now, every, every * saved)

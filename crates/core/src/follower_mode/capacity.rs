@@ -1,6 +1,7 @@
 //! Finds the rate of a voter's link, from the [trains](super::train) of a few peers.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::AWAY_FOR;
 use super::probe::needed_rate;
@@ -8,6 +9,7 @@ use super::train::{self, LENGTHS, Train};
 use crate::base::Base;
 use crate::crypto::hash_of;
 use crate::members::Members;
+use crate::message::TrainPacket;
 use crate::read::{Board, LOOK_EVERY};
 use crate::samples::SLOW_BY;
 use crate::timing::IDLE_AFTER;
@@ -15,6 +17,9 @@ use crate::{NodeId, Time};
 
 /// A verdict needs two of the last three peers, so that neither one liar nor one pause decides it.
 const RATES_KEPT: usize = 3;
+/// A shaper may let this much of its rate through at once.
+const BURST: Duration = Duration::from_millis(200);
+const LONGEST: usize = LENGTHS.len() - 1;
 /// A voter in the rounds asks so many peers at most. Those of 0.5.0 send no trains.
 const PEERS_MAX: u32 = 10;
 /// In a larger fleet, even a link with a short round trip may be too thin.
@@ -44,6 +49,23 @@ struct Survey {
     /// The peer that is being asked, and the place of its train in [`LENGTHS`].
     asked: Option<(NodeId, usize)>,
     ask_at: Time,
+}
+
+impl Survey {
+    /// Whether any train but the longest could pass for that rate within a shaper's burst.
+    fn is_rate_high(&self) -> bool {
+        self.rate * BURST.as_secs_f64()
+            > (usize::from(LENGTHS[LONGEST - 1]) * TrainPacket::BYTES) as f64
+    }
+
+    /// Whether to ask the same peer for the next length, after a train that came at `rate`.
+    fn needs_longer(&self, step: usize, rate: f64, is_sure: bool) -> bool {
+        match LONGEST - step {
+            0 => false,
+            1 => self.is_rate_high() && rate >= self.rate,
+            _ => !is_sure,
+        }
+    }
 }
 
 impl Capacity {
@@ -94,7 +116,7 @@ impl Capacity {
             let train = notices.train.take();
             drop(notices);
             match train.and_then(|it| Some((it.rate()?, it.is_quick))) {
-                Some(((_, false), _)) if step + 1 < LENGTHS.len() => {
+                Some(((rate, is_sure), _)) if survey.needs_longer(step, rate, is_sure) => {
                     survey.asked = Some(self.ask(base, board, peer, step + 1));
                     return self.survey = Some(survey);
                 }
@@ -153,7 +175,7 @@ impl Capacity {
     }
 
     /// In a fleet whose links are all alike, no one is then taken for thin.
-    pub fn serve(&self, base: &mut Base, peer: NodeId, request: (u32, u8)) {
+    pub fn serve(&self, base: &mut Base, peer: NodeId, request: (u32, u16)) {
         match self.is_below(busy_rate(base)) {
             Some(true) => {}
             _ if base.rations.is_link_full => {}

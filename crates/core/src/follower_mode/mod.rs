@@ -41,7 +41,7 @@ use self::headroom::Headroom;
 pub(crate) use self::lag::Signs;
 use self::lag::{Cause, LagDetector, Link};
 use self::session::Session;
-use self::summons::Summons;
+use self::summons::{Summons, slack};
 pub(crate) use self::train::Train;
 pub(crate) use self::upstream::Upstream;
 use crate::base::Base;
@@ -194,7 +194,7 @@ impl FollowerMode {
         }
     }
 
-    pub fn serve_train(&self, base: &mut Base, peer: NodeId, request: (u32, u8)) {
+    pub fn serve_train(&self, base: &mut Base, peer: NodeId, request: (u32, u16)) {
         (!self.is_away()).then(|| self.capacity.serve(base, peer, request));
     }
 
@@ -332,7 +332,8 @@ impl FollowerMode {
         }
         away.rotate(base);
         let now = base.cx.now;
-        if away.is_needed(base, self.has_good_link) {
+        let is_thin = self.capacity.is_below(busy_rate(base)) == Some(true);
+        if away.is_needed(base, self.has_good_link, is_thin) {
             let was_called = away.summons.called_at.is_some_and(|at| now < at + AWAY_FOR / 6);
             let is_in_touch = away.session.as_ref().is_some_and(|it| !it.voters().is_empty());
             self.recalled_at = away.summons.needed_at.or(self.recalled_at);
@@ -372,12 +373,17 @@ impl Away {
     }
 
     /// Whether the rest have called it, or may be unable to. A thin link brings their view sooner by the feed.
-    fn is_needed(&self, base: &mut Base, has_good_link: bool) -> bool {
+    fn is_needed(&self, base: &mut Base, has_good_link: bool, is_thin: bool) -> bool {
         let Some(session) = &self.session else { return false };
         let is_behind =
             self.headroom.is_receiving() || session.offered() > base.kernel.snapshot().height();
         let wait = SILENCE_MAX * u32::from(is_behind && !has_good_link);
-        if !is_behind && session.progress_at.is_some() && self.summons.is_borne_out(base) {
+        let is_cut_off = self.may_be_cut_off(base, session, is_thin);
+        if !is_behind
+            && !is_cut_off
+            && session.progress_at.is_some()
+            && self.summons.is_borne_out(base)
+        {
             return true;
         }
         let stops_at = session.link_delay.flows_until();
@@ -387,7 +393,20 @@ impl Away {
         let silence = SILENCE_MAX * (1 + u32::from(self.headroom.has_proved_thin(base.cx.now)));
         let silent_at = heard_at.max(self.summons.starting_until(base)) + silence;
         self.summons.needed_at.is_some_and(|at| base.cx.is_due((at + wait).min(stops_at).max(at)))
-            || base.cx.is_due(silent_at + session.poll_takes())
+            || !is_cut_off && base.cx.is_due(silent_at + session.poll_takes())
+    }
+
+    /// Whether its feed has lately stopped, and only more than f callers would show that its vote could help.
+    /// A minority that is cut off calls it too, and in a large fleet the healing would then flood its thin link.
+    /// A fleet that lacks a quorum has that many callers, unless they are away too, or cannot reach a hidden voter.
+    fn may_be_cut_off(&self, base: &Base, session: &Session, is_thin: bool) -> bool {
+        let (roster, now) = (&base.cx.roster, base.cx.now);
+        let has_stopped = |at| (at + STARVED_FOR * 3 / 2..at + AWAY_FOR).contains(&now);
+        !slack(roster).is_zero()
+            && (is_thin || !self.headroom.thin_at().is_zero())
+            && session.progress_at.is_some_and(has_stopped)
+            && !base.hidden().contains(base.cx.me)
+            && self.others.len() <= roster.faults()
     }
 
     /// An upstream that doles views out can make a good link look thin. So it tries another, ever more rarely.

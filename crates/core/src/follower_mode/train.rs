@@ -12,7 +12,7 @@ use crate::{Message, NodeId, Time};
 
 /// The packets of each train from one peer. The next is asked for only if the last was too quick to time, so none
 /// fills a link for long.
-pub(super) const LENGTHS: [u8; 3] = [5, 25, 125];
+pub(super) const LENGTHS: [u16; 4] = [5, 25, 125, 500];
 /// A very thin link's queue may hold no more.
 const ARRIVALS_MIN: usize = 3;
 /// A shorter time may be only the noise of a busy machine.
@@ -26,7 +26,7 @@ pub(crate) struct Train {
     number: u32,
     asked_at: Time,
     /// How many packets are still to come, and when the others came.
-    left: u8,
+    left: u16,
     arrivals: Vec<Time>,
     /// One has been overtaken, so the gaps show jitter.
     is_jumbled: bool,
@@ -35,7 +35,7 @@ pub(crate) struct Train {
 }
 
 impl Train {
-    pub(super) fn ask(base: &mut Base, peer: NodeId, number: u32, packets: u8) -> Self {
+    pub(super) fn ask(base: &mut Base, peer: NodeId, number: u32, packets: u16) -> Self {
         base.cx.send(peer, Message::WantTrain { number, packets });
         let (arrivals, is_jumbled, is_quick) = Default::default();
         Self { peer, number, asked_at: base.cx.now, left: packets, arrivals, is_jumbled, is_quick }
@@ -64,22 +64,30 @@ impl Train {
 
     /// Bytes a second, and whether the train took long enough to be sure of that.
     ///
-    /// Only its second half counts, since a shaper lets a burst through. The longest gaps there are left out,
-    /// since either machine may have paused, and a lost packet leaves one too.
+    /// Only its second half counts, since a shaper lets a burst through. If the shaper's queue has dropped the
+    /// train's end, that burst may be over half of what came, so the last quarter must be as quick.
     pub(super) fn rate(&self) -> Option<(f64, bool)> {
-        (self.arrivals.len() >= ARRIVALS_MIN && !self.is_jumbled).then_some(())?;
-        let timed = &self.arrivals[self.arrivals.len() / 2 - 1..];
-        let mut gaps = Vec::from_iter(timed.windows(2).map(|it| it[1].saturating_sub(it[0])));
-        gaps.sort_unstable();
-        gaps.truncate(gaps.len() - gaps.len().div_ceil(32));
-        let took: Duration = gaps.iter().sum();
-        Some(((gaps.len() * TrainPacket::BYTES) as f64 / took.as_secs_f64(), took >= TIMED_MIN))
+        let count = self.arrivals.len();
+        (count >= ARRIVALS_MIN && !self.is_jumbled).then_some(())?;
+        let (rate, took) = time(&self.arrivals[count / 2 - 1..]);
+        let last = (count > LENGTHS[1].into()).then(|| time(&self.arrivals[count * 3 / 4..]).0);
+        Some((rate.min(last.unwrap_or(rate)), took >= TIMED_MIN))
     }
 }
 
+/// The rate of those packets, and their time. The longest gap or two are left out, since either machine may have
+/// paused, and a lost packet leaves one too.
+fn time(arrivals: &[Time]) -> (f64, Duration) {
+    let mut gaps = Vec::from_iter(arrivals.windows(2).map(|it| it[1].saturating_sub(it[0])));
+    gaps.sort_unstable();
+    gaps.truncate(gaps.len() - 1 - usize::from(gaps.len() > LENGTHS[1].into()));
+    let took: Duration = gaps.iter().sum();
+    ((gaps.len() * TrainPacket::BYTES) as f64 / took.as_secs_f64(), took)
+}
+
 /// Sends `peer` as much of the train that it asks for as its ration allows.
-pub(super) fn serve(base: &mut Base, peer: NodeId, (number, packets): (u32, u8), is_quick: bool) {
-    let count = (0..packets).take_while(|_| base.allows(peer, Chore::TrainPacket)).count() as u8;
+pub(super) fn serve(base: &mut Base, peer: NodeId, (number, packets): (u32, u16), is_quick: bool) {
+    let count = (0..packets).take_while(|_| base.allows(peer, Chore::TrainPacket)).count() as u16;
     for left in (0..count).rev() {
         base.cx.send(peer, Message::Train(Box::new(TrainPacket::new(number, left, is_quick))));
     }
@@ -90,7 +98,7 @@ mod tests {
     use super::*;
 
     /// In Mbit/s, for packets that come in this order, at these microseconds.
-    fn rate(packets: impl Iterator<Item = (u8, u64)>) -> Option<f64> {
+    fn rate(packets: impl Iterator<Item = (u16, u64)>) -> Option<f64> {
         let (arrivals, is_jumbled, is_quick) = Default::default();
         let asked_at = Time::ZERO;
         let mut train =
@@ -101,7 +109,7 @@ mod tests {
         train.rate().map(|(rate, _)| (rate * 8e-6).round())
     }
 
-    fn spaced(at: impl Fn(u64) -> u64) -> impl Iterator<Item = (u8, u64)> {
+    fn spaced(at: impl Fn(u64) -> u64) -> impl Iterator<Item = (u16, u64)> {
         (0..125).map(move |place| (place, at(place.into())))
     }
 
@@ -109,6 +117,7 @@ mod tests {
     fn a_shapers_burst_does_not_hide_a_thin_link() {
         assert_eq!(rate(spaced(|place| place * 776)), Some(12.0));
         assert_eq!(rate(spaced(|place| place.saturating_sub(55) * 776)), Some(12.0));
+        assert_eq!(rate(spaced(|place| place.saturating_sub(90) * 776)), Some(12.0));
     }
 
     #[test]
