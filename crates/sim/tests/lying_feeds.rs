@@ -274,8 +274,7 @@ fn longest_on_a_thin_link(mut world: World, cast: &FeedCast, line: Line) -> Dura
 
 /// The link is to these 26 slots as one of 3 Mbit/s is to 600. Its first three voters lie.
 #[test]
-#[should_panic(expected = "an update took")]
-fn known_issue_a_thin_follower_times_out_while_it_leaves_several_liars() {
+fn a_thin_follower_leaves_several_liars_in_time() {
     let [calm, longest] = [&[][..], &[0, 1, 4]].map(|liars| {
         let mut world = unstarted(10, crowd(16), u64::MAX);
         let load = Load { values: ValueKind::Telemetry, ..LOAD };
@@ -285,7 +284,6 @@ fn known_issue_a_thin_follower_times_out_while_it_leaves_several_liars() {
         longest_on_a_thin_link(world, &cast, Line::new(0.13, 0.0))
     });
     assert!(calm < TIMEOUT, "the control needs {calm:?}");
-    assert!(longest < TIMEOUT * 4, "the wait has grown to {longest:?}");
     assert!(longest < TIMEOUT, "an update took {longest:?}");
 }
 

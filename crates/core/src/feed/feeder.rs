@@ -400,7 +400,7 @@ impl Feeder {
                 let beat = Beat { wave_in_micros, period_micros };
                 self.send(id, Down::Certified(certificate.into(), beat));
             }
-            let view = subscription.next_view(&self.offer);
+            let view = subscription.next_view(&self.offer, !seat.window.is_slow());
             let Some(view) = view.filter(|_| self.is_due(now, seat.window.opens_at())) else {
                 return;
             };
@@ -409,6 +409,11 @@ impl Feeder {
                 return;
             }
             let (last, is_whole) = (subscription.last(), subscription.is_whole);
+            // R17: a poll dates only a certificate that comes soon after it. A guest of 0.5.0 ignores this.
+            let is_certified = self.offer.recent.front().is_some_and(|it| Arc::ptr_eq(it, &view));
+            if is_certified && !seat.is_voter && (last.is_none() || seat.window.is_slow()) {
+                self.send(id, ToGuest::InForce(view.certificate.clone().into()));
+            }
             let difference = self.differences.between(&self.offer, last, &view, is_whole);
             let (receipt, bytes) = self.send_cells(id, &difference);
             seat.window.note_sent(now, receipt, bytes);

@@ -53,10 +53,11 @@ impl Subscription {
 
     /// The newest view that there is. But once a round has ended with another view than its draft, that
     /// comes first, or a slow subscriber might get only drafts that are never certified.
-    pub fn next_view(&self, offer: &Offer) -> Option<Arc<Snapshot>> {
+    pub fn next_view(&self, offer: &Offer, takes_drafts: bool) -> Option<Arc<Snapshot>> {
         let (snapshot, (drafts, after)) = (offer.recent.front()?, self.drafts);
         let is_in_round = drafts > 0 && after == snapshot.height();
-        let may_draft = self.certified.is_some()
+        let may_draft = takes_drafts
+            && self.certified.is_some()
             && (drafts == 0 || is_in_round && drafts + 1 < UNCERTIFIED_MAX);
         let view = match &offer.draft {
             Some(draft) if may_draft => draft,

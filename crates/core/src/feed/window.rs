@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use stillframe_kernel::DATE_HOLDS_FOR;
+
 use crate::Time;
 use crate::samples::SLOW_BY;
 
@@ -30,6 +32,7 @@ pub(super) struct Window {
     least_trip: Option<Duration>,
     /// What each KiB adds to that.
     per_kib: Option<Duration>,
+    is_slow: bool,
 }
 
 impl Window {
@@ -53,10 +56,16 @@ impl Window {
         let Some(sent) = self.unreceived.pop_front_if(|it| it.receipt == receipt) else { return };
         let took = now.saturating_sub(sent.at);
         let least = *self.least_trip.insert(took.min(self.least_trip.unwrap_or(took)));
+        self.is_slow = if sent.bytes > 0 { took > DATE_HOLDS_FOR / 2 } else { self.is_slow };
         if sent.bytes >= TIMED_BYTES_MIN {
             let sample = (took - least.min(TRIP_MAX)) / (sent.bytes >> 10) as u32;
             self.per_kib = Some((sample + self.per_kib.unwrap_or(sample)) / 2);
         }
+    }
+
+    /// Whether the last view has taken so long that the next one's certificate could come too late to be dated (R17).
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
     }
 
     pub fn is_very_far(&self) -> bool {

@@ -258,7 +258,7 @@ impl Guest {
             ToGuest::Change(change) => {
                 return self.links.follow(link, self.kernel.roster(), change);
             }
-            ToGuest::InForce(certificate) => return self.enter(link, certificate),
+            ToGuest::InForce(certificate) => return self.enter(now, link, certificate),
             ToGuest::Unlisted(number) => {
                 self.links.note_unlisted(now, link, *number, self.kernel.roster());
                 return None;
@@ -389,10 +389,10 @@ impl Guest {
     }
 
     /// G4.
-    fn enter(&mut self, link: LinkId, certificate: &Certificate) -> Option<()> {
+    fn enter(&mut self, now: Time, link: LinkId, certificate: &Certificate) -> Option<()> {
         // Another gateway may have brought the same news first.
         let Some(later) = self.links.take_ahead(link, self.kernel.roster()) else {
-            return Some(());
+            return self.take_ahead(now, link, certificate);
         };
         if !self.kernel.enter(later.clone(), certificate, Nonce::draw(&mut self.rng)) {
             self.kernel.is_in_force(&later, certificate).then(|| self.is_retired = true)?;

@@ -194,7 +194,7 @@ impl Entries {
         if wait.repeats >= STRIKES_MAX {
             gateways.strike(wait.link, STRIKES_MAX);
             // While no one else writes, no view comes to show that it was passed over. But a poll does.
-            (self.fresh_at >= wait.repeated_at).then(|| gateways.note_dropped_entry(wait.link));
+            (self.fresh_at >= wait.repeated_at).then(|| gateways.dismiss(wait.link));
         }
         let (views, repeats) =
             (if is_passed_over { 0 } else { wait.views }, wait.repeats + u32::from(!is_lost));

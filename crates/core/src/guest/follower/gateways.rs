@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::gauge::Echo;
 use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
@@ -45,6 +46,11 @@ const HOMING_GAP_MAX: Duration = Duration::from_secs(16);
 /// It dials no near voter by choice for this long after leaving it, or after a dial that went unanswered.
 const LEFT_FOR: Duration = Duration::from_secs(30);
 const UNANSWERED_FOR: Duration = Duration::from_secs(2);
+/// A pong that is this much later than a lost packet would make it has waited in a queue.
+const QUEUED_BY: Duration = Duration::from_millis(250);
+/// A voter can feign a queue to cover for the upstream. So it is replaced after this long, and the next ever more rarely.
+const WITNESS_FOR: Duration = Duration::from_secs(2);
+const WITNESS_FOR_MAX: Duration = Duration::from_secs(120);
 /// More than this many are unlikely.
 const LIARS_IN_A_ROW: u32 = 5;
 
@@ -55,6 +61,9 @@ struct Gateway {
     pinged_at: Time,
     ping_at: Time,
     awaits_pong: bool,
+    /// That ping is only for the gauge, and out of turn.
+    is_sounding: bool,
+    echo: Echo,
     /// The first ping waits for the handshake, so it times nothing.
     has_answered: bool,
     /// How many rounds its last pong was ahead of the follower.
@@ -87,10 +96,14 @@ pub(super) struct Gateways {
     left_mute: Option<u32>,
     /// Answers may then wait behind views.
     is_link_full: bool,
+    is_receiving: bool,
     shunned_until: BTreeMap<NodeId, Time>,
     /// Its last dial for a nearer voter, and how many it has made since it was last at home for long.
     homing: (LinkId, Time),
     homings: u32,
+    /// When a queue last began to excuse the upstream, and how many voters have borne it out since pongs were prompt.
+    excused_at: Option<Time>,
+    witnesses: u32,
 }
 
 impl Gateways {
@@ -113,6 +126,34 @@ impl Gateways {
     /// A busy machine has some quick ones, and a slow link has none.
     pub fn least_trip(&self) -> Duration {
         self.trips.least()
+    }
+
+    /// The least round trip to any of its voters, however long ago.
+    pub fn clear_trip(&self) -> Option<Duration> {
+        self.all.iter().filter_map(|it| it.echo.least).min()
+    }
+
+    /// Whether pongs show that the follower's link has had no queue of late.
+    pub fn is_link_clear(&self, now: Time) -> bool {
+        self.clear_trip().is_some_and(|trip| self.all.iter().any(|it| it.echo.is_clear(now, trip)))
+    }
+
+    /// Whether that voter's pongs wait in a queue. As a rival it would only add to that.
+    pub fn is_queued(&self, now: Time, link: LinkId) -> bool {
+        let most = self.clear_trip().map(|trip| trip * 3 + QUEUED_BY + self.slack());
+        let took =
+            |it: &Gateway| it.echo.last.max((now - it.pinged_at) * u32::from(it.awaits_pong));
+        most.is_some_and(|most| self.all.iter().any(|it| it.link == link && took(it) > most))
+    }
+
+    /// The queue at `link` has put a race off.
+    pub fn note_excuse(&mut self, cx: &mut Context, link: LinkId) {
+        let since = *self.excused_at.get_or_insert(cx.now);
+        if cx.is_due(since + doubled(WITNESS_FOR, self.witnesses, WITNESS_FOR_MAX)) {
+            (self.excused_at, self.witnesses) = (None, self.witnesses + 1);
+            self.dismiss(link);
+            cx.go_on_soon();
+        }
     }
 
     pub fn is_far(&self) -> bool {
@@ -148,10 +189,15 @@ impl Gateways {
     }
 
     pub fn handle_pong(&mut self, now: Time, link: LinkId, lead: Round) {
+        let clear_trip = self.clear_trip();
         let Some(gateway) = self.find(link).filter(|it| it.awaits_pong) else { return };
         gateway.lead = Some(lead);
         let trip = gateway.has_answered.then(|| now - gateway.pinged_at);
         (gateway.awaits_pong, gateway.has_answered) = (false, true);
+        trip.inspect(|_| gateway.echo.note_pong(now, gateway.pinged_at, clear_trip));
+        if gateway.is_sounding {
+            return;
+        }
         gateway.ping_at = if trip.is_some() { gateway.pinged_at + PING_EVERY } else { now };
         trip.into_iter().for_each(|trip| self.trips.add(trip));
     }
@@ -168,8 +214,8 @@ impl Gateways {
         *passed_over = passed_over.saturating_add_signed(if is_taken { -1 } else { 1 });
     }
 
-    /// An entry that went to `link` has long been in no view, and no view is on its way.
-    pub fn note_dropped_entry(&mut self, link: LinkId) {
+    /// Has the voter at `link` replaced, however well it answers polls.
+    pub fn dismiss(&mut self, link: LinkId) {
         self.find(link).into_iter().for_each(|it| it.passed_over = PASSED_OVER_MAX);
     }
 
@@ -206,7 +252,11 @@ impl Gateways {
 
     pub fn advance(&mut self, cx: &mut Context, upstreams: &Upstreams) {
         self.is_link_full = upstreams.is_skipping() || !cx.kernel.link_delay().is_zero();
-        self.close_silent(cx);
+        if self.is_link_clear(cx.now) && !upstreams.is_receiving() {
+            (self.excused_at, self.witnesses) = Default::default();
+        }
+        self.is_receiving = cx.kernel.has_reliable_links() && upstreams.is_receiving();
+        self.close_silent(cx, upstreams.piece_at() * u32::from(cx.kernel.has_reliable_links()));
         self.ready.retain(|link| cx.links.is_answered(*link));
         for link in Vec::from_iter(cx.links.ids().filter(|link| !self.ready.contains(link))) {
             // If the follower's own link is what holds answers up, those come before a newcomer's pong.
@@ -278,11 +328,15 @@ impl Gateways {
             .into_iter()
             .for_each(|it| cx.links.close(it));
         let is_first = self.dial_at == Time::ZERO;
-        (self.ready.len() == KEPT).then(|| self.replacements.spend(cx.now, REPLACEMENT_COSTS));
+        // So many mute voters in a row show that the fleet is down.
+        let needless = self.left_mute.map_or(0, |it| it.saturating_sub(LIARS_IN_A_ROW));
+        let cost = doubled(REPLACEMENT_COSTS, needless, ANSWER_WAIT_MAX / 2);
+        (self.ready.len() == KEPT).then(|| self.replacements.spend(cx.now, cost));
         if !is_first || self.dial_near(cx).is_none() {
             cx.links.dial(cx.now, None);
         }
-        self.dials += u32::from(!self.ready.is_empty());
+        // Handshakes wait behind a view, and would only add to that.
+        self.dials += u32::from(!self.ready.is_empty()) * if self.is_receiving { 4 } else { 1 };
         self.dial_at = cx.now + doubled(self.handshake(), self.dials / 4, ANSWER_WAIT_MAX);
         cx.is_due(self.dial_at);
     }
@@ -319,12 +373,13 @@ impl Gateways {
         }
     }
 
-    fn close_silent(&mut self, cx: &mut Context) {
+    /// A pong may be behind the views, the last piece of which came at `piece_at`.
+    fn close_silent(&mut self, cx: &mut Context, piece_at: Time) {
         for Gateway { link, pinged_at, .. } in self.all.iter().filter(|it| it.awaits_pong) {
             if cx
                 .links
                 .heard_at(*link)
-                .is_some_and(|at| cx.is_due(at.max(*pinged_at) + ANSWER_WAIT_MAX))
+                .is_some_and(|at| cx.is_due(at.max(*pinged_at).max(piece_at) + ANSWER_WAIT_MAX))
             {
                 cx.links.close(*link);
             }
@@ -338,9 +393,10 @@ impl Gateways {
                 self.all.push(Gateway { link, voter, ..Gateway::default() });
             }
         }
-        let position = self.position(upstreams);
+        let (position, needs_gauge) = (self.position(upstreams), upstreams.needs_gauge(cx, self));
         for gateway in &mut self.all {
-            if !gateway.awaits_pong && cx.is_due(gateway.ping_at) {
+            if !gateway.awaits_pong && (cx.is_due(gateway.ping_at) || needs_gauge) {
+                gateway.is_sounding = cx.now < gateway.ping_at;
                 (gateway.pinged_at, gateway.awaits_pong) = (cx.now, true);
                 cx.send(gateway.link, Up::Ping { roster: cx.kernel.roster().number(), position });
                 cx.is_due(cx.now + ANSWER_WAIT_MAX);

@@ -9,6 +9,7 @@
 //! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
 //! | `upstreams` | whom it takes views from, and when it moves |
+//! | `gauge` | whether a late upstream leaves a long link idle |
 //! | `scope` | which slots it is fed |
 //! | `standard` | how long it expects either to take |
 //! | `polls` | when it polls, and when it asks again |
@@ -16,6 +17,7 @@
 
 mod entries;
 mod gateways;
+mod gauge;
 mod host;
 mod polls;
 mod scope;
@@ -199,6 +201,23 @@ impl Guest {
         self.note_served(now);
     }
 
+    /// R17: `link` shows a certificate ahead of its view, so that the view's time does not count. `None` if it is false.
+    pub(super) fn take_ahead(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        certificate: &Certificate,
+    ) -> Option<()> {
+        let is_due = self
+            .follower
+            .as_mut()
+            .is_some_and(|it| it.upstreams.expects(link, certificate.height()));
+        if is_due && certificate.height() > self.kernel.height() {
+            self.kernel.check_certificate(now, certificate)?;
+        }
+        Some(())
+    }
+
     fn note_served(&mut self, now: Time) {
         let mut served_at = self.served_at;
         self.follow(now, |it, cx| served_at = served_at.max(it.take_served(cx)));
@@ -284,7 +303,8 @@ impl Follower {
         if certificate.height() > cx.kernel.height() || is_awaited {
             self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
-            let (wave_in, period) = self.upstreams.note_higher(cx, contents, beat);
+            let (wave_in, period) =
+                self.upstreams.note_higher(cx, contents, beat, self.gateways.clear_trip());
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
             self.entries.note_beat(cx, (wave_in, period), self.gateways.trip());
         }
@@ -319,7 +339,13 @@ impl Follower {
             self.wants_poll |= entries.work().0
                 && !upstreams.is_skipping()
                 && upstreams.take_overdue(cx, gateways);
-            polls.advance(cx, gateways, gateway, std::mem::take(&mut self.wants_poll));
+            let is_arriving = cx.kernel.has_reliable_links() && upstreams.is_receiving();
+            polls.advance(
+                cx,
+                gateways,
+                gateway,
+                (std::mem::take(&mut self.wants_poll), is_arriving),
+            );
         }
         self.due_at = *cx.deadline;
     }

@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stillframe_kernel::Nonce;
+use stillframe_kernel::{DATE_HOLDS_FOR, Nonce};
 
 use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, Host, LinkId};
@@ -130,20 +130,24 @@ impl Polls {
         }
     }
 
-    /// `is_wanted`: there is use for a poll, though no scan may wait.
+    /// `is_wanted`: there is use for a poll, though no scan may wait. `is_arriving`: a view is on its way.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         gateways: &mut Gateways,
         gateway: LinkId,
-        is_wanted: bool,
+        (is_wanted, is_arriving): (bool, bool),
     ) {
         let kernel = &*cx.kernel;
         let is_needed = kernel.awaits_poll();
         // An open poll will do for those, or will end.
         self.is_wanted = self.open.is_empty() && (self.is_wanted || is_wanted || is_needed);
         let unanswered = self.open.iter().rev().take_while(|it| !it.is_answered).count();
-        if (self.is_wanted || kernel.needs_poll())
+        // R17: while a view is slow to come, new polls date the next one's certificate.
+        let needs_poll = self.is_wanted || kernel.needs_poll();
+        let needs_date = is_arriving
+            && self.open.back().is_some_and(|it| cx.is_due(it.began_at + DATE_HOLDS_FOR / 2));
+        if (needs_poll || needs_date)
             && unanswered < UNANSWERED_MAX
             && self.open.len() < OPEN_MAX
             && cx.is_due(self.budget.ready_at(POLL_COSTS * POLLS_SAVED))

@@ -4,6 +4,8 @@
 //! If not, the other voter **races** it, and takes its place on delivering. So does a follower that the upstream
 //! has referred to. A false word therefore costs some bytes and no wait, and nothing that an upstream does can
 //! teach the follower to wait longer: only its rivals are timed.
+//!
+//! On a very long link a race takes seconds. So one that leaves such a link idle is left at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use stillframe_kernel::{Chosen, Contents};
 
 use super::gateways::Gateways;
+use super::gauge::Gauge;
 use super::standard::Standard;
 use super::{Context, GuestOutput, LinkId, Links};
 use crate::context::{Budget, doubled};
@@ -51,6 +54,8 @@ struct Upstream {
     base: Option<Arc<Contents>>,
     stream: Option<Stream>,
     has_delivered: bool,
+    /// That of the last certificate that it has shown ahead of its view.
+    ahead: Height,
     /// For how long views have been arriving in all, up to their last piece, and when that came if more are to follow.
     arriving: (Duration, Option<Time>),
 }
@@ -103,6 +108,7 @@ pub(super) struct Upstreams {
     lost_race: Option<(Height, Duration)>,
     /// How long voters have taken in their races.
     standard: Standard<2>,
+    gauge: Gauge,
     races: Budget,
     failed_rivals: u32,
     /// How many upstreams have needed more room, since the last certificate.
@@ -158,6 +164,21 @@ impl Upstreams {
         self.all().any(|it| it.link == link && (it.arriving.1.is_some() || !it.has_delivered))
     }
 
+    pub fn piece_at(&self) -> Time {
+        self.gauge.piece_at
+    }
+
+    /// Whether a part of a view has come, and the rest has yet to.
+    pub fn is_receiving(&self) -> bool {
+        self.all().any(|it| it.arriving.1.is_some())
+    }
+
+    /// Whether a certificate of that height may be for the next view from `link`. Each can be so only once.
+    pub fn expects(&mut self, link: LinkId, height: Height) -> bool {
+        let upstream = self.find(link).filter(|it| it.stream.is_some() && it.ahead < height);
+        upstream.map(|it| it.ahead = height).is_some()
+    }
+
     /// Whether its last view has skipped a round, as on a link that is full.
     pub fn is_skipping(&self) -> bool {
         self.is_skipping
@@ -199,6 +220,9 @@ impl Upstreams {
         // Nothing proves a view until it has all come. Each upstream that needs more room leaves the next twice as much.
         let light = cx.kernel.roster().light_wave_bytes() * usize::from(self.chosen.is_none());
         let room = self.base_bytes * 2 + light + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
+        if self.current.as_ref().is_some_and(|it| it.link == link) {
+            self.gauge.note_piece(cx.now, cells.iter().map(Cell::bytes).sum(), is_last);
+        }
         let Some(Upstream { stream: Some(stream), arriving, .. }) = self.find(link) else {
             return Some(None);
         };
@@ -231,7 +255,9 @@ impl Upstreams {
         cx: &Context,
         contents: Arc<Contents>,
         beat: Beat,
+        clear_trip: Option<Duration>,
     ) -> (Duration, Duration) {
+        self.gauge.note_certificate(cx.now, clear_trip.unwrap_or_default());
         self.set_base(contents);
         self.has_chosen_anew = false;
         let (round, (last, ended_at)) = (cx.kernel.height().round, self.round);
@@ -260,6 +286,7 @@ impl Upstreams {
                 (self.failed_rivals, self.claim, self.lost_race) = (0, None, None);
             }
             let old = self.current.replace(rival.upstream);
+            self.gauge.note_move(false);
             return old.into_iter().for_each(|old| self.unsubscribe(cx, old, has_lagged));
         }
         // A rival that has had its chance shows that the link or the fleet is slow.
@@ -312,6 +339,7 @@ impl Upstreams {
             base,
             stream: None,
             has_delivered: false,
+            ahead: Height::default(),
             arriving: Default::default(),
         }
     }
@@ -345,7 +373,7 @@ impl Upstreams {
     }
 
     /// `closed` are the links that have ended since the last call.
-    pub fn advance(&mut self, cx: &mut Context, gateways: &Gateways, closed: Vec<LinkId>) {
+    pub fn advance(&mut self, cx: &mut Context, gateways: &mut Gateways, closed: Vec<LinkId>) {
         let gone = self.all().filter(|it| it.is_voter && !cx.links.is_open(it.link));
         let gone = Vec::from_iter(gone.map(|it| it.link).chain(closed));
         gone.into_iter().for_each(|link| self.leave(cx, link));
@@ -356,7 +384,9 @@ impl Upstreams {
             self.give_up(cx, rival);
             return cx.go_on_soon();
         }
+        self.leave_if_idle(cx, gateways);
         if self.current.is_none() {
+            self.gauge.note_move(false);
             let spare =
                 gateways.links().iter().rev().find_map(|it| Some((*it, cx.links.voter(*it)?)));
             self.current = match self.rival.take() {
@@ -370,8 +400,30 @@ impl Upstreams {
         self.race(cx, gateways);
     }
 
+    /// Whether it is behind on a very long link. A voter gauges its own.
+    pub fn needs_gauge(&self, cx: &Context, gateways: &Gateways) -> bool {
+        self.claim.is_some()
+            && gateways.clear_trip() > Some(SLOW_BY * 2)
+            && cx.kernel.has_reliable_links()
+    }
+
+    fn leave_if_idle(&mut self, cx: &mut Context, gateways: &Gateways) {
+        let (is_behind, trip) = (self.needs_gauge(cx, gateways), gateways.clear_trip());
+        let from = self.gauge.idle_from(cx.now, is_behind, trip.unwrap_or_default());
+        let Some(link) = self.current.as_ref().map(|it| it.link) else { return };
+        if from.is_some_and(|at| cx.is_due(at + gateways.slack()))
+            && gateways.is_link_clear(cx.now)
+            && gateways.links().iter().any(|it| *it != link)
+        {
+            self.gauge.note_move(true);
+            self.leave(cx, link);
+            // The next voter is then dialled while this one's successor is tried.
+            cx.go_on_soon();
+        }
+    }
+
     /// Has the other voter race the upstream, once that is late.
-    fn race(&mut self, cx: &mut Context, gateways: &Gateways) {
+    fn race(&mut self, cx: &mut Context, gateways: &mut Gateways) {
         let is_racing = self.rival.as_ref().is_some_and(|it| it.upstream.is_voter);
         let Some(claim) = self.claim.filter(|_| !is_racing) else { return };
         // A claim that it cannot meet is then held against the voter that made it.
@@ -392,6 +444,9 @@ impl Upstreams {
             (claim.at + cx.kernel.link_delay() + (patience + earned) * u32::from(!was_late))
                 .max(self.races.ready_at(RACE_COSTS * RACES_SAVED));
         let Some(voter) = cx.links.voter(link).filter(|_| cx.is_due(due_at)) else { return };
+        if cx.kernel.has_reliable_links() && gateways.is_queued(cx.now, link) {
+            return gateways.note_excuse(cx, link);
+        }
         // A referral, perhaps to the dead, must not stand in the way.
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
         self.lost_race = None;
