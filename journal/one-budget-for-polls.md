@@ -37,6 +37,7 @@ Of [the 28 stalled seeds](hundred-thousand-seeds.md#all-of-them), 27 still stall
 - **Spare polls at the usual price.** The flood then drew twice the polls that it had before. We think that flooders on slow links stayed under the rate of a flood, and took all that was spare. Such polls now cost three times as much.
 - **Asking the voters directly as well as the hubs.** The further tags took enough of a link of 45 kbit/s that a voter's scan never ended. It is one or the other again.
 - **Two hubs for any poll that its guest had found late.** Homes stay troubled for a minute, so that doubled their polls.
+- **Further hubs ahead of the shares of guests that rank the voter low.** At a busy gateway they could keep a correct follower's first poll waiting. We found that by reading, after a calm run of 600 sites had slower tails on long links, and have not shown that it was the cause.
 - **Spacing questions only after four vain repeats.** With round trips of 2 s a poll ends before that, and seed 66052 stalled again once light sites repeated less.
 
 ## Cost

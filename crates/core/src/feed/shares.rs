@@ -10,13 +10,13 @@ use std::time::Duration;
 use super::gateway::POLLS_MAX;
 use super::rations::{IDLE_MAX, Rank};
 use crate::context::Budget;
-use crate::read::{Admission, SPARE_REACH};
+use crate::read::{Admission, FURTHER_REACH, SPARE_REACH};
 use crate::timing::CHECK_EVERY;
 use crate::{NodeId, Time};
 
 const SHARE_COSTS: Duration = Duration::from_millis(125);
 const SHARE_SAVED: Duration = Duration::from_millis(1250);
-/// A share's reach is halved at this place in its guest's order.
+/// Any share reaches beyond others' further hubs. The rest of its reach is halved at this place in its guest's order.
 const HALF_REACH_AT: u32 = 4;
 /// No correct follower keeps polling this often.
 const FLOOD_GAP: Duration = Duration::from_millis(15);
@@ -62,8 +62,9 @@ impl Shares {
         let it = self.pollers.entry(rank.guest).or_default();
         it.asked_at = now;
         let place = u32::try_from(rank.place).unwrap_or(u32::MAX);
-        let reach = Budget::SAVED * HALF_REACH_AT / place.saturating_add(HALF_REACH_AT);
-        let reach = reach.max(SPARE_REACH * 2);
+        let by_rank =
+            (Budget::SAVED - FURTHER_REACH) * HALF_REACH_AT / place.saturating_add(HALF_REACH_AT);
+        let reach = FURTHER_REACH + by_rank;
         let ways = [
             (
                 it.share.ready_at(SHARE_SAVED).max(budget.ready_at(reach)).max(it.floods_until),

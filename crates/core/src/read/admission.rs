@@ -17,6 +17,8 @@ pub(super) const FLEET_POLLS_PER_SECOND: u32 = 2 * gateway::FLEET_POLLS_PER_SECO
 /// budget unused.
 pub(crate) const SPARE_REACH: Duration = Duration::from_millis(100);
 const SPARE_COSTS: u32 = 3;
+/// That of the further hubs of a poll whose own is the whole of the savings. Others' is less in proportion.
+pub(crate) const FURTHER_REACH: Duration = Duration::from_millis(400);
 /// The read path empties the list in each turn, so this is reached only if its thread hangs.
 const WAITING_MAX: usize = 4096;
 
@@ -55,8 +57,9 @@ impl Admission {
         self.admitted.len() == 1
     }
 
-    /// Pays `times` the cost for further hubs, if half of their poll's `reach` allows.
-    pub(super) fn try_further(&mut self, now: Time, times: f64, reach: Duration) -> bool {
-        !reach.is_zero() && self.budget.try_spend(now, self.cost.mul_f64(times), reach / 2)
+    /// Pays `times` the cost for further hubs, if their poll's `reach` allows.
+    pub fn try_further(&mut self, now: Time, times: f64, reach: Duration) -> bool {
+        let reach = FURTHER_REACH.mul_f64(reach.div_duration_f64(Budget::SAVED));
+        !reach.is_zero() && self.budget.try_spend(now, self.cost.mul_f64(times), reach)
     }
 }

@@ -97,3 +97,14 @@ fn a_follower_that_scans_five_times_a_second_gets_out_of_debt_while_nothing_is_s
     }
     assert!(waits[11] && !waits[16..].contains(&true), "{waits:?}");
 }
+
+#[test]
+fn further_hubs_hold_up_no_share_however_low_its_guest_ranks_the_voter() {
+    let roster = Arc::new(Roster::stand_in(121, 1).0);
+    let (mut shares, mut budget, now) =
+        (Shares::default(), Admission::default(), Time::from_secs(5));
+    budget.share_among(&Context::new(roster, 0, Tuning::default(), [0; 32], Time::ZERO), 0);
+    while budget.try_further(now, 1.0, Budget::SAVED) {}
+    shares.note_ask(now, 4);
+    assert!(shares.take(now, Rank { place: 100, guest: 4 }, &budget).unwrap() > SPARE_REACH);
+}
