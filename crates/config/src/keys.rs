@@ -5,7 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use stillframe_core::crypto::{self, PublicKeys, SecretKeys};
+use stillframe_core::crypto::{self, KeyFault, PublicKeys, SecretKeys};
+use stillframe_core::roster::GuestKeys;
 
 use crate::text;
 
@@ -59,7 +60,16 @@ pub fn create_public(path: &Path, keys: &PublicKeys) -> Result<()> {
 
 /// Reads a public key and makes every check on it.
 pub fn read_public(path: &Path) -> Result<PublicKeys> {
+    read_checked(path, PublicKeys::check)
+}
+
+/// Reads the part of a public key that a roster has of a guest, and makes every check on that.
+pub fn read_guests(path: &Path) -> Result<GuestKeys> {
+    Ok((&read_checked(path, PublicKeys::check_as_guest)?).into())
+}
+
+fn read_checked(path: &Path, check: fn(&PublicKeys) -> Result<(), KeyFault>) -> Result<PublicKeys> {
     let text = text::read(path)?;
-    let check = |keys: PublicKeys| Ok(keys.check().map(|()| keys)?);
+    let check = |keys: PublicKeys| Ok(check(&keys).map(|()| keys)?);
     parse_public(&text).and_then(check).with_context(|| format!("{} is unusable", path.display()))
 }

@@ -56,10 +56,7 @@ impl Admit {
         };
         let (mut sites, mut holders, mut edits, mut new) =
             (vec![], BTreeMap::new(), vec![], vec![]);
-        // Each key's proof takes a pairing.
-        let read =
-            |(file, _): &(PathBuf, _)| keys::read_public(file).map(|it| GuestKeys::from(&it));
-        let all_keys: Vec<_> = rows.par_iter().map(read).collect();
+        let all_keys: Vec<_> = rows.par_iter().map(|(file, _)| keys::read_guests(file)).collect();
         for ((file, given), keys) in rows.into_iter().zip(all_keys) {
             let (keys, shown) = (keys?, file.display());
             if let Some(other) = holders.insert(keys.signing, file.clone()) {
@@ -149,7 +146,7 @@ fn pair_up(
     left.sort();
     for file in left {
         ensure!(
-            is_spent(roster, &(&keys::read_public(file)?).into()),
+            is_spent(roster, &keys::read_guests(file)?),
             "{} has no row for {}: add one, or remove that file",
             list.display(),
             file.display()

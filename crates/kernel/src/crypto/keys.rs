@@ -42,11 +42,15 @@ impl PublicKeys {
     pub(super) fn parse(
         &self,
     ) -> Result<(ed25519_zebra::VerificationKey, bls::PublicKey), KeyFault> {
+        let voting = bls::PublicKey::uncompress(&self.voting).map_err(|_| KeyFault::Voting);
+        Ok((self.parse_signing()?, voting?))
+    }
+
+    fn parse_signing(&self) -> Result<ed25519_zebra::VerificationKey, KeyFault> {
         // ZIP 215 admits keys of small order, for which anyone can sign.
         let point = CompressedEdwardsY(self.signing).decompress();
         point.filter(|point| !point.is_small_order()).ok_or(KeyFault::Signing)?;
-        let signing = self.signing.try_into().map_err(|_| KeyFault::Signing)?;
-        Ok((signing, bls::PublicKey::uncompress(&self.voting).map_err(|_| KeyFault::Voting)?))
+        self.signing.try_into().map_err(|_| KeyFault::Signing)
     }
 
     /// Every check, the slow ones included.
@@ -58,6 +62,12 @@ impl PublicKeys {
         if verdict != BLST_ERROR::BLST_SUCCESS {
             return Err(KeyFault::Proof);
         }
+        self.check_as_guest()
+    }
+
+    /// Every check on the two keys that a guest uses. It spares the pairing, which is most of [`PublicKeys::check`].
+    pub fn check_as_guest(&self) -> Result<(), KeyFault> {
+        self.parse_signing()?;
         let shared =
             x25519_dalek::StaticSecret::from([1; 32]).diffie_hellman(&self.exchange.into());
         shared.was_contributory().then_some(()).ok_or(KeyFault::Exchange)
