@@ -150,7 +150,7 @@ impl Cluster {
 }
 
 const VOLUME: &str = "mount --bind volume node-0";
-const READ_ONLY: &str = "mount --bind node-0 node-0 && mount --bind node-0/data node-0/data && \
+pub const READ_ONLY: &str = "mount --bind node-0 node-0 && mount --bind node-0/data node-0/data && \
                          mount -o remount,bind,ro node-0";
 
 #[tokio::test]

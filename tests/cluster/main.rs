@@ -23,6 +23,7 @@ mod mistakes;
 mod neighbours;
 mod old_rosters;
 mod operators;
+mod promotions;
 mod restarts;
 mod roles;
 mod rosters;

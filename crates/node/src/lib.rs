@@ -36,6 +36,7 @@ mod staging;
 #[cfg(test)]
 mod testing;
 mod transport;
+mod unvoted;
 mod usage;
 mod volatile;
 

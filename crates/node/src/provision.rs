@@ -137,12 +137,30 @@ pub fn begin_restart(config: &Config, from: &Salvage) -> Result<bool> {
     begin(&Usage::of(folder, &config.keys), roster, identity, (data, held), &record)
 }
 
-/// H18: gives a follower the sound log of a voter that has signed nothing under `roster`, unless its key has been used there.
-pub(crate) fn begin_promotion(folder: &Folder, keys: &SecretKeys, roster: &Roster) -> Result<bool> {
-    let identity = Identity { cluster: roster.listing().cluster, member: keys.public().signing };
-    let data = Locked::take(&folder.data())?;
-    let (held, record) = (data.read(identity)?, Kernel::promotion_record(roster));
-    begin(&Usage::of(folder, keys), roster, identity, (data, held), &record)
+/// H18: gives a follower the sound log of a voter that has signed nothing under `first`, unless its key has been used
+/// there or under a roster up to `last`.
+pub(crate) fn begin_promotion(
+    folder: &Folder,
+    keys: &SecretKeys,
+    first: &Roster,
+    last: &Roster,
+) -> Result<()> {
+    let identity = Identity { cluster: first.listing().cluster, member: keys.public().signing };
+    let (data, usage) = (Locked::take(&folder.data())?, Usage::of(folder, keys));
+    let mut held = data.read(identity)?;
+    if usage.has_been_under(first.number(), last)? {
+        return Ok(());
+    }
+    if let Held::Whole(found) = &held
+        && found.records.first().is_some_and(|it| Kernel::roster_number_in(it) >= first.number())
+    {
+        if Unused::of(&found.records).is_none() {
+            return Ok(());
+        }
+        // An earlier try has made it, perhaps for another boot.
+        held = Held::Nothing;
+    }
+    begin(&usage, first, identity, (data, held), &Kernel::promotion_record(first)).map(drop)
 }
 
 /// Puts the log that begins with `record` in place of what is `held`. False if the key has been used under `roster`.

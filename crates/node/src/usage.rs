@@ -220,6 +220,15 @@ impl Usage {
         self.has_noted(&roster.digest().0)
     }
 
+    /// Whether any note shows that the key has been in use under one of the rosters from the number `first` up to `last`.
+    pub fn has_been_under(&self, first: u32, last: &Roster) -> Result<bool> {
+        let mut has_been = self.dated_roster()? >= Some(first);
+        for Digest(roster) in last.digests().skip(first as usize) {
+            has_been |= self.has_noted(&roster)? || self.in_memory(&roster).exists();
+        }
+        Ok(has_been)
+    }
+
     /// Notes that the key is in use under `roster`, durably.
     pub fn note(&self, roster: &Roster) -> Result<()> {
         self.note_with(roster, "")

@@ -2,6 +2,7 @@
 
 use std::ffi::c_long;
 use std::fs::{File, Metadata};
+use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
@@ -20,4 +21,11 @@ pub(crate) fn generation(file: &File) -> Option<u32> {
     // SAFETY: the call writes an int or at most a long, for which `answer` has room.
     unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, [u32; 2]>::new(&mut answer)) }.ok()?;
     Some(answer[0])
+}
+
+/// What tells the file from any copy of it, if its file system knows such a thing.
+pub fn birthmark(file: &File) -> Option<u128> {
+    let metadata = file.metadata().ok()?;
+    time(&metadata)
+        .or_else(|| Some(u128::from(generation(file)?) << 64 | u128::from(metadata.ino())))
 }

@@ -16,5 +16,6 @@ mod tally;
 mod tests;
 mod watermark;
 
+pub use birth::birthmark;
 pub use folder::{Held, Locked};
 pub use log::{Found, Log};

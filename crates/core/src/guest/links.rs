@@ -441,6 +441,11 @@ impl Links {
         Some(())
     }
 
+    /// The rosters that links have led to, and have yet to prove.
+    pub fn rosters_ahead(&self) -> impl Iterator<Item = &Arc<Roster>> {
+        self.open.iter().flat_map(|link| &link.ahead)
+    }
+
     pub fn take_ahead(&mut self, id: LinkId, own: &Roster) -> Option<Arc<Roster>> {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
         link.ahead.take().filter(|ahead| ahead.number() > own.number())

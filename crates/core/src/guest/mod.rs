@@ -170,6 +170,11 @@ impl Guest {
         self.kernel.roster()
     }
 
+    /// Whether a gateway has shown a later roster in which this site votes. That may never come into force.
+    pub fn may_be_promoted(&self) -> bool {
+        self.links.rosters_ahead().any(|it| it.voters().contains(self.me))
+    }
+
     /// The round of its highest view, and the seq of its value there, once it has had a scan.
     pub fn scanned_seq(&self) -> Option<(Round, Seq)> {
         let view = self.kernel.floor().and(self.kernel.highest())?;

@@ -38,8 +38,8 @@ struct Shared {
     /// The first roster has no proof.
     in_force: Mutex<(Arc<Roster>, Option<Certificate>)>,
     callers: Mutex<HashSet<SigningKey>>,
-    /// The number of the roster that this site was under when a voter last dialled it from a later one.
-    dialled_past: watch::Sender<Option<u32>>,
+    /// The number of the roster that this site was under when a voter last gave a sign of a later one.
+    past: watch::Sender<Option<u32>>,
 }
 
 /// A caller that the signpost attends to.
@@ -59,8 +59,8 @@ impl Drop for Call {
 impl Signpost {
     /// `key` is this site's.
     pub fn new(key: SigningKey, roster: Arc<Roster>) -> Self {
-        let (callers, dialled_past) = Default::default();
-        Self(Arc::new(Shared { key, in_force: (roster, None).into(), callers, dialled_past }))
+        let (callers, past) = Default::default();
+        Self(Arc::new(Shared { key, in_force: (roster, None).into(), callers, past }))
     }
 
     pub fn set_in_force(&self, roster: Arc<Roster>, proof: Certificate) {
@@ -71,9 +71,14 @@ impl Signpost {
         self.0.in_force.lock().1.clone()
     }
 
-    /// Waits until a voter says that it is past the roster with that number, which is this site's.
-    pub async fn dialled_past(&self, number: u32) {
-        self.0.dialled_past.subscribe().wait_for(|it| *it == Some(number)).await.ok();
+    /// A voter says that it is past the roster with that number, which is this site's.
+    pub fn note_past(&self, number: u32) {
+        self.0.past.send_replace(Some(number));
+    }
+
+    /// Waits for [`Signpost::note_past`], or for a call that says the same.
+    pub async fn await_past(&self, number: u32) {
+        self.0.past.subscribe().wait_for(|it| *it == Some(number)).await.ok();
     }
 
     /// Whether a guest may take this site for a voter.
@@ -111,7 +116,7 @@ impl Call {
         let visitor = visitor.ok_or(Error::other("its roster has another history"))?;
         let own = self.roster.number();
         if visitor.number() > own && self.roster.has_ever_listed(&self.caller) {
-            self.shared.dialled_past.send_replace(Some(own));
+            self.shared.past.send_replace(Some(own));
         }
         match self.proof_for(visitor.number()).map(|it| visitor.answer(&self.roster, it)) {
             Some(bodies) => self.show(stream, bodies.into()).await,
