@@ -69,7 +69,7 @@ impl Contents {
         Self::made_of(Some(self), self.view.slots(), items, None)
     }
 
-    /// The same from `last`, or else from the empty view with so many `slots`. With a `part`, the rest is hashed
+    /// The same from `last`, or else from the empty view, and with at least so many `slots`. With a `part`, the rest is hashed
     /// as its path says. `None` too if `last` or an item has any other slots.
     pub fn made_of(
         last: Option<&Self>,
@@ -81,6 +81,8 @@ impl Contents {
         last.is_none_or(|it| it.part().map(|it| &it.slots) == chosen).then_some(())?;
         let mut view = last.map_or_else(|| View::empty(slots), |it| it.view.clone());
         let mut values = last.map_or_else(|| Values::empty(slots), |it| it.values.clone());
+        view.lengthen_to(slots);
+        values.lengthen_to(slots);
         for held in items {
             let entry = Some(held.entry()).filter(|it| it.in_cell() == **it)?;
             chosen.is_none_or(|it| it.contains(slot_of(entry.slot))).then_some(())?;

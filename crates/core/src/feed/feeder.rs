@@ -23,8 +23,10 @@ use crate::message::feed::{Beat, Down, Up};
 use crate::message::guest::{ToGateway, ToGuest};
 use crate::read::Board;
 use crate::roster::SigningKey;
-use crate::{GatewayOutput, NodeId, Roster, SeatId, Time, Tuning};
+use crate::{GatewayOutput, NodeId, Roster, SeatId, Snapshot, Time, Tuning};
 
+/// Long enough for a follower on a thin link to fetch a large change. Meanwhile those views share ever less with the newest.
+const EARLIER_KEPT_ROUNDS: u64 = 128;
 /// A follower's last connection may be dead without either end's knowing.
 const SEATS_EACH_MAX: usize = 2;
 /// A correct follower sends under 200 messages a second, and one that sends this many is closed.
@@ -103,6 +105,8 @@ pub struct Feeder {
     tray: SharedTray,
     /// What the tray had at the last look.
     offer: Offer,
+    /// The last views of the roster before, which followers hold until they have learned of this one.
+    earlier: VecDeque<Arc<Snapshot>>,
     /// Only a voter has one.
     gateway: Option<Gateway>,
     bytes_per_second: u64,
@@ -156,6 +160,7 @@ impl Feeder {
             waker,
             seats: BTreeMap::new(),
             seats_max: usize::MAX,
+            earlier: VecDeque::new(),
             differences: Differences::default(),
             referrals: Referrals::default(),
             rations: Rations::default(),
@@ -187,6 +192,11 @@ impl Feeder {
     /// Follows the site to its present roster, and takes what it offers there.
     fn look(&mut self) {
         while let Some(next) = self.gateway.as_ref().and_then(Gateway::successor) {
+            let last = self.tray.lock().offer.recent.clone();
+            // A roster may end before any follower has had a view of it.
+            if !last.is_empty() {
+                self.earlier = last;
+            }
             (self.tray, self.gateway) = (next.board.tray.clone(), Some(next));
         }
         let mut tray = self.tray.lock();
@@ -194,6 +204,13 @@ impl Feeder {
         tray.waker = (!self.seats.is_empty()).then(|| self.waker.clone());
         let old = std::mem::replace(&mut self.offer, tray.offer.clone());
         drop(tray);
+        let is_past =
+            |it: &Arc<Snapshot>| it.round() > self.offer.roster.first_round() + EARLIER_KEPT_ROUNDS;
+        if self.seats.is_empty() && self.offer.roster.followers() == 0
+            || self.offer.recent.front().is_some_and(is_past)
+        {
+            self.earlier.clear();
+        }
         if old.roster.digest() != self.offer.roster.digest() {
             self.differences = Differences::default();
             let is_running = |seat: &&mut Seat| matches!(seat.feed, Feed::Running(_));
@@ -385,8 +402,10 @@ impl Feeder {
                 return;
             }
             seat.subscriptions.spend(now, SUBSCRIPTION_COSTS);
-            let (new, receipt) =
-                (Subscription::from_base(&self.offer, base, is_whole), self.rng.next_u32());
+            let (new, receipt) = (
+                Subscription::from_base(&self.offer, &self.earlier, base, is_whole),
+                self.rng.next_u32(),
+            );
             self.send(id, Down::Begin { number, has_base: new.last().is_some(), receipt });
             seat.window.note_sent(now, receipt, 0);
             seat.feed = Feed::Running(new);

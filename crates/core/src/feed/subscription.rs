@@ -25,8 +25,16 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn from_base(offer: &Offer, base: Option<Digest>, is_whole: bool) -> Self {
-        let last = offer.recent.iter().chain(&offer.draft).find(|it| Some(hash_of(it)) == base);
+    /// `base` may be one of the `earlier` views, which are of the last roster.
+    pub fn from_base(
+        offer: &Offer,
+        earlier: &VecDeque<Arc<Snapshot>>,
+        base: Option<Digest>,
+        is_whole: bool,
+    ) -> Self {
+        let earlier = earlier.iter().filter(|it| !is_whole || it.part.is_none());
+        let mut views = offer.recent.iter().chain(&offer.draft).chain(earlier);
+        let last = views.find(|it| Some(hash_of(it)) == base);
         let sent = last.map(|it| hash_of(it)).into_iter().collect();
         Self { is_whole, last: last.cloned(), sent, ..Self::default() }
     }

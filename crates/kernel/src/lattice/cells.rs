@@ -14,6 +14,10 @@ impl<T: Clone + Default> Cells<T> {
         Self(std::array::from_fn(|_| Paged::new(slots)))
     }
 
+    pub fn lengthen_to(&mut self, slots: usize) {
+        self.0.iter_mut().for_each(|it| it.lengthen_to(slots));
+    }
+
     pub fn slots(&self) -> usize {
         self.0[0].len()
     }

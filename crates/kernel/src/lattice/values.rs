@@ -33,6 +33,11 @@ impl Values {
         values
     }
 
+    /// Adds unwritten slots, until there are so many.
+    pub(crate) fn lengthen_to(&mut self, slots: usize) {
+        self.bodies.lengthen_to(slots);
+    }
+
     pub fn get(&self, cell: NodeId) -> &Bytes {
         self.bodies.get(cell).and_then(Option::as_ref).unwrap_or(&EMPTY)
     }

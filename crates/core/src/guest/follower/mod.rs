@@ -134,11 +134,12 @@ impl Follower {
         }
     }
 
-    /// G4: begins again under `roster`.
+    /// G4: begins again under `roster`. The first view there can come as its difference from the last.
     pub fn move_to(&mut self, roster: Arc<Roster>, links: &mut Links) {
         self.tray.lock().move_to(roster);
         let old = std::mem::replace(self, Self::with(self.tray.clone()));
-        old.upstreams.close_all(links);
+        self.scope.carry_on(&old.scope);
+        self.upstreams = old.upstreams.begin_again(self.scope.chosen(), links);
     }
 
     pub fn note_closed(&mut self, link: LinkId) {

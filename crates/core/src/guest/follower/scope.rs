@@ -21,6 +21,11 @@ impl Scope {
         Self { main, needed_at: None }
     }
 
+    /// Takes over what the follower has needed under an earlier roster.
+    pub fn carry_on(&mut self, earlier: &Self) {
+        self.needed_at = earlier.needed_at;
+    }
+
     pub fn chosen(&self) -> Chosen {
         self.main.clone().filter(|_| self.needed_at.is_none())
     }

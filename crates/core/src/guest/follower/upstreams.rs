@@ -367,9 +367,16 @@ impl Upstreams {
         }
     }
 
-    pub fn close_all(self, links: &mut Links) {
+    /// Leaves every upstream. It keeps only its view, and that only if it has the `chosen` slots.
+    pub fn begin_again(self, chosen: Chosen, links: &mut Links) -> Self {
         let to_followers = self.all().filter(|it| !it.is_voter);
         links.outputs.extend(to_followers.map(|it| GuestOutput::Close(it.link)));
+        let mut next = Self::new(chosen);
+        self.base
+            .filter(|_| self.chosen == next.chosen)
+            .into_iter()
+            .for_each(|it| next.set_base(it));
+        next
     }
 
     /// `closed` are the links that have ended since the last call.
