@@ -102,6 +102,8 @@ async fn a_follower_joins_a_fleet_that_serves_and_is_promoted_without_its_first_
     cluster.becomes(4, Kind::Follower).await;
     cluster.kill(4);
     cluster.submit_once_all_are_heard(0).await;
+    // That note would give it a new log.
+    fs::remove_file(cluster.folder(4).join("data/unvoted")).ok();
     cluster.start(4);
     cluster.becomes(4, Kind::Voter).await;
     assert_eq!(cluster.scan(4).await[4], "joined");

@@ -69,6 +69,8 @@ struct Seat {
     /// The roster that its messages are under, and the newest that it has been shown.
     roster: Option<u32>,
     shown_roster: u32,
+    /// The last roster that it has been told needs its vote.
+    called_to: u32,
     position: Option<Position>,
     messages: Budget,
     subscriptions: Budget,
@@ -385,6 +387,13 @@ impl Feeder {
             } else if seat.is_served_under(&self.offer) {
                 let answers = gateway.answer(seat.guest, &mut seat.client, &reports);
                 answers.into_iter().for_each(|it| self.send(*id, it));
+            } else if let Some(known) = known.filter(|_| !seat.is_voter)
+                && gateway.roster().voters().contains(seat.guest)
+            {
+                // H18: the roster that promotes it may get no certificate without its vote.
+                let told = std::mem::replace(&mut seat.called_to, gateway.roster().number());
+                let changes = gateway.roster().changes().iter().skip(known.max(told) as usize);
+                changes.for_each(|it| self.send(*id, ToGuest::Change(it.clone().into())));
             }
         }
         self.gateway = Some(gateway);

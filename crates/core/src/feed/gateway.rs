@@ -73,7 +73,7 @@ impl Gateway {
         self.board.witness.id()
     }
 
-    fn roster(&self) -> &Roster {
+    pub fn roster(&self) -> &Roster {
         self.board.witness.roster()
     }
 
