@@ -169,7 +169,7 @@ mod tests {
             (text[..text.len() - 9].into(), false, false),
         ] {
             std::fs::write(&path, other).unwrap();
-            assert_eq!(holds(&path, |out| write(out, &roster, &Fate::default())), is_same);
+            assert_eq!(holds(&path, |out| write(out, &roster, &Fate::default(), &path)), is_same);
             assert_eq!(lists_roster(&path, &roster), is_listed);
         }
     }
