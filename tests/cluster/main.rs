@@ -21,6 +21,7 @@ mod joining;
 mod last_release;
 mod mistakes;
 mod neighbours;
+mod noted_rosters;
 mod old_rosters;
 mod operators;
 mod promotions;

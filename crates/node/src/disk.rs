@@ -8,7 +8,6 @@ use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use stillframe_core::io::Write;
 use stillframe_core::timing::CHECK_EVERY;
-use stillframe_kernel::Kernel;
 use stillframe_kernel::roster::FIRST_WIRE_VERSION;
 use stillframe_store::Log;
 use stillframe_store::format::{VERSION, WIRE_8_VERSION};
@@ -149,7 +148,7 @@ fn commit_all(
         let outcome =
             kept.and_then(|()| log.commit(first.checkpoint, &records)).and_then(|bytes| {
                 after_commit()?;
-                if log.is_outdated() && records.iter().any(|it| Kernel::is_sound_in(it)) {
+                if log.is_outdated() && group.iter().any(|it| it.is_sound) {
                     log.note_caught_up()?;
                 }
                 metrics.bytes_written.inc_by(bytes);

@@ -64,6 +64,8 @@ struct Writer {
     unnoted: Option<(Arc<Roster>, Certificate)>,
     /// The last roster that it has written to a file, until the [`roster_note::NoteTaker`] has been told.
     written: Option<Arc<Roster>>,
+    /// Whether the last try to save the file has failed, and said so.
+    has_failed: bool,
 }
 
 impl RosterFile {
@@ -80,6 +82,7 @@ impl RosterFile {
             is_listed_unsaved: false,
             unnoted: None,
             written: None,
+            has_failed: false,
         };
         let ((tell, tried), (gate, mut taker)) = (mpsc::channel(), roster_note::ends(config));
         let write_all = move || {
@@ -94,7 +97,7 @@ impl RosterFile {
                         waker.wake_by_ref();
                     }
                     Ok(Chore::Note(roster)) => taker.want(roster),
-                    Err(RecvTimeoutError::Timeout) => _ = (writer.save_proof(), writer.save_file()),
+                    Err(RecvTimeoutError::Timeout) => writer.try_again(),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
                 writer.written.take().inspect(|roster| taker.handle_written(roster));
@@ -132,7 +135,18 @@ impl Writer {
         }
         self.certificate.take_if(|it| !roster.digests().any(|own| own == it.ballot.challenge));
         (self.listed, self.is_listed_unsaved) = (roster, true);
-        self.save_file().unwrap_or_else(warn_unsaved);
+        // A certificate is about to come, or the next try. To write the file now would hold the first vote up.
+        if self.certificate.as_ref().is_some_and(|it| it.ballot.names(&self.listed)) {
+            self.save_file().unwrap_or_else(warn_unsaved);
+        }
+    }
+
+    fn try_again(&mut self) {
+        self.save_proof().ok();
+        let failure = self.save_file().err();
+        if !std::mem::replace(&mut self.has_failed, failure.is_some()) {
+            failure.into_iter().for_each(warn_unsaved);
+        }
     }
 
     fn is_behind(&self) -> bool {
@@ -169,12 +183,12 @@ impl Writer {
         if self.unsaved.is_none() {
             self.written = Some(roster.clone());
         }
-        if self.listed.descends_from(roster) && !self.certificate.iter().any(names) {
-            self.unnoted = Some((roster.clone(), proof.clone()));
-            self.save_file().unwrap_or_else(warn);
-        }
         // A node that enters a roster on a certificate has that first.
-        self.certificate = Some(proof);
+        let was_noted = self.certificate.replace(proof.clone()).iter().any(names);
+        if self.listed.descends_from(roster) && !was_noted {
+            self.unnoted = Some((roster.clone(), proof));
+            self.save_file().unwrap_or_else(warn_unsaved);
+        }
     }
 
     fn save_proof(&mut self) -> Result<()> {
@@ -211,6 +225,7 @@ mod tests {
             is_listed_unsaved: false,
             unnoted: None,
             written: None,
+            has_failed: false,
         };
         writer.prove(&next.into(), new.1);
         writer.save_proof().unwrap();

@@ -1,8 +1,9 @@
 //! Keeps a voter from voting under a roster until something that outlasts `data/` names it (H15).
 //!
 //! An old `data/` can come back, as from beneath a volume that fails to mount. Only such a note then tells
-//! the node that the roster of that log has ended. The note is `roster.toml` or `roster.proof`, or else a
-//! date that [`Usage`] sets. Without one, the core is not told that its writes are synced, so it releases no vote.
+//! the node that the roster of that log has ended. The note is `roster.toml` or `roster.proof`. Those grow with the
+//! roster, so until they are written it is a number or a date that [`Usage`] sets. Without one, the core is not told that
+//! its writes are synced, so it releases no vote.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -12,7 +13,6 @@ use stillframe_config::{Config, Folder, submitted_in};
 use stillframe_core::Roster;
 use stillframe_core::crypto::Digest;
 use stillframe_core::io::Write;
-use stillframe_kernel::Kernel;
 
 use crate::usage::Usage;
 
@@ -92,8 +92,7 @@ impl NoteGate {
     }
 
     pub fn handle_write(&mut self, write: &Write) {
-        if self.unnoted.is_some() && self.sound_from.is_none() && Kernel::is_sound_in(&write.record)
-        {
+        if self.unnoted.is_some() && self.sound_from.is_none() && write.is_sound {
             self.sound_from = Some(write.number);
         }
     }
@@ -141,6 +140,7 @@ impl NoteTaker {
     /// The node has durably written a file that says that `roster` may be in force.
     pub fn handle_written(&mut self, roster: &Arc<Roster>) {
         self.written = Some(roster.clone());
+        self.usage.settle_ahead(roster.number());
     }
 
     pub fn want(&mut self, roster: Arc<Roster>) {
@@ -173,8 +173,8 @@ impl NoteTaker {
     fn note(&mut self, roster: &Arc<Roster>) -> bool {
         let is_listed = roster.number() <= self.arrival
             || self.written.as_ref().is_some_and(|it| it.descends_from(roster))
-            || self.submitted().contains(&roster.digest())
-            || crate::roster_file::save(&self.folder, roster, None).is_ok();
+            || self.usage.note_ahead(roster.number()).is_ok()
+            || self.submitted().contains(&roster.digest());
         let is_dated = (!is_listed || self.usage.needs_date()) && self.usage.date(roster.number());
         is_listed || is_dated
     }

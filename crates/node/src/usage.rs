@@ -31,6 +31,8 @@ use crate::refuge::Refuges;
 const FILE: &str = "secret.used";
 /// Ends a line whose node has added to a log with an anchor, so that any log of release 0.3.0 lacks something.
 const ANCHORED: &str = " anchored";
+/// Names the key and the number of a roster that it may vote under, until the folder's roster files do (H15).
+const AHEAD_FILE: &str = "roster.ahead";
 /// It is in no image and on no volume, and any user may write to it.
 const MEMORY: &str = "/dev/shm";
 /// Begins a log's last record, which the core never sees. The id of a boot follows, or nothing
@@ -100,6 +102,29 @@ impl Usage {
 
     fn dated_roster(&self) -> std::io::Result<Option<u32>> {
         key_date::read(&self.folder, &self.refuges)
+    }
+
+    /// The highest number of a roster that the key is noted to have been under, by its date or by [`Usage::note_ahead`].
+    fn last_roster(&self) -> std::io::Result<Option<u32>> {
+        Ok(self.dated_roster()?.max(self.ahead()))
+    }
+
+    fn ahead(&self) -> Option<u32> {
+        let text = fs::read_to_string(self.folder.0.join(AHEAD_FILE)).ok()?;
+        text.strip_prefix(&self.line(&[]))?.trim().parse().ok()
+    }
+
+    /// Notes in the folder that the key is in use under that roster, in a time that does not grow with the roster.
+    pub fn note_ahead(&self, roster: u32) -> Result<()> {
+        let text = format!("{}{}\n", self.line(&[]), self.ahead().unwrap_or(0).max(roster));
+        replace_text(&self.folder.0.join(AHEAD_FILE), &text)
+    }
+
+    /// Drops that note, if a roster file in the folder now says as much.
+    pub fn settle_ahead(&self, listed: u32) {
+        if self.ahead().is_some_and(|it| it <= listed) {
+            fs::remove_file(self.folder.0.join(AHEAD_FILE)).ok();
+        }
     }
 
     /// Opens the log. One in a released format has no anchor, so it is known for a copy only if the
@@ -201,9 +226,9 @@ impl Usage {
             || self.in_memory(&unused.roster).exists())
     }
 
-    /// Whether the key's date shows that it has been in use under a later roster than a log with these records.
+    /// Whether a note shows that the key has been in use under a later roster than a log with these records.
     pub fn has_left_roster_of(&self, records: &[Vec<u8>]) -> Result<bool> {
-        let both = self.dated_roster()?.zip(records.first());
+        let both = self.last_roster()?.zip(records.first());
         Ok(both.is_some_and(|(dated, checkpoint)| dated > Kernel::roster_number_in(checkpoint)))
     }
 
@@ -222,7 +247,7 @@ impl Usage {
 
     /// Whether any note shows that the key has been in use under one of the rosters from the number `first` up to `last`.
     pub fn has_been_under(&self, first: u32, last: &Roster) -> Result<bool> {
-        let mut has_been = self.dated_roster()? >= Some(first);
+        let mut has_been = self.last_roster()? >= Some(first);
         for Digest(roster) in last.digests().skip(first as usize) {
             has_been |= self.has_noted(&roster)? || self.in_memory(&roster).exists();
         }

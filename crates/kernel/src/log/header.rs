@@ -43,18 +43,19 @@ impl Header {
         self.next.iter().all(|next| next.change.previous == roster.digest()).then_some(roster)
     }
 
-    /// A store has no header until its first roster is to change.
-    pub fn put_before(&self, record: &mut Vec<u8>) {
-        let mut whole = if self.choice != Choice::default() {
-            encode(&(MARK_WITH_CHOICE, self, &self.choice))
+    /// `record`, behind this header. A store has none until its first roster is to change.
+    pub fn encode_with(&self, record: &impl BorshSerialize) -> Vec<u8> {
+        if self.choice != Choice::default() {
+            encode(&(MARK_WITH_CHOICE, self, &self.choice, record))
         } else if !self.changes.is_empty() || self.next.is_some() {
-            encode(&(MARK, self))
+            encode(&(MARK, self, record))
         } else {
-            return;
-        };
-        whole.reserve_exact(record.len());
-        whole.append(record);
-        *record = whole;
+            encode(record)
+        }
+    }
+
+    pub fn put_before(&self, record: &mut Vec<u8>) {
+        record.splice(..0, self.encode_with(&()));
     }
 
     /// Takes the headers off `records`, and returns the last. If one is unreadable the records are

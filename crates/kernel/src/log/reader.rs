@@ -56,11 +56,6 @@ impl crate::Kernel {
         state_in(record).map(|state| (state.voted, state.snapshot.height()))
     }
 
-    /// R12: whether a record marks its store as sound, and as no copy.
-    pub fn is_sound_in(record: &[u8]) -> bool {
-        state_in(record).is_some_and(|state| state.trust == Trust::Sound)
-    }
-
     /// The number of the roster that a checkpoint was written under.
     pub fn roster_number_in(checkpoint: &[u8]) -> u32 {
         state_in(checkpoint).map_or(0, |state| number_at(state.snapshot.ballot.round))

@@ -38,6 +38,18 @@ pub(super) enum Record {
     StateAndSettled(Box<State>, Settled),
 }
 
+impl Record {
+    pub fn is_sound(&self) -> bool {
+        matches!(
+            self,
+            Self::Checkpoint(state, _)
+            | Self::State(state)
+            | Self::CheckpointAndKept(state, ..)
+            | Self::StateAndSettled(state, _) if state.trust == Trust::Sound
+        )
+    }
+}
+
 /// What a member may do on the strength of its store (R12). The order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Trust {
