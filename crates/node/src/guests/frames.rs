@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use socket2::SockRef;
 use stillframe_core::crypto::encode;
 use stillframe_core::kernel::budget;
+use stillframe_core::message::guest::ToGuest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -15,6 +16,9 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 /// A longer message is read, and paid for, in several pieces.
 pub const PIECE_BYTES: usize = 2048;
+/// A guest sees nothing of a TLS record until all of it has come, and leaves a voter that seems silent. Both of its
+/// voters send a change at once, and on 32 kbit/s a full record of each would take longer than it waits.
+const CHANGE_RECORD_BYTES: usize = 2 * PIECE_BYTES;
 /// What TLS adds to a record, for the counts of bytes.
 const TLS_BYTES: usize = 22;
 
@@ -29,9 +33,13 @@ pub async fn write(
     stream: &mut (impl AsyncWrite + Unpin),
     messages: impl IntoIterator<Item = impl BorshSerialize>,
 ) -> Result<u64> {
-    let frames = Vec::from_iter(messages.into_iter().map(|it| encode(&encode(&it)))).concat();
+    let frames = Vec::from_iter(messages.into_iter().map(|it| encode(&encode(&it))));
+    let has_change = frames.iter().any(|it| ToGuest::begins_change(&it[size_of::<u32>()..]));
+    let frames = frames.concat();
     // A thin link may take any time. TCP itself gives up on an end that takes nothing for [`PATIENCE`].
-    stream.write_all(&frames).await?;
+    for record in frames.chunks(if has_change { CHANGE_RECORD_BYTES } else { usize::MAX }) {
+        stream.write_all(record).await?;
+    }
     stream.flush().await?;
     Ok((frames.len() + TLS_BYTES) as u64)
 }
