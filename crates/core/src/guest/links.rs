@@ -10,7 +10,7 @@ use std::time::Duration;
 use stillframe_kernel::DATE_HOLDS_FOR;
 
 use super::GuestOutput;
-use super::pace::crowd_time;
+use super::pace::{WAIT_MAX, crowd_time};
 use crate::context::{Budget, doubled};
 use crate::crypto::{Digest, hash_of};
 use crate::ids::Id;
@@ -358,6 +358,8 @@ impl Links {
     fn open_link(&mut self, now: Time, voter: NodeId) {
         let id = self.next_id();
         self.dials.spend(now, self.dial_gap());
+        // A guest that expects to be disowned again waits for the answer, however hasty its search is.
+        self.pause.0 = self.pause.0.max(now + self.pause.1.min(WAIT_MAX));
         self.vain_dials = self.vain_dials.saturating_add(1);
         if self.vain_dials as usize > LINKS_MAX {
             self.returns_until = now + DATE_HOLDS_FOR + self.crowd * 2;
@@ -470,4 +472,18 @@ fn a_guest_dials_ever_more_rarely_once_more_than_f_voters_have_disowned_it() {
         pause
     };
     assert_eq!([2, 3].map(pause_after), [Duration::ZERO, UNLISTED_PAUSE_MAX]);
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn a_disowned_guest_dials_one_voter_after_each_pause() {
+    let (roster, now) = (Roster::stand_in(4, 1).0, Time::from_secs(1000));
+    let mut links = Links::new(&roster, 4);
+    for voter in (0..4).cycle().take(20) {
+        links.open_link(Time::ZERO, voter);
+        links.note_unlisted(Time::ZERO, links.last_id, 0, &roster);
+        links.close(links.last_id);
+    }
+    links.dial(now, None);
+    assert_eq!(links.may_dial_at(), now + WAIT_MAX);
 }
