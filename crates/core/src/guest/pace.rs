@@ -54,8 +54,9 @@ pub(super) struct Pace {
     per_kib: Duration,
     /// The longest that a view's values are known to have taken. A rate says little about far more bytes.
     longest: Duration,
-    /// A bit for each of the last jobs: it was late.
+    /// A bit for each of the last jobs: it was late, and it found the fleet busy.
     late: u8,
+    busy: u8,
 }
 
 impl Pace {
@@ -68,6 +69,7 @@ impl Pace {
             per_kib: PER_KIB_GUESS,
             longest: Duration::ZERO,
             late: 0,
+            busy: 0,
         }
     }
 
@@ -98,16 +100,17 @@ impl Pace {
             self.longest = self.longest.max(to_send.min(most));
         }
         self.late = self.late << 1 | u8::from(was_race);
+        self.busy <<= 1;
     }
 
-    /// Two gateways have said that they are busy. That teaches no more than two that are late do, and counts
-    /// as an earlier race.
+    /// Two gateways have said that they are busy. That teaches no more than two that are late do. It also explains
+    /// the late jobs, so that a busy fleet is not asked to try harder.
     pub fn note_busy_fleet(&mut self) {
-        (self.usual, self.late) = (USUAL_MAX, self.late | 2);
+        (self.usual, self.late, self.busy) = (USUAL_MAX, 0, self.busy | 1);
     }
 
     pub fn has_raced_lately(&self) -> bool {
-        self.late > 0
+        self.late | self.busy > 0
     }
 
     /// Whether the last job was late, and was not the only one of late.
@@ -133,6 +136,17 @@ mod tests {
                 pace.note(Some(Race { any_rival, new_rival: Some(TRIP) }), TRIP, wait, BYTES);
             }
             assert!(pace.patience(0, 1 << 20) < Duration::from_secs(2));
+        }
+    }
+
+    #[test]
+    fn a_busy_fleet_keeps_the_spare_links_and_is_no_reason_to_try_harder() {
+        let mut pace = Pace::FOR_POLLS;
+        for _ in 0..3 {
+            pace.note_busy_fleet();
+            assert!(pace.has_raced_lately());
+            pace.note(Some(Race { any_rival: Some(TRIP), new_rival: None }), TRIP, TRIP, 0);
+            assert!(!pace.is_troubled());
         }
     }
 
