@@ -7,6 +7,9 @@ After 30 s, 800 scans a second still made 2,200 dials and 2,500 asks. A crowd st
 
 **Cause.** A home hedges after 350 ms. Each hedge dials one more voter for each unanswered dial, closes any link that has been silent for 4 s, and repeats the ask on every link. A gateway polls again for each.
 
-**Fix.** None: this is open. The tester's trials brought the homes back in 24 s with three links kept, in 22 with later hedges, and in 8 with both and no repeats. Later hedges also slow the way around a lying gateway, and no trial met liars or the test suite.
+**Fix.** A home asks one more gateway at a time, and keeps links that work. A gateway says when it is busy, and serves the newest poll first. A crowd that is turned away slows down.
+[The design](../fewer-asks.md) has the failed attempts and the figures.
 
-**Test.** `known_issue_late_homes_multiply_their_dials` counts 1,073 dials and 51 timeouts for 280 homes after a restart. The simulator's gateways have free processors, so there the storm ends after about 10 s.
+**Cost.** Two liars in a row that say "busy" cost a call 2 s, and three 3.5. Other lies cost what they did.
+
+**Test.** `homes_return_from_an_outage_with_few_dials` allows 560 dials for 280 homes. Before the fix it counted 1,073, and 51 timeouts. The tests beside it cover slow rounds, overload and liars.

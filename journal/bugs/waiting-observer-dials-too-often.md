@@ -5,8 +5,10 @@
 **How it showed** when we tried it again. In its first minute an observer dialled 31 to 43 times, and a light site 22 or 23. Both then slowed down, with or without scans, among 4, 7 or 13 voters.
 In the second minute the observer dialled 12 to 18 times, and a light site 9 or 10. We did not find the case in which the 44 last.
 
-**Cause.** Not traced. Both pause once more than f voters have disowned them. An observer dials as a follower does, and made two dials after each pause, or four at a round trip of 400 ms. A light site made one.
+**Cause.** Both pause once more than f voters have disowned them, but only a refusal began the pause. An observer searches as a follower does, so it dialled further voters while its first handshake was under way.
 
-**Fix.** None: this is open.
+**Fix.** Such a guest waits after each dial too, for its pause or 2 s at most.
 
-**Test.** `waiting_observer_dials_too_often` counts the dials of both side by side, after their first burst: 16 to 20 against 8.
+**Cost.** Once it has been admitted, each dead voter that it tries first costs it up to 2 s.
+
+**Test.** `a_disowned_guest_dials_one_voter_after_each_pause`. `waiting_observer_dials_too_often` counts the dials of both side by side on real processes, where they were 16 to 20 against 8.

@@ -2,7 +2,7 @@
 
 Steps: a change that admits an observer and a light site is signed, and not submitted. Both start, 400 ms from the voters.
 A client scans at each now and then.
-Got: the observer dials about twice as often. See journal/bugs/waiting-observer-dials-too-often.md.
+Got: the observer dialled about twice as often. See journal/bugs/waiting-observer-dials-too-often.md.
 Control: both are light sites.
 """
 
