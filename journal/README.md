@@ -34,7 +34,8 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
 | [light-signatures](light-signatures.md) | Every voter checks light sites' signatures, in batches, and their tags are gone | Stands |
 | [followers](followers.md) | Followers are pushed drafts of views, poll through a voter, and write with its wave | Stands |
-| [lying-feeds](lying-feeds.md) | A follower times only its upstream's rivals, and a voter keeps its budgets for those that rank it highest | Stands |
+| [lying-feeds](lying-feeds.md) | A follower times only its upstream's rivals, and a voter keeps its budgets for those that rank it highest | Stands, but for polls |
+| [one-budget-for-polls](one-budget-for-polls.md) | A voter polls for all its guests from one budget, and repeats their lost polls itself | Stands |
 | [followers-on-600-sites](followers-on-600-sites.md) | A follower signs before the certificate where a wave follows it closely. The cutter keeps its wait | Stands |
 | [quicker-followers](quicker-followers.md) | A follower blames no one for its own lateness, and polls through one voter. The waves keep their pace | Stands |
 | [followers-shares](followers-shares.md) | A follower rests after a value that is far larger than the voters', and longer the more do so | Stands |
@@ -42,7 +43,9 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [changing-roles](changing-roles.md) | A promoted or demoted site keeps its key, and starts again by itself | Stands |
 | [guest-floods](guest-floods.md) | What hostile light sites may cost the voters | Stands |
 | [homes](homes.md) | 100,000 light sites: their load generator, their budgets, and how a crowd collapsed | Stands, with most aims missed on real links |
+| [cheaper-changes](cheaper-changes.md) | What a change costs among 100,000 slots: followers' views, the roster's files, and signing | Stands. The log still repeats the history |
 | [homes-at-the-limit](homes-at-the-limit.md) | Views as differences, large changes as stubs, and what a crowd does when it is late | Stands. 100,000 beside the 600 are still not served |
+| [fewer-asks](fewer-asks.md) | How late homes ask less, gateways say that they are busy, and fresh polls go first | Stands |
 | [guests-and-their-links](guests-and-their-links.md) | How a guest copes with links that are dead, thin or narrow, and with lying gateways | Stands |
 | [thin-voters](thin-voters.md) | When a voter that cannot keep up leaves the rounds, and how it is served | Replaced by [follower-mode](follower-mode.md) |
 | [follower-mode](follower-mode.md) | A voter that cannot keep up runs a follower with its own kernel | Stands |

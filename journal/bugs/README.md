@@ -122,6 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
+| [thin-follower-never-learns-a-change](thin-follower-never-learns-a-change.md) | A follower on 32 kbit/s never learned of a change of 90 KB |
 | [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
@@ -266,6 +267,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [follower-mistakes-liar-for-link](follower-mistakes-liar-for-link.md) | A follower could not tell a slow liar from its own link |
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
@@ -377,9 +379,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
 | [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sends a thin voter more, so f empty disks stop updates (open) |
 | [first-scans-jam-a-client](first-scans-jam-a-client.md) | A new client whose scans overlapped never got a view |
-| [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down (open) |
+| [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
-| [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late (open) |
+| [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late |
 | [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
@@ -391,12 +393,14 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [thin-voters-meet-the-first-wave](thin-voters-meet-the-first-wave.md) | Thin voters' calls failed as a load began (partly fixed) |
 | [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that had missed a region's word dropped its entries |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
-| [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site (open) |
+| [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site |
 
 ## Something shared had no bound, or no fair turns
 
 | Entry | What went wrong |
 |---|---|
+| [hubs-drop-polls](hubs-drop-polls.md) | Hubs dropped guests' polls when the rounds were late |
+| [flood-crowds-out-polls](flood-crowds-out-polls.md) | One follower's flood crowded out another guest's polls |
 | [abandoned-scans-jam-guest](abandoned-scans-jam-guest.md) | Abandoned scans jammed a thin guest again |
 | [agent-raises-at-full-list](agent-raises-at-full-list.md) | The example agent raised an error at a full list |
 | [bid-freezes-its-node](bid-freezes-its-node.md) | One bid took seconds, and its site's scans failed meanwhile |
@@ -469,6 +473,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [follower-keeps-voters-that-drop-entries](follower-keeps-voters-that-drop-entries.md) | A follower kept two voters that dropped its entries |
 | [admission-strands-thin-site](admission-strands-thin-site.md) | A light site on a thin line never got past a large change |
 | [changing-wrong-answers](changing-wrong-answers.md) | While DNS gave wrong answers that kept changing, the address that worked was never dialled |
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
