@@ -388,6 +388,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-limit-by-trial](mqtt-limit-by-trial.md) | At a full light site the bridge wrote every 25 s |
 | [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
+| [rebuild-searches-in-every-turn](rebuild-searches-in-every-turn.md) | A restarted voter among 100,000 homes spent its time on finding its next batch |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter started in the rounds after a blackout, and lagged |
 | [thin-voters-meet-the-first-wave](thin-voters-meet-the-first-wave.md) | Thin voters' calls failed as a load began (partly fixed) |

@@ -15,13 +15,14 @@ struct Coded {
     id: Digest,
     coding: Coding,
     places: Vec<(NodeId, Seq)>,
+    /// Those of them that are worth decoding it for. In a batch of the snapshot, no later one has replaced them.
+    needed: Vec<(NodeId, Seq)>,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rebuild {
-    /// The snapshot that the member had, and the seqs of its cells.
+    /// The snapshot that the member had.
     target: Certificate,
-    seqs: BTreeMap<NodeId, Seq>,
     /// As much of its view as is known.
     view: View,
     /// The batches of that snapshot, and those of the lock, that have yet to be decoded.
@@ -60,10 +61,11 @@ impl Rebuild {
         find: impl Fn(&Entry) -> Option<Bytes>,
     ) -> Option<Self> {
         let coded = |id, coding, places: &crate::lattice::Places| {
-            Some(Coded { id, coding, places: places.list_cells(roster.slots())? })
+            let places = places.list_cells(roster.slots())?;
+            Some(Coded { id, coding, needed: places.clone(), places })
         };
         let certified = certified.iter().map(|it| coded(it.id, it.coding, &it.places));
-        let certified: Vec<_> = certified.collect::<Option<_>>()?;
+        let mut certified: Vec<_> = certified.collect::<Option<_>>()?;
         let locked = lock.iter().filter(|stored| stored.entries.is_none()).map(|stored| {
             coded(stored.seal.warrant.batch(), stored.seal.warrant.coding()?, &stored.places)
         });
@@ -72,12 +74,12 @@ impl Rebuild {
         for &(cell, seq) in certified.iter().flat_map(|coded| &coded.places) {
             seqs.entry(cell).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
         }
+        certified.iter_mut().for_each(|it| it.needed.retain(|(cell, seq)| *seq == seqs[cell]));
         let sealed = lock.iter().flat_map(|stored| stored.entries.iter().flatten().copied());
         let with_value = |entry: Entry| Some((entry.in_cell(), find(&entry)?));
         let values = view.entries().chain(sealed).flat_map(with_value).collect();
         Some(Self {
             target,
-            seqs,
             view,
             certified,
             locked,
@@ -96,12 +98,11 @@ impl Rebuild {
     /// A batch that has an entry which neither `held` nor the rebuilt part is known to cover.
     fn next(&self, held: &View) -> Option<&Coded> {
         let known = |cell: NodeId| held.version(cell).seq.max(self.view.version(cell).seq);
-        let is_lacking =
-            |&(cell, seq): &(NodeId, Seq)| seq == self.seqs[&cell] && seq > known(cell);
+        let is_lacking = |&(cell, seq): &(NodeId, Seq)| seq > known(cell);
         // At an equal seq, a seal of the lock may have a rival value (R5).
         let may_raise = |&(cell, seq): &(NodeId, Seq)| seq >= known(cell);
-        (self.certified.iter().rfind(|coded| coded.places.iter().any(is_lacking)))
-            .or_else(|| self.locked.iter().find(|coded| coded.places.iter().any(may_raise)))
+        (self.certified.iter().rfind(|coded| coded.needed.iter().any(is_lacking)))
+            .or_else(|| self.locked.iter().find(|coded| coded.needed.iter().any(may_raise)))
     }
 
     pub fn wanted(&self, held: &View) -> Option<(Coding, Vec<u16>)> {
@@ -112,7 +113,7 @@ impl Rebuild {
     /// Says whether the shard was of use. `None` if the records turn out to be damaged.
     pub fn take_shard(&mut self, roster: &Roster, held: &Snapshot, shard: Shard) -> Option<bool> {
         let next = self.next(&held.view).filter(|coded| Some(coded.coding.root) == shard.root());
-        let Some(Coded { id, coding, places }) = next.cloned() else { return Some(false) };
+        let Some(Coded { id, coding, places, .. }) = next.cloned() else { return Some(false) };
         if self.shards.0 != coding.root {
             self.shards = (coding.root, BTreeMap::new());
         }
