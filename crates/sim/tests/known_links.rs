@@ -190,25 +190,36 @@ fn a_minority_that_is_cut_off_does_not_bring_it_back_but_a_lost_quorum_does() {
     assert_eq!(senders(&mut world, 4000, returns), [199]);
 }
 
-/// Its peers' messages keep coming, as they do while only its own are lost. So it stays away.
+/// It tells all after 0, 1, 3, 7 and 15 s, and the cut ends between the last two. Among hundreds, few peers send it
+/// anything that would prompt a reminder, and here none does from just before then.
 #[test]
 fn every_peer_hears_that_it_is_away_soon_after_a_cut_has_lost_its_words() {
     let mut world = fleet(0, 16, 0..0, 0);
     begin_load(&mut world);
     world.run_for(ms(3000)).unwrap();
     world.set_link_rate(15, Some(BITS_A_VOTER * 16));
-    world.transport.lost = Some(Box::new(|it| it.from == 15));
-    world.run_for(ms(9000)).unwrap();
-    // Among hundreds, few peers send it anything that would prompt a reminder. Here none does any more.
-    let told = Rc::new(RefCell::new(BTreeSet::new()));
-    let seen = told.clone();
-    world.transport.lost = None;
-    world.processes[15].downlink = Default::default();
-    world.set_link_rate(15, Some(BITS_A_VOTER * 16));
-    world.filter(move |parcel, to| {
-        seen.borrow_mut().extend(leaves(parcel.message.bare()).then_some(to));
-        if to == 15 && !parcel.message.passes_while_away() { Verdict::Drop } else { Verdict::Pass }
+    let has_left = Rc::new(RefCell::new(false));
+    let seen = has_left.clone();
+    world.filter(move |parcel, _| {
+        *seen.borrow_mut() |= leaves(parcel.message.bare());
+        if parcel.from == 15 { Verdict::Drop } else { Verdict::Pass }
     });
+    assert!(world.run_until(ms(10_000), |_| *has_left.borrow()).unwrap());
+    world.set_link_rate(15, None);
+    world.run_for(ms(7500)).unwrap();
+
+    let (told, is_cut) = (Rc::new(RefCell::new(BTreeSet::new())), Rc::new(RefCell::new(true)));
+    let (seen, is_lost) = (told.clone(), is_cut.clone());
+    world.filter(move |parcel, to| {
+        if parcel.from == 15 && *is_lost.borrow() || to == 15 && !parcel.message.passes_while_away()
+        {
+            return Verdict::Drop;
+        }
+        seen.borrow_mut().extend(leaves(parcel.message.bare()).then_some(to));
+        Verdict::Pass
+    });
+    world.run_for(ms(1200)).unwrap();
+    is_cut.replace(false);
     world.run_for(ms(2000)).unwrap();
     assert_eq!(told.borrow().len(), 15);
 }
