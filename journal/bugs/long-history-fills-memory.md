@@ -10,5 +10,12 @@
 
 **Cost.** None. A file with a mistake is still read whole, so that the error names the true line.
 
-**Left.** Memory still grows with the file. With 4,000 ratings and 200 changes, or 21 MiB, the peak fell from 934 to 170 MiB. Each change then takes a voter 6 s of processor time in a debug build, so `submit` passes its timeout, though no update failed.
-An edit that names only the changed ratings would end the growth, but needs a new wire version. `one_rating_repeats_all` is expected to fail.
+## Each change still repeated all ratings
+
+With 4,000 ratings and 200 changes, or 21 MiB, a voter peaked at 170 MiB, and `submit` passed its timeout. Wire version 9 brought an edit that names only the changed ratings, but the commands used it only in large changes, since it ends the way back to version 8.
+
+**Fix.** Any command uses it if that saves a kilobyte, except within 16 changes of a switch of the version, while a fleet may want to go back. `submit` first looks for guests of 0.4.1, which cannot read it.
+
+**Tests.** `a_change_names_only_its_own_ratings_unless_version_9_is_on_trial`, and the script `one_rating_repeats_all`.
+
+**Cost.** Such a change ends the way back, and the command says so. One that takes a site's own rating away still repeats the rest, as does any under version 8.

@@ -25,6 +25,7 @@ mod noted_rosters;
 mod old_rosters;
 mod operators;
 mod promotions;
+mod ratings;
 mod restarts;
 mod roles;
 mod rosters;

@@ -175,15 +175,21 @@ fn is_large(change: &SignedChange) -> bool {
     encode(change).len() > SMALL_CHANGE_BYTES_MAX
 }
 
+/// Whether a guest of release 0.4.1 may be unable to read it.
+fn needs_version_9(signed: &SignedChange) -> bool {
+    is_large(signed)
+        || signed.change.edits.iter().any(|it| matches!(it, Edit::Amend(_) | Edit::Labels(_)))
+}
+
 /// H16: a guest of release 0.4.1 cannot follow a wide slot, nor some large changes. It may have been left behind at the
 /// switch to version 9, or have been off then. Once stranded it keeps no connection, so ask before the first change.
 async fn check_growth(last: &Roster, client: &Client) -> Result<()> {
-    if last.slots() <= NARROW_SLOTS && !last.changes().iter().any(is_large) {
+    if last.slots() <= NARROW_SLOTS && !last.changes().iter().any(needs_version_9) {
         return Ok(());
     }
     let Status { roster: number, slots, .. } = client.status().await?;
     let strands = slots <= NARROW_SLOTS && last.slots() > NARROW_SLOTS
-        || last.changes().iter().skip(number as usize).any(is_large);
+        || last.changes().iter().skip(number as usize).any(needs_version_9);
     let Some(in_force) = strands.then(|| last.earlier(number)).flatten() else { return Ok(()) };
     let old = version::old_guests(&in_force, client).await?;
     ensure!(
