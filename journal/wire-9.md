@@ -43,7 +43,7 @@ A guest that reads a slot still fetches its claims, though only when they change
 | A third cell, told by a mark in the digest | During a roll, a liar could sign a body to which the two releases give different digests |
 | A third cell with its own number in batches | Takes would never meet values. But every table of the core is by slot |
 | **A third cell, told by an odd seq** | Chosen. Version 8 cuts no odd seq, no digest changes, and a take never shares a seq with a value |
-| Takes that last across rosters | Saves two rounds after each change. But the way back would need a rare path of its own through hand-overs, salvages and logs |
+| Takes that last across rosters | Saves two rounds after each change, as [keeping a slot](keeping-a-slot.md) now does. But the way back would need a rare path of its own through hand-overs, salvages and logs |
 
 **Cost.** A process's first write under each roster waits two more rounds, and its first reservation three. A light site's grant takes one write, where it took two. No process waits 3 s any more.
 On a thin link each of those rounds costs a whole view. With `sim/tests/thin_voters.rs` run under version 9, the thin voter's slowest call across a change of the roster took 16.4 s, where the test allows 15. The slowest call in a quorum that needs that voter took 5.9 s, where it allows 4.75.

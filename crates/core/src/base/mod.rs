@@ -58,8 +58,9 @@ impl Base {
         self.kernel.round()
     }
 
+    /// R11. A take acknowledges nothing, so its rounds can be those in which the node catches up.
     pub fn may_sign(&self) -> bool {
-        self.kernel.has_recovered() && self.kernel.may_sign()
+        (self.kernel.has_recovered() || self.kernel.must_take()) && self.kernel.may_sign()
     }
 
     pub fn sign_update(&mut self) -> Option<Arc<Held>> {
