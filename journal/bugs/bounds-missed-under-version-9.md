@@ -15,7 +15,7 @@
 | `a_cutter_that_no_relay_reaches_slows_the_rest` | A median 25% longer | 27% | Not traced |
 | `a_cutter_with_a_twin_does_not_stand_on_far_links` | Each seed reaches its case | One does not. That may be the script's fault | Not traced |
 | `very_far_links_are_slower_under_wire_version_9` | 12 late seeds of 96 | 15 | Not traced |
-| `a_light_site_that_signs_ahead_passes_its_rate` | 60 values | 61 | Not traced |
+| `a_light_site_that_signs_ahead_passes_its_rate` | 60 values | 61 | [Fixed](light-site-outruns-its-rate.md), and a plain test |
 | `a_lone_first_update_takes_over_four_round_trips` | Four of 20 ms, and two syncs | 153 ms | A take |
 | `first_updates_wait_for_over_two_rounds` | A p99 of 130 ms | 184 ms | A take |
 | `first_updates_that_begin_at_once_make_small_waves` | 240 bundles a second | 252 | A take |

@@ -249,7 +249,7 @@ fn guests_do_not_keep_dialling_while_rounds_are_slow() {
 fn a_light_site_that_signs_ahead_is_kept_to_its_rate() {
     let crowd =
         Crowd { light: 1, per_second: 20.0, guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
-    let mut world = fleet(Setup::new(7).under_version_8(), crowd);
+    let mut world = fleet(Setup::new(7), crowd);
     run(&mut world, 10);
     let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
     let seqs =
@@ -385,10 +385,9 @@ fn convicted_light_sites_are_not_counted_as_missing_voters() {
     assert!(thorough.len() < plain.len(), "{} and {}", thorough.len(), plain.len());
 }
 
-/// The limit of `a_light_site_that_signs_ahead_is_kept_to_its_rate`, which some seeds pass by one value.
+/// The limit of `a_light_site_that_signs_ahead_is_kept_to_its_rate`, on many seeds.
 #[test]
-#[should_panic(expected = "values in 10 s")]
-fn known_issue_a_light_site_that_signs_ahead_passes_its_rate() {
+fn a_light_site_gains_nothing_from_cutters_that_let_in_different_entries() {
     let count = |seed| {
         let hurried = Crowd { guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
         let setup = Setup { seed, ..Setup::new(7) };
@@ -399,6 +398,5 @@ fn known_issue_a_light_site_that_signs_ahead_passes_its_rate() {
         BTreeSet::from_iter(early.map(|it| it.view.seq(7))).len()
     };
     let count = (0..24).into_par_iter().map(count).max().unwrap();
-    assert!(count <= 70, "the known issue has grown to {count}");
     assert!(count <= 60, "{count} values in 10 s");
 }
