@@ -377,7 +377,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
-| [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sends a thin voter more, so f empty disks stop updates (open) |
+| [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sent a thin voter more, so f empty disks stopped updates (partly open) |
+| [bare-quorum-makes-rivals](bare-quorum-makes-rivals.md) | Voters of a bare quorum differed over the first cutter |
+| [banned-cutter-costs-lists](banned-cutter-costs-lists.md) | Voters that had banned a cutter asked for the lists of its batches |
+| [surge-counts-only-voters](surge-counts-only-voters.md) | The waits at a load's start left out the followers |
+| [search-for-an-end-fills-a-thin-link](search-for-an-end-fills-a-thin-link.md) | A thin voter asked every peer for the view of its roster's end |
 | [first-scans-jam-a-client](first-scans-jam-a-client.md) | A new client whose scans overlapped never got a view |
 | [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
