@@ -69,7 +69,7 @@ fn it_is_on_the_feed_before_a_load_begins() {
     (0..4).into_par_iter().for_each(|seed| {
         let mut world = fleet(seed, VOTERS, THIN..VOTERS, BITS_A_VOTER);
         assert_eq!(senders(&mut world, 6000, leaves), [THIN], "seed {seed}");
-        assert_eq!(senders(&mut world, 20_000, returns), [], "seed {seed}");
+        assert_eq!(senders(&mut world, 20_000, returns), [0; 0], "seed {seed}");
         assert!(world.status(THIN).unwrap().ready, "seed {seed}");
 
         let sent = watch(&mut world, is_of_a_round);
@@ -83,13 +83,13 @@ fn it_is_on_the_feed_before_a_load_begins() {
 #[test]
 fn a_link_that_is_only_long_keeps_its_voter_in() {
     let mut world = fleet(0, VOTERS, 40..VOTERS, BITS_A_VOTER * 20 / 3);
-    assert_eq!(senders(&mut world, 12_000, leaves), []);
+    assert_eq!(senders(&mut world, 12_000, leaves), [0; 0]);
 }
 
 #[test]
 fn no_one_leaves_a_fleet_whose_links_are_all_thin() {
     let mut world = fleet(0, 16, 0..16, BITS_A_VOTER * 4);
-    assert_eq!(senders(&mut world, 70_000, leaves), []);
+    assert_eq!(senders(&mut world, 70_000, leaves), [0; 0]);
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn it_stays_in_while_the_fleet_has_few_voters_to_spare() {
     world.network.uplink[15] = (ms(150), 0.0);
     world.set_link_rate(15, Some(BITS_A_VOTER * 4 * 16));
     world.start(15);
-    assert_eq!(senders(&mut world, 15_000, leaves), []);
+    assert_eq!(senders(&mut world, 15_000, leaves), [0; 0]);
     (0..3).for_each(|pid| world.start(pid));
     assert_eq!(senders(&mut world, 15_000, leaves), [15]);
 }
@@ -110,7 +110,7 @@ fn it_returns_to_an_idle_fleet_once_its_link_has_room() {
     assert_eq!(senders(&mut world, 10_000, leaves), [THIN]);
     world.set_link_rate(THIN, Some(100_000_000));
     assert_eq!(senders(&mut world, 10_000, returns), [THIN]);
-    assert_eq!(senders(&mut world, 70_000, leaves), []);
+    assert_eq!(senders(&mut world, 70_000, leaves), [0; 0]);
 }
 
 /// They skip the request, as voters of 0.5.0 do.
@@ -127,7 +127,7 @@ fn it_still_returns_among_voters_that_send_no_trains() {
 fn it_never_tries_the_rounds_while_its_link_is_thin() {
     let mut world = fleet(0, 7, 6..7, BITS_A_VOTER * 4);
     assert_eq!(senders(&mut world, 10_000, leaves), [6]);
-    assert_eq!(senders(&mut world, 3_700_000, returns), []);
+    assert_eq!(senders(&mut world, 3_700_000, returns), [0; 0]);
 }
 
 /// The rest start one by one, and are a quorum only after 8 s.
@@ -170,7 +170,7 @@ fn one_that_comes_back_uncalled_stays_until_a_round_ends_without_it() {
     (0..6).for_each(|pid| world.crash(pid));
     let sent = watch(&mut world, returns);
     assert!(world.run_until(ms(10_000), |_| !sent.borrow().is_empty()).unwrap());
-    assert_eq!(senders(&mut world, 10_000, leaves), []);
+    assert_eq!(senders(&mut world, 10_000, leaves), [0; 0]);
 }
 
 #[test]
