@@ -30,7 +30,11 @@ A follower still races its other voter, and a light site another gateway. That i
 
 **The review's experiment did not show what it expected:** with the pool unscaled, 17 flooders and 10 liars cost followers' p99 nothing, even before. We did not scale the pool.
 
-Of [the 28 stalled seeds](hundred-thousand-seeds.md#all-of-them), 27 still stalled before the change, and none after it.
+Of [the 28 stalled seeds](hundred-thousand-seeds.md#all-of-them), 27 still stalled before the change, and none after it. Seeds 200,000 to 200,099 pass too.
+
+With `--mixed-fleet -n 61 --followers 180 --span 5s --warm-up 3s --settle 2s`, calm scans' p99s on fibre, cellular and thin links went from 60, 142 and 480 to 60, 148 and 550. That is one run of each, with some 300 thin scans, and other fixes lie between the builds.
+
+On real processes, 14 voters and 6 followers served 72 updates and 72 scans with no failure: once with followers of 0.5.0 and new voters, and once with every second site of 0.5.0.
 
 ## What failed
 
