@@ -20,7 +20,7 @@ These figures are from four voters, two followers and a home, among 100,000 slot
 | To format the file took a quarter of a voter's processor time, three times over | The text of earlier changes is copied from the last file, if its hash is the one that this process wrote | To keep that text in memory, which is 16 MB |
 | A checkpoint was copied to put the header first. The rounds' thread then copied and decoded it to see whether it was sound | It is encoded once, and a write says whether it is sound | |
 
-The cures were measured together, but for the first two.
+The cures were measured together, but for the first two. In the simulator, a follower that drops its view of 32 KB is sent 36 KB over a change, and one that keeps it stays under the test's 24.
 
 **Left.** Three records of the log still begin with every change, which is 8 MB each, and all three come before the first vote. A header that names only what is new needs a disk format that 0.5.0 could not go back from. `roster.proof` is still written whole, after the vote. A follower still gets a change from both of its voters.
 
