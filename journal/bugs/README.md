@@ -286,7 +286,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
 | [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
 | [new-key-unsells-ledger](new-key-unsells-ledger.md) | A new key or a retirement turned past sales into give-backs in the ledger |
-| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
+| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open after a boot) |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |
@@ -419,6 +419,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [early-messages-fill-memory](early-messages-fill-memory.md) | A tunnel's early messages had no bound in bytes |
 | [failed-starts-leave-anchors](failed-starts-leave-anchors.md) | Each start on a full disk left one more file |
 | [false-view-fills-guest](false-view-fills-guest.md) | A lying gateway made a guest hold the largest value for every slot |
+| [light-site-outruns-its-rate](light-site-outruns-its-rate.md) | A light site that signed ahead wrote a fifth faster than its rate |
 | [few-gateways-starve-light-sites](few-gateways-starve-light-sites.md) | A few gateways could not carry the roster's rate |
 | [flood-delays-newcomers](flood-delays-newcomers.md) | A flood of handshakes from one address made new clients with the token fail |
 | [floods-by-a-member](floods-by-a-member.md) | One member's flood of datagrams drowned the others', and bundles were read at any rate |
