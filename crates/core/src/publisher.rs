@@ -41,6 +41,8 @@ pub(crate) struct Publisher {
     pleaded: Seq,
     /// Whether its last plea went to every voter.
     has_pleaded_to_all: bool,
+    /// The last round whose cutter alone it has sent the entry.
+    told_in: Round,
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
     /// The last round for whose wave it said that it had nothing.
@@ -211,14 +213,20 @@ impl Publisher {
         if !base.cx.is_due((since + wait).max(base.pace.queued_until)) {
             return false;
         }
-        // A round that a peer has cut waits for voters, and a repeat would only queue before what they need. An entry
-        // that missed that cut gets its time in the next round, and an owner that is passed over one plea a round.
+        // A round that a peer has cut waits for voters, and a repeat would only queue before what they need. So even
+        // an owner that is passed over makes one plea a round.
         let is_open = stock.wave.has_peer_cut;
-        let is_needless = match is_passed_over {
-            true => is_open && self.repeats > 0 && self.repeated_at >= base.pace.round_at,
-            false => is_open || !base.cx.is_due(base.pace.round_at + wait),
-        };
-        if is_needless {
+        if is_open
+            && (!is_passed_over || self.repeats > 0 && self.repeated_at >= base.pace.round_at)
+        {
+            return true;
+        }
+        // After a slow round many owners are overdue. They tell only the cutter, since their relays may be what was slow.
+        if !is_passed_over && !base.cx.is_due(base.pace.round_at + wait) {
+            if std::mem::replace(&mut self.told_in, base.round()) != base.round() {
+                let cutter = base.cutter_at(0);
+                base.cx.send_all(Vec::from_iter(cutter), Message::Plea(Box::new(held.published())));
+            }
             return true;
         }
         let voters = base.cx.roster.voters().len();

@@ -64,6 +64,14 @@ fn is_of_use(base: &Base, cut: &Cut) -> bool {
     cut.round > base.round() || cut.is_live_in(base.round())
 }
 
+/// Whether every fault that the fleet can bear is an unheard member other than `cutter`. Its cut is then a correct
+/// member's, whatever its rank here, and a rival would only cost every voter a second fetch and a second vouch.
+fn is_beyond_suspicion(base: &Base, cutter: NodeId) -> bool {
+    let (roster, peers) = (&base.cx.roster, &base.peers);
+    let unheard = peers.absent.iter().filter(|id| *id != cutter && peers.is_unheard(*id));
+    !base.cx.grid.is_flat() && unheard.count() + roster.quorum() >= roster.voters().len()
+}
+
 /// Whether the batch lists a number that is no owner's slot, so that the kernel would refuse its cut (R3). Such a
 /// cut goes as soon as its list is known. The list itself may be sound, since a hand-over's has annexes.
 fn has_stranger(base: &Base, batch: &Batch) -> bool {
@@ -157,6 +165,8 @@ pub(crate) struct Foremost {
     pub gain: usize,
     /// Whether this node has all its values. Until then it may be made up.
     pub is_filled: bool,
+    /// Its cutter is correct, unless there are too many faults.
+    pub is_trusted: bool,
     cut: Cut,
 }
 
@@ -364,7 +374,9 @@ impl Cuts {
         for (turns, rank, cutter) in queue {
             let offer = self.offers.get_mut(&cutter).expect("it is in the queue");
             let is_admitted = offer.admitted_at.is_some();
-            if !is_admitted && !offer.is_due(base, stock, voter, rank) {
+            let is_trusted =
+                offer.proposal.cut.round == self.round && is_beyond_suspicion(base, cutter);
+            if !is_admitted && !is_trusted && !offer.is_due(base, stock, voter, rank) {
                 continue;
             }
             // A place that has just come free is not for those further back, or liars could hand it round.
@@ -500,7 +512,9 @@ impl Cuts {
             let (admitted_at, gain, cut) = (base.cx.now, offer.gain(base), offer.proposal.cut);
             if self.first.is_none_or(|it| stock.is_slight(it.gain) && !stock.is_slight(gain)) {
                 let rank = rank + u32::from(base.peers.is_banned(cutter, admitted_at));
-                self.first = Some(Foremost { admitted_at, rank, gain, is_filled: false, cut });
+                let is_trusted = is_beyond_suspicion(base, cutter);
+                self.first =
+                    Some(Foremost { admitted_at, rank, gain, is_filled: false, is_trusted, cut });
             }
         }
         true
