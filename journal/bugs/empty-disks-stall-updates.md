@@ -37,3 +37,11 @@ But among 64 and 85 voters it gained nothing, and each variant kept one scripted
 At first an owner's own cut stopped its repeats too, so one that was cut off never pleaded. `an_owner_whose_updates_met_outages_soon_repeats_a_lost_entry` caught that.
 
 **Not built.** Fetching values as differences would be three times smaller than packing them, but needs a new kind of answer.
+
+## What is left
+
+On 600 real voters, in one run each, no update was saved for 14.4 s, against 27.7 with 0.5.0. The aim is 8. One round took from the third second to the twelfth.
+Several thin voters came back two to seven rounds behind, and one still lacked the last view after 9 s. So the stage that misses is that voter's fetch of a whole view.
+
+The simulator does not show this. With a view of 900 KB, a link of 3 Mbit/s and a feed that had stopped, the fetch took 1.5 s and the stall 3.6.
+Letting a needed voter pass the wiped ones at its supplier changed nothing there, and was left out. Handshakes and TCP's slow start on far links are suspected, since they make requests time out.
