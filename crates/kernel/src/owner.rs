@@ -58,8 +58,9 @@ pub(crate) struct Owner {
     /// The number of the last update that was a value, and of the last that was not.
     last_value: u64,
     last_claims: u64,
-    /// How many entries of claims in a row the values have waited for.
-    claims_ahead: u8,
+    /// How many entries of claims have been shown since a value came that no entry has had. Its call may have
+    /// given up, since a light site's gap can outlast any timeout.
+    claims_ahead: Option<u8>,
     /// What this process signed above its last acknowledged entry, oldest first.
     uncovered: Vec<Signed>,
     signed_seq: Seq,
@@ -199,6 +200,7 @@ impl Owner {
         if self.newest.take(value.clone()) {
             self.last_value = self.waiting.last();
             self.waiting_values.insert(request);
+            self.claims_ahead.get_or_insert(0);
         } else {
             self.last_claims = self.waiting.last();
             self.waiting_claims.extend((Body::of(&value) != Body::default()).then_some(request));
@@ -214,7 +216,6 @@ impl Owner {
         // key may save a newer one, which the old value must not replace.
         if self.waiting_values.is_empty() {
             self.newest.forget_value();
-            self.claims_ahead = 0;
         }
     }
 
@@ -254,8 +255,11 @@ impl Owner {
             if matches!(shown.kind, Kind::Value | Kind::Claims) {
                 self.hold.note_certified(shown.entry.seq);
             }
-            let is_ahead = shown.kind == Kind::Claims && !self.waiting_values.is_empty();
-            self.claims_ahead = if is_ahead { self.claims_ahead.saturating_add(1) } else { 0 };
+            self.claims_ahead = match shown.kind {
+                Kind::Claims => self.claims_ahead.map(|count| count.saturating_add(1)),
+                Kind::Take => self.claims_ahead.and(Some(0)),
+                Kind::Value | Kind::Both => (self.last_value > shown.value).then_some(0),
+            };
             if is_timely(shown.at, now) || !self.is_awaiting(&shown) {
                 self.acknowledge(&mut tenure, shown, snapshot)
             }

@@ -46,6 +46,7 @@ impl Bridge {
         let login = self.broker.login()?;
         let slot = slot::Slot {
             client: self.connection.client()?,
+            timeout: self.connection.timeout(),
             heartbeat: Duration::from_millis(self.heartbeat_ms.into()),
             prints_acks: self.connection.json,
         };

@@ -65,7 +65,8 @@ impl Owner {
         }
         let [value, claims] = [Kind::Value, Kind::Claims].map(|it| self.lacks(it, snapshot));
         // A grant takes two, and a value between them would cost a light site two more gaps.
-        let has_waited = self.claims_ahead > u8::from(roster.is_light(slot));
+        let marks = u8::from(roster.is_light(slot));
+        let has_waited = self.claims_ahead > Some(marks);
         let is_values_turn = value && (has_waited || !claims);
         // C1: a value has no claims, so it must wait until the annex has any that the slot holds.
         let are_apart =

@@ -293,6 +293,24 @@ fn a_light_sites_value_waits_for_a_claim_and_its_mark_but_no_longer() {
     assert_eq!(are_claims, [true, true, false]);
 }
 
+#[test]
+fn values_get_their_turn_though_each_gives_up_before_the_claims_are_shown() {
+    let roster = &ROSTERS[2].0;
+    let mut state = State { roster: 2, round: roster.first_round() + 1, ..State::new() };
+    state.show(0, true);
+    state.round += 2;
+    let mut are_claims = Vec::new();
+    for request in 0..7 {
+        state.guest(0).handle_update(request, vec![1].into(), None);
+        let entry = state.send(0, Body::setting_claims(roster.number(), &[state.round as u8]));
+        state.guest(0).cancel(request);
+        state.land(0, &entry);
+        state.round += 2;
+        are_claims.extend((!entry.entry().is_take()).then(|| entry.entry().cell() != LIGHT));
+    }
+    assert_eq!(are_claims, [true, true, false, true, true, false]);
+}
+
 /// The server takes fences only from that round on.
 #[test]
 fn a_light_site_rejoins_only_above_the_round_of_its_first_scan() {
