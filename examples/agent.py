@@ -4,6 +4,7 @@ The node keeps the claims, so the agent needs no disk, and may stop at any momen
 """
 
 import asyncio
+import functools
 import logging
 import time
 import uuid
@@ -17,6 +18,7 @@ from writer import Displaced, Writer
 POOL = "line"
 UPDATES_A_SECOND = 20
 SCANS_A_SECOND = 5
+TIMEOUT_SECONDS_MAX = 600
 
 log = logging.getLogger("agent")
 
@@ -73,8 +75,8 @@ class Agent:
         """
         legs, answers = [stillframe.Leg(POOL, first, kws)], list[stillframe.Decision]()
 
-        async def bid() -> None:
-            answers.append(await self.node.bid(legs, id=name, receipt=False))
+        async def bid(timeout: float) -> None:
+            answers.append(await self.node.bid(legs, id=name, receipt=False, timeout=timeout))
 
         try:
             await self.insist(bid)
@@ -89,8 +91,8 @@ class Agent:
             return []
         holdings = list[stillframe.Holding]()
 
-        async def bids() -> None:
-            holdings.extend(await self.node.bids())
+        async def bids(timeout: float) -> None:
+            holdings.extend(await self.node.bids(timeout=timeout))
 
         await self.insist(bids)
         kept = {
@@ -108,8 +110,9 @@ class Agent:
     async def close(self, name: str, period: int, sold: int) -> None:
         """Frees what was not `sold` of a bid's period. Stop selling that period first."""
 
-        async def give_back_bid() -> None:
-            await self.node.give_back_bid(name, keep=[stillframe.Leg(POOL, period, [sold])])
+        async def give_back_bid(timeout: float) -> None:
+            keep = [stillframe.Leg(POOL, period, [sold])]
+            await self.node.give_back_bid(name, keep=keep, timeout=timeout)
 
         await self.insist(give_back_bid)
 
@@ -117,12 +120,12 @@ class Agent:
         """Whether the site may sell `kw` more for `period`. It asks until it has an answer."""
         bid, answers = uuid.uuid4().hex, list[stillframe.Reservation]()
 
-        async def reserve() -> None:
-            answers.append(await self.node.reserve(POOL, period, kw, id=bid))
+        async def reserve(timeout: float) -> None:
+            answers.append(await self.node.reserve(POOL, period, kw, id=bid, timeout=timeout))
 
-        async def give_back() -> None:
+        async def give_back(timeout: float) -> None:
             try:
-                await self.node.give_back(POOL, period, bid)
+                await self.node.give_back(POOL, period, bid, timeout=timeout)
             except stillframe.Refused as refusal:
                 # The site no longer lists the claim, so nothing can be given back.
                 if refusal.code not in ("unknown_claim", "dropped", "lying"):
@@ -139,10 +142,26 @@ class Agent:
             await self.insist(give_back)
         return answers[-1].granted
 
-    async def insist(self, call: Callable[[], Awaitable[object]]) -> None:
-        """Repeats `call` until it gets its answer."""
+    async def insist(self, call: Callable[[float], Awaitable[object]]) -> None:
+        """Repeats `call` until it gets its answer.
+
+        A light site needs several of its gaps, so a timeout that was too short doubles.
+        """
+        timeout = self.node.timeout
+
+        @functools.wraps(call)
+        async def timed() -> None:
+            nonlocal timeout
+            began = time.monotonic()
+            try:
+                await call(timeout)
+            except stillframe.StillframeError as error:
+                if error.code == "rate_limited" or time.monotonic() - began > timeout / 2:
+                    timeout = min(2 * timeout, TIMEOUT_SECONDS_MAX)
+                raise
+
         async for _ in ticks(SCANS_A_SECOND):
-            if await self.attempt(call):
+            if await self.attempt(timed):
                 return
 
     async def attempt(self, call: Callable[[], Awaitable[object]]) -> bool:

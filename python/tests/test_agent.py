@@ -13,7 +13,7 @@ from harness import PATIENCE, Cluster, reply, scripted
 from test_order import restart
 from writer import Displaced, Replaced, Writer
 
-from stillframe import AsyncClient, OutcomeUnknown, Slot, View
+from stillframe import AsyncClient, OutcomeUnknown, Refused, Reservation, Slot, View
 
 pytestmark = pytest.mark.anyio
 
@@ -318,3 +318,24 @@ async def test_of_two_agents_that_start_at_once_one_stops(cluster: Cluster) -> N
                 await node.scan()
         assert running.cancel()
         await asyncio.wait([running])
+
+
+async def test_an_agent_sells_at_a_light_site_whose_gap_is_longer_than_its_timeout(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    timeouts = []
+
+    async def reserve(*_: object, timeout: float, **__: object) -> Reservation:
+        timeouts.append(timeout)
+        if len(timeouts) > 3:
+            return Reservation(granted=True, slot=0, pool="line", period=PERIOD, amount=6, id="bid")
+        raise early.value if len(timeouts) > 1 else OutcomeUnknown("connection_lost", "at once")
+
+    with scripted(reply(429, b'{"error": "rate_limited", "message": "later"}')) as (url, _):
+        async with AsyncClient(url, timeout=PATIENCE) as node:
+            with pytest.raises(Refused) as early:
+                await node.reserve("line", PERIOD, 6)
+            monkeypatch.setattr(node, "reserve", reserve)
+            node.timeout = 100
+            assert await Agent(node, bytes).reserve(PERIOD, 6)
+    assert timeouts == [100, 100, 200, 400]
