@@ -30,6 +30,7 @@ use tower_service::Service;
 
 use crate::error::{Error, causes};
 use crate::gather::Gathering;
+use crate::unanswered::Unanswered;
 use crate::wire::pem_in;
 
 type Sender = SendRequest<Payload>;
@@ -59,6 +60,7 @@ pub(crate) struct Transport {
     /// The lock is fair, so requests are sent in the order in which they were begun. The
     /// instant is when the connection was made.
     connection: Mutex<Option<(Sender, Instant)>>,
+    unanswered: Unanswered,
 }
 
 impl Transport {
@@ -84,14 +86,26 @@ impl Transport {
             _ => return Err(bad()),
         };
         let origin = format!("{scheme}://{authority}{path}");
-        Ok(Self { origin, authority, tls, connection: Mutex::new(None) })
+        Ok(Self {
+            origin,
+            authority,
+            tls,
+            connection: Mutex::new(None),
+            unanswered: Unanswered::default(),
+        })
     }
 
     /// Another connection to the same node.
     pub fn another(&self) -> Self {
         let Self { origin, authority, tls, .. } = self;
         let (origin, authority, tls) = (origin.clone(), authority.clone(), tls.clone());
-        Self { origin, authority, tls, connection: Mutex::new(None) }
+        Self {
+            origin,
+            authority,
+            tls,
+            connection: Mutex::new(None),
+            unanswered: Unanswered::default(),
+        }
     }
 
     pub fn origin(&self) -> &str {
@@ -119,7 +133,12 @@ impl Transport {
         request: Request<Payload>,
         deadline: Instant,
     ) -> Result<Response<Incoming>, Error> {
-        let (mut tries, mut closed) = (0, None);
+        // One with a body may already have waited for its ticket.
+        if request.body().0.is_none() && self.unanswered.is_too_long_for(deadline) {
+            let cause = "this client has more calls under way than the node answers in time";
+            return Err(self.unreachable(cause.into()));
+        }
+        let (_entry, mut tries, mut closed) = (self.unanswered.add(), 0, None);
         loop {
             tries += 1;
             let (answer, sent) = self.send_once(request.clone(), closed, deadline).await?;
