@@ -1,8 +1,9 @@
 //! One connection's entry in the [ledger](crate::ledger), and the charges that it runs up.
 
 use std::net::{IpAddr, Ipv6Addr};
+use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::backlog::{Backlog, Wait};
 use crate::clock::since_boot;
 use crate::guard::Rights;
 use crate::ledger::{Item, Ledger, TENURE_MIN};
-use crate::outflow::Outflow;
+use crate::outflow::{Crowds, Outflow, SharedLine};
 use crate::prepared::Encoded;
 
 /// How many totals one connection has in hand at a time, so that a burst of them stays under the caps.
@@ -40,11 +41,13 @@ pub(crate) struct Accounts {
     connections_max: usize,
     ledger: Mutex<Ledger>,
     backlog: Backlog,
+    crowds: Crowds,
 }
 
 impl Accounts {
     pub fn new(connections_max: usize) -> Arc<Self> {
-        Arc::new(Self { connections_max, ledger: Mutex::default(), backlog: Backlog::default() })
+        let (ledger, backlog, crowds) = Default::default();
+        Arc::new(Self { connections_max, ledger, backlog, crowds })
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -61,7 +64,9 @@ impl Accounts {
                     all: self.clone(),
                     id,
                     evicted,
-                    outflow: Outflow::default(),
+                    source,
+                    own_line: OnceLock::new(),
+                    has_been_answered: false.into(),
                     totals: Arc::new(Semaphore::new(TOTALS_MAX)),
                     open_scans: Arc::default(),
                     may_be_mid_request: true.into(),
@@ -80,7 +85,10 @@ struct Entry {
     all: Arc<Accounts>,
     id: u64,
     evicted: Arc<Notify>,
-    outflow: Outflow,
+    source: IpAddr,
+    own_line: OnceLock<SharedLine>,
+    /// Whether it has taken an answer that had to pass a line.
+    has_been_answered: AtomicBool,
     totals: Arc<Semaphore>,
     /// Each scan whose values come ahead holds a copy.
     open_scans: Arc<()>,
@@ -119,6 +127,21 @@ impl Account {
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    /// It must be taken back before the socket is closed.
+    pub fn set_socket(&self, socket: Option<RawFd>) {
+        self.ledger().set_socket(self.0.id, socket);
+    }
+
+    /// Whether the client has taken anything from the kernel in the last `span`, or waits for the node.
+    pub fn has_read_within(&self, span: Duration) -> bool {
+        self.ledger().has_read_within(self.0.id, span)
+    }
+
+    /// Whether answers that have yet to begin may go on holding their views.
+    pub fn has_room_to_wait(&self) -> bool {
+        self.ledger().has_room_to_wait()
     }
 
     pub fn note_round_trip(&self, trip: Duration) {
@@ -167,8 +190,22 @@ impl Account {
         self.0.all.backlog.note(since_boot(), Duration::from_millis(millis.into()))
     }
 
+    /// For a connection that can have many requests at a time.
+    pub fn open_own_line(&self) {
+        self.0.own_line.get_or_init(SharedLine::default);
+    }
+
+    /// The line that its next large answer must pass.
     pub fn outflow(&self) -> Outflow {
-        self.0.outflow.clone()
+        let line = self.0.own_line.get().cloned().unwrap_or_else(|| {
+            let has_been_answered = self.0.has_been_answered.load(Ordering::Relaxed);
+            self.0.all.crowds.line_of((self.0.source, self.rights(), has_been_answered))
+        });
+        Outflow::new(line, self.clone())
+    }
+
+    pub fn note_answered(&self) {
+        self.0.has_been_answered.store(true, Ordering::Relaxed);
     }
 
     /// Waits until the connection can take one more total.
@@ -208,6 +245,10 @@ impl Account {
         self.ledger().is_held_back(self.0.id)
     }
 
+    pub fn charge_line(&self) -> Charge {
+        self.charge(Item::InLine)
+    }
+
     pub fn charge_turn(&self) -> Charge {
         self.charge(Item::Turn)
     }
@@ -221,8 +262,8 @@ impl Account {
     }
 
     pub fn charge_view(&self, snapshot: &Arc<Snapshot>) -> Charge {
-        let size = snapshot.values.bytes() + 100 * snapshot.view.slots();
-        self.charge(Item::View((Arc::as_ptr(snapshot).addr(), size)))
+        let item = self.ledger().add_view(self.0.id, snapshot);
+        Charge { account: self.clone(), item }
     }
 
     /// For what a salvage has beside its view, which may be as large. The `Arc` tells it from others.

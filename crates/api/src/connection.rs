@@ -36,6 +36,9 @@ use crate::settings::Protection;
 
 /// Further requests on one HTTP/2 connection wait in the client.
 const STREAMS_MAX: u32 = 1024;
+/// Further bodies wait in the client, and let requests' heads pass. A head that queued behind them in the
+/// client's socket would begin its timeout only seconds later.
+const WINDOW_BYTES: u32 = 128 << 10;
 /// Caps what is queued for a reader before the next chunk is encoded. An unfinished head of this
 /// size is refused too, though one read can take a head past it.
 const BUFFER_BYTES_MAX: usize = 32 << 10;
@@ -61,6 +64,9 @@ pub(crate) async fn converse(
     let mut opening = [0; 4];
     let Ok(_) = stream.read_exact(&mut opening).await else { return };
     let is_http2 = PREFACE.starts_with(&opening);
+    if is_http2 {
+        account.open_own_line();
+    }
     let (meter, open) = (Meter::new(is_http2), Arc::new(()));
     let stream = TokioIo::new(meter.around(opening.to_vec(), stream, account.clone()));
     let requests = Arc::downgrade(&open);
@@ -72,6 +78,7 @@ pub(crate) async fn converse(
             .max_concurrent_streams(STREAMS_MAX)
             // A node that was paused finds its clients' cancellations queued, which is no attack.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+            .initial_connection_window_size(WINDOW_BYTES)
             .max_send_buf_size(BUFFER_BYTES_MAX)
             .header_table_size(0)
             .serve_connection(stream, service)
@@ -95,6 +102,12 @@ pub(crate) async fn converse(
             while let Ok(mut stream) = spawned.try_recv() {
                 streams.push(poll_fn(move |context| {
                     ready!(account.poll_room(context));
+                    // This ends the turn, and the rest keep their order. Polled with no budget, each would
+                    // do nothing, and be woken in reverse, so that some waited for many turns.
+                    if !tokio::task::coop::has_budget_remaining() {
+                        context.waker().wake_by_ref();
+                        return Poll::Pending;
+                    }
                     stream.poll_unpin(context)
                 }));
             }

@@ -14,7 +14,7 @@ use crate::page;
 type Request = axum::http::Request<hyper::body::Incoming>;
 
 /// What a request may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Rights {
     None,
     Read,

@@ -6,20 +6,28 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::IpAddr;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stillframe_core::Snapshot;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::Vitals;
 use crate::guard::Rights;
+use crate::held_views::{HeldViews, ViewKey, key_of};
 
 /// Above this, connections that have been stuck for [`STUCK`] are closed.
 const HELD_BYTES_SOFT: usize = 16 << 20;
 /// Above this, connections are closed however briefly they have been stuck. The allocator and the
 /// connections' own buffers about triple it.
 const HELD_BYTES_MAX: usize = 48 << 20;
+/// Above this, scans that wait to be sent are refused, since their views may be the cause.
+const HELD_BYTES_WAITING_MAX: usize = 32 << 20;
 const STUCK: Duration = Duration::from_secs(1);
+/// A search for stuck connections goes through all, so one at each charge would slow those that work.
+const SEARCH_GAP: Duration = Duration::from_millis(20);
 /// A kind of connection that holds less is no cause of a shortage.
 const CROWD_BYTES_MIN: usize = HELD_BYTES_MAX / 16;
 /// Any reader may be this late.
@@ -49,21 +57,21 @@ pub(crate) struct Ledger {
     /// The connections that have shown no token, by source. Ids rise, so the oldest is first.
     strangers: BTreeMap<IpAddr, BTreeSet<u64>>,
     known_sources: HashSet<IpAddr>,
-    /// How many charges hold each view, which counts once however many do.
-    views: HashMap<ViewKey, usize>,
+    views: HeldViews,
+    /// Beside the views.
     held: usize,
     held_by_strangers: usize,
     /// What each connection held that has been closed, and has not ended yet.
     closing: HashMap<u64, usize>,
     closing_bytes: usize,
+    /// When a search last found no connection stuck.
+    searched_at: Option<Instant>,
 }
-
-/// A view's address in memory, and its size.
-type ViewKey = (usize, usize);
 
 struct Balance {
     evicted: Arc<Notify>,
     source: IpAddr,
+    socket: Option<RawFd>,
     admitted: Instant,
     progressed: Instant,
     /// When its answers began or last moved, and the longest pause that they have come back from.
@@ -73,6 +81,7 @@ struct Balance {
     shown: Vec<Rights>,
     waits: usize,
     backlog: usize,
+    in_line: usize,
     chunks: usize,
     is_queued: bool,
     is_greedy: bool,
@@ -88,6 +97,8 @@ pub(crate) enum Item {
     Wait,
     /// An update that waits only for room in the driver's queue.
     Backlog,
+    /// An answer that waits for others to be sent first.
+    InLine,
     /// A place in the queue for the server's thread, where a connection is not stuck.
     Turn,
     Bytes(usize),
@@ -140,16 +151,34 @@ impl Balance {
         if !self.has_answer() {
             return self.cost(now).into();
         }
-        let silence = if self.is_queued { Duration::ZERO } else { now - self.read_at };
+        let silence = if self.waits_for_others() { Duration::ZERO } else { now - self.read_at };
         (silence.saturating_sub(2 * self.pause) + HICCUP).as_micros() * self.held() as u128
     }
 
     fn stuck_for(&self, now: Instant) -> Duration {
-        if self.is_queued { Duration::ZERO } else { now - self.progressed }
+        if self.waits_for_others() { Duration::ZERO } else { now - self.progressed }
+    }
+
+    fn waits_for_others(&self) -> bool {
+        self.is_queued || self.in_line > 0 && self.chunks == 0
+    }
+
+    /// How long the kernel has been unable to hand the client anything.
+    fn silence(&self) -> Option<Duration> {
+        self.socket.map(|socket| Vitals::of(&socket).unread_for())
+    }
+
+    /// On a slow link, the kernel can be sending for seconds before it takes another chunk.
+    fn note_sending(&mut self, now: Instant) {
+        if self.chunks > 0 && self.stuck_for(now) >= STUCK {
+            let moved_at = self.silence().and_then(|silence| now.checked_sub(silence));
+            self.progressed = moved_at.map_or(self.progressed, |it| it.max(self.progressed));
+        }
     }
 
     fn yields_at(&self) -> Instant {
-        self.progressed + if self.waits > 0 || self.is_queued { QUIET_AWAITING } else { QUIET_IDLE }
+        let is_awaiting = self.waits > 0 || self.waits_for_others();
+        self.progressed + if is_awaiting { QUIET_AWAITING } else { QUIET_IDLE }
     }
 }
 
@@ -163,6 +192,7 @@ impl Ledger {
         let balance = Balance {
             evicted: evicted.clone(),
             source,
+            socket: None,
             admitted: Instant::now(),
             progressed: Instant::now(),
             read_at: Instant::now(),
@@ -170,6 +200,7 @@ impl Ledger {
             shown: Vec::new(),
             waits: 0,
             backlog: 0,
+            in_line: 0,
             chunks: 0,
             is_queued: false,
             is_greedy: false,
@@ -227,6 +258,17 @@ impl Ledger {
         self.edit(id, |balance| balance.is_greedy = is_greedy);
     }
 
+    /// It must be taken back before the socket is closed.
+    pub fn set_socket(&mut self, id: u64, socket: Option<RawFd>) {
+        self.edit(id, |balance| balance.socket = socket);
+    }
+
+    /// Whether the client has taken anything from the kernel in the last `span`, or waits for the node.
+    pub fn has_read_within(&self, id: u64, span: Duration) -> bool {
+        let has_read = |it: &Balance| it.is_queued || it.silence().is_some_and(|it| it < span);
+        self.balances.get(&id).is_some_and(has_read)
+    }
+
     /// No answer can be read in less than the connection's round trip.
     pub fn note_round_trip(&mut self, id: u64, trip: Duration) {
         self.edit(id, |balance| balance.pause = balance.pause.max(trip).min(STUCK));
@@ -245,20 +287,42 @@ impl Ledger {
 
     /// Whether a connection must go unread for now, because it sends faster than the driver takes.
     pub fn is_held_back(&self, id: u64) -> bool {
-        self.held > HELD_BYTES_SOFT / 2 && self.balances.get(&id).is_some_and(|it| it.backlog > 0)
+        self.held() > HELD_BYTES_SOFT / 2 && self.balances.get(&id).is_some_and(|it| it.backlog > 0)
+    }
+
+    /// What all but strangers hold.
+    fn held(&self) -> usize {
+        self.held + self.views.bytes()
+    }
+
+    /// Whether answers that have yet to begin may go on holding their views.
+    pub fn has_room_to_wait(&self) -> bool {
+        let over = self.held().checked_sub(HELD_BYTES_WAITING_MAX);
+        over.is_none_or(|over| over <= 2 * self.unusual_bytes())
     }
 
     /// One large view is no shortage, or it would always be sent in the smallest chunks.
     pub fn is_short(&self) -> bool {
-        self.held.checked_sub(HELD_BYTES_SOFT).is_some_and(|over| over > self.unusual_bytes())
+        self.held().checked_sub(HELD_BYTES_SOFT).is_some_and(|over| over > self.unusual_bytes())
     }
 
     /// How much larger than usual the largest view is.
     fn unusual_bytes(&self) -> usize {
-        self.views.keys().map(|(_, size)| size.saturating_sub(VIEW_BYTES_USUAL)).max().unwrap_or(0)
+        self.views.size_max().saturating_sub(VIEW_BYTES_USUAL)
     }
 
     pub fn add(&mut self, id: u64, item: Item) {
+        self.add_sharing(id, item, None);
+    }
+
+    /// Returns the item to release.
+    pub fn add_view(&mut self, id: u64, snapshot: &Arc<Snapshot>) -> Item {
+        let item = Item::View(key_of(snapshot));
+        self.add_sharing(id, item, Some(snapshot));
+        item
+    }
+
+    fn add_sharing(&mut self, id: u64, item: Item, snapshot: Option<&Arc<Snapshot>>) {
         let is_open = self.edit(id, |balance| {
             if balance.held() == 0 {
                 balance.progressed = Instant::now();
@@ -269,6 +333,7 @@ impl Ledger {
             match item {
                 Item::Wait => balance.waits += 1,
                 Item::Backlog => balance.backlog += 1,
+                Item::InLine => balance.in_line += 1,
                 Item::Turn => balance.is_queued = true,
                 Item::Bytes(bytes) => balance.bytes += bytes,
                 Item::Chunk(bytes) => {
@@ -279,9 +344,7 @@ impl Ledger {
             }
         });
         if let (true, Item::View(view)) = (is_open, item) {
-            let holders = self.views.entry(view).or_default();
-            self.held += if *holders == 0 { view.1 } else { 0 };
-            *holders += 1;
+            self.views.hold(view, snapshot);
         }
         self.trim();
     }
@@ -293,6 +356,7 @@ impl Ledger {
             match item {
                 Item::Wait => balance.waits -= 1,
                 Item::Backlog => balance.backlog -= 1,
+                Item::InLine => balance.in_line -= 1,
                 Item::Turn => balance.is_queued = false,
                 Item::Bytes(bytes) => balance.bytes -= bytes,
                 Item::Chunk(bytes) => {
@@ -308,7 +372,7 @@ impl Ledger {
             }
         });
         if let (true, Item::View(view)) = (is_open, item) {
-            self.release_view(view);
+            self.views.release(view);
         }
     }
 
@@ -329,15 +393,6 @@ impl Ledger {
         if rights == Rights::None { &mut self.held_by_strangers } else { &mut self.held }
     }
 
-    fn release_view(&mut self, view: ViewKey) {
-        let holders = self.views.get_mut(&view).expect("a held view is listed");
-        *holders -= 1;
-        if *holders == 0 {
-            self.views.remove(&view);
-            self.held -= view.1;
-        }
-    }
-
     fn forget_stranger(&mut self, id: u64) {
         let Some(Balance { source, .. }) = self.balances.get(&id) else { return };
         let Some(crowd) = self.strangers.get_mut(source) else { return };
@@ -349,10 +404,10 @@ impl Ledger {
     pub fn close(&mut self, id: u64) {
         self.forget_stranger(id);
         let Some(balance) = self.balances.remove(&id) else { return };
-        let before = self.held + self.held_by_strangers;
+        let before = self.held() + self.held_by_strangers;
         *self.total(balance.rights()) -= balance.counted();
-        balance.views.into_iter().for_each(|view| self.release_view(view));
-        let freed = before - self.held - self.held_by_strangers;
+        balance.views.into_iter().for_each(|view| self.views.release(view));
+        let freed = before.saturating_sub(self.held() + self.held_by_strangers);
         self.closing.insert(id, freed);
         self.closing_bytes += freed;
         balance.evicted.notify_one();
@@ -364,14 +419,19 @@ impl Ledger {
             self.close_costliest(|balance| balance.rights() == Rights::None);
         }
         while self.is_short() {
-            let held = self.held.saturating_sub(2 * self.unusual_bytes());
+            let held = self.held().saturating_sub(2 * self.unusual_bytes());
             let now = Instant::now();
+            if held <= HELD_BYTES_MAX && self.searched_at.is_some_and(|it| now < it + SEARCH_GAP) {
+                return;
+            }
+            self.balances.values_mut().for_each(|balance| balance.note_sending(now));
             let is_stuck = |balance: &Balance| {
                 balance.stuck_for(now) >= STUCK && balance.rights() > Rights::None
             };
             let has_closed = held > HELD_BYTES_SOFT && self.close_costliest(is_stuck)
                 || held > HELD_BYTES_MAX && self.close_one_of_a_crowd();
             if !has_closed {
+                self.searched_at = Some(now);
                 return;
             }
         }
@@ -383,7 +443,7 @@ impl Ledger {
     fn close_one_of_a_crowd(&mut self) -> bool {
         let mut kinds = BTreeMap::<Kind, BTreeMap<IpAddr, usize>>::new();
         for balance in self.balances.values().filter(|balance| balance.rights() > Rights::None) {
-            let share = |view: &ViewKey| view.1.min(VIEW_BYTES_USUAL) / self.views[view];
+            let share = |view: &ViewKey| self.views.share_of(*view, VIEW_BYTES_USUAL);
             let held = balance.counted() + balance.views.iter().map(share).sum::<usize>();
             *kinds.entry(balance.kind()).or_default().entry(balance.source).or_default() += held;
         }

@@ -6,6 +6,7 @@
 mod account;
 mod ahead;
 mod app;
+mod arrivals;
 mod backlog;
 mod body;
 pub mod cells;
@@ -25,6 +26,7 @@ mod gate;
 mod guard;
 mod guest_status;
 mod handle;
+mod held_views;
 mod ledger;
 mod line;
 mod lobby;

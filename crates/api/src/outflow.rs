@@ -1,4 +1,4 @@
-//! The line in which one connection's views wait to be sent. `journal/late-scans.md` has the reasons.
+//! The line in which one client's large answers wait to be sent. `journal/late-scans.md` has the reasons.
 //!
 //! Views that share a link all end late, so only a few are sent at a time. The newest scan goes first:
 //! its caller has the most time left, and lacks the fewest values. One that has waited too long is
@@ -6,16 +6,22 @@
 //! **stands**: they would take up all of the connection's streams, and newer scans would wait in the client.
 //!
 //! An answer that tells of an effect is never refused, so the oldest of those has every other turn.
+//!
+//! An HTTP/2 connection has a line of its own. An HTTP/1.1 client opens a connection for each call, so
+//! those share their [crowd's](Crowd).
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::account::Account;
 use crate::failure::Failure;
+use crate::guard::Rights;
 
 /// How many views are sent at a time, not counting those that have stalled.
 const MOVING_MAX: usize = 4;
@@ -23,6 +29,9 @@ const MOVING_MAX: usize = 4;
 const SENDING_MAX: usize = 32;
 /// A view of which nothing has been taken for this long holds up no other.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// The same for a crowd, which may be many clients. The ledger closes its connections if too many stall.
+const CROWD_MOVING_MAX: usize = 16;
+const CROWD_STALLED_AFTER: Duration = Duration::from_millis(300);
 /// A scan is **late** if the line has not been empty for this part of its patience. Earlier ones are a burst.
 const STANDING_DIVISOR: u32 = 10;
 /// A line stands once late scans have taken the places of more than this share of those that were sent.
@@ -30,12 +39,40 @@ const REFILLED_PERCENT: u64 = 75;
 /// How many of the newest stay in it then.
 const STANDING_MAX: usize = 32;
 
+pub(crate) type SharedLine = Arc<Mutex<Line>>;
+
+/// The connections of one source and with the same rights. Those that have taken a large answer are apart
+/// from the rest, so connections that never read hold up none of them.
+type Crowd = (IpAddr, Option<Rights>, bool);
+
+#[derive(Default)]
+pub(crate) struct Crowds(Mutex<HashMap<Crowd, Weak<Mutex<Line>>>>);
+
+impl Crowds {
+    pub fn line_of(&self, crowd: Crowd) -> SharedLine {
+        let mut lines = self.0.lock().expect("nothing panics under this lock");
+        if lines.len() == lines.capacity() {
+            lines.retain(|_, line| line.strong_count() > 0);
+        }
+        let known = lines.entry(crowd).or_default();
+        let new = || Arc::new(Mutex::new(Line { is_crowds: true, ..Line::default() }));
+        let line = known.upgrade().unwrap_or_else(new);
+        *known = Arc::downgrade(&line);
+        line
+    }
+}
+
+/// A line, as one connection uses it.
 #[derive(Clone, Default)]
-pub(crate) struct Outflow(Arc<Mutex<Line>>);
+pub(crate) struct Outflow {
+    line: SharedLine,
+    account: Option<Account>,
+}
 
 /// Views are numbered as they come.
 #[derive(Default)]
-struct Line {
+pub(crate) struct Line {
+    is_crowds: bool,
     next_number: u64,
     waiting: BTreeMap<u64, Waiter>,
     /// When a view last found none waiting.
@@ -43,15 +80,41 @@ struct Line {
     /// How many scans have come late since then, and how many have been sent.
     late_scans: u64,
     sent_scans: u64,
-    /// When each last moved.
-    sending: HashMap<u64, Instant>,
+    sending: HashMap<u64, Sender>,
     was_oldests_turn: bool,
+    is_watched: bool,
 }
 
 /// Dropping it refuses the view.
 struct Waiter {
     admission: oneshot::Sender<()>,
     patience: Duration,
+    account: Option<Account>,
+}
+
+struct Sender {
+    motion: Motion,
+    /// Its connection, if that carries nothing else.
+    account: Option<Account>,
+}
+
+#[derive(Clone, Copy)]
+enum Motion {
+    /// The answer waits for the node, and not for its reader.
+    BeingMade,
+    MovedAt(Instant),
+    Stalled,
+}
+
+impl Sender {
+    fn is_moving(&mut self, now: Instant, stalled_after: Duration) -> bool {
+        if matches!(self.motion, Motion::MovedAt(then) if now >= then + stalled_after) {
+            // On a slow link, the kernel can be sending for seconds before it takes another chunk.
+            let is_read = self.account.as_ref().is_some_and(|it| it.has_read_within(stalled_after));
+            self.motion = if is_read { Motion::MovedAt(now) } else { Motion::Stalled };
+        }
+        !matches!(self.motion, Motion::Stalled)
+    }
 }
 
 /// A view's place in the line, until it has been sent.
@@ -84,15 +147,29 @@ impl Line {
 
     /// Lets in the newest views that wait, while there is room.
     fn advance(&mut self) {
-        let now = Instant::now();
-        let is_moving = |moved_at: &&Instant| now < **moved_at + STALLED_AFTER;
-        while self.sending.len() < SENDING_MAX
-            && self.sending.values().filter(is_moving).count() < MOVING_MAX
+        while !self.waiting.is_empty()
+            && self.has_room()
             && let Some((number, waiter)) = self.pop_next()
         {
-            self.sending.insert(number, now);
+            let account = waiter.account.filter(|_| self.is_crowds);
+            self.sending
+                .insert(number, Sender { motion: Motion::MovedAt(Instant::now()), account });
             self.sent_scans += u64::from(waiter.patience != Duration::MAX);
             waiter.admission.send(()).ok();
+        }
+    }
+
+    fn stalled_after(&self) -> Duration {
+        if self.is_crowds { CROWD_STALLED_AFTER } else { STALLED_AFTER }
+    }
+
+    fn has_room(&mut self) -> bool {
+        let (now, stalled_after) = (Instant::now(), self.stalled_after());
+        let senders = self.sending.values_mut();
+        let moving: usize = senders.map(|it| usize::from(it.is_moving(now, stalled_after))).sum();
+        match self.is_crowds {
+            true => moving < CROWD_MOVING_MAX,
+            false => moving < MOVING_MAX && self.sending.len() < SENDING_MAX,
         }
     }
 
@@ -106,22 +183,52 @@ impl Line {
 }
 
 impl Outflow {
-    fn line(&self) -> MutexGuard<'_, Line> {
-        self.0.lock().expect("nothing panics under this lock")
+    pub fn new(line: SharedLine, account: Account) -> Self {
+        Self { line, account: Some(account) }
     }
 
-    /// Waits until the connection can take one more view. `None` if others have pushed it out.
+    fn line(&self) -> MutexGuard<'_, Line> {
+        self.line.lock().expect("nothing panics under this lock")
+    }
+
+    /// Waits until the connection can take one more view. `None` if others have pushed it out, or
+    /// memory is too short to keep its view.
     async fn wait(self, patience: Duration) -> Option<Place> {
         let (admission, mut admitted) = oneshot::channel();
-        let number = self.line().push(Waiter { admission, patience });
+        let number =
+            self.line().push(Waiter { admission, patience, account: self.account.clone() });
         let place = Place { outflow: self, number };
+        if admitted.try_recv().is_ok() {
+            return Some(place);
+        }
+        let outflow = &place.outflow;
+        if admitted.is_terminated() || patience != Duration::MAX && outflow.is_full() {
+            return None;
+        }
+        if !std::mem::replace(&mut outflow.line().is_watched, true) {
+            tokio::spawn(Self { line: outflow.line.clone(), account: None }.watch());
+        }
+        let _charge = outflow.account.as_ref().map(Account::charge_line);
+        admitted.await.is_ok().then_some(place)
+    }
+
+    /// Nothing tells of a view that stalls, so this looks while any waits. A timer for each that waits would
+    /// take more of a busy node's time than the views that it sends.
+    async fn watch(self) {
+        let gap = self.line().stalled_after() / 2;
         loop {
-            match timeout(STALLED_AFTER / 2, &mut admitted).await {
-                Ok(outcome) => return outcome.is_ok().then_some(place),
-                // Nothing tells of a view that stalls.
-                Err(_) => place.outflow.line().advance(),
+            sleep(gap).await;
+            let mut line = self.line();
+            line.advance();
+            line.is_watched = !line.waiting.is_empty();
+            if !line.is_watched {
+                return;
             }
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.account.as_ref().is_some_and(|it| !it.has_room_to_wait())
     }
 
     /// Waits until the connection can take one more view, however long that takes.
@@ -133,8 +240,8 @@ impl Outflow {
     pub async fn join_by(self, deadline: Instant) -> Result<Place, Failure> {
         let patience = deadline.saturating_duration_since(Instant::now()) / 2;
         timeout(patience, self.wait(patience)).await.ok().flatten().ok_or_else(|| {
-            let message = "this connection has asked for more views than can be sent in time: scan \
-                           less often, or choose fewer slots";
+            let message = "this client has asked for more than can be sent in time: ask less often, \
+                           or for fewer slots or periods";
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
         })
     }
@@ -143,7 +250,19 @@ impl Outflow {
 impl Place {
     /// Notes that the connection has taken a part of the view.
     pub fn note_progress(&self) {
-        self.outflow.line().sending.insert(self.number, Instant::now());
+        self.set(Motion::MovedAt(Instant::now()));
+    }
+
+    /// The place is not taken for stalled while `make` runs.
+    pub async fn during<T>(&self, make: impl Future<Output = T>) -> T {
+        self.set(Motion::BeingMade);
+        let made = make.await;
+        self.note_progress();
+        made
+    }
+
+    fn set(&self, motion: Motion) {
+        self.outflow.line().sending.entry(self.number).and_modify(|it| it.motion = motion);
     }
 }
 
@@ -151,7 +270,9 @@ impl Drop for Place {
     fn drop(&mut self) {
         let mut line = self.outflow.line();
         line.waiting.remove(&self.number);
-        line.sending.remove(&self.number);
+        if line.sending.remove(&self.number).is_some() {
+            self.outflow.account.iter().for_each(Account::note_answered);
+        }
         line.advance();
     }
 }
@@ -160,7 +281,6 @@ impl Drop for Place {
 mod tests {
     use futures_util::FutureExt;
     use futures_util::future::join_all;
-    use tokio::time::sleep;
 
     use super::*;
 
@@ -178,7 +298,8 @@ mod tests {
             let other = outflow.clone();
             loop {
                 // The newest is being sent too.
-                other.line().sending.values_mut().for_each(|it| *it = Instant::now());
+                let moved = Motion::MovedAt(Instant::now());
+                other.line().sending.values_mut().for_each(|it| it.motion = moved);
                 sleep(STALLED_AFTER / 4).await;
             }
         };

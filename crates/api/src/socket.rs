@@ -13,6 +13,8 @@ use tokio::time::{Sleep, sleep};
 
 use crate::Vitals;
 use crate::account::Account;
+use crate::arrivals::Arrivals;
+use crate::clock::since_boot;
 use crate::queues::{SendQueues, unacknowledged};
 
 /// Caps what the kernel keeps for a client that is not reading.
@@ -26,6 +28,7 @@ pub(crate) struct Socket {
     stream: TcpStream,
     account: Account,
     queues: Arc<Mutex<SendQueues>>,
+    arrivals: Arrivals,
     pause: Option<Pin<Box<Sleep>>>,
     /// Whether bytes have been read since the last write, which would have acknowledged them.
     owes_acknowledgment: bool,
@@ -41,7 +44,9 @@ impl Socket {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
         account.note_round_trip(Vitals::of(&stream).usual_trip);
-        let socket = Self { stream, account, queues, pause: None, owes_acknowledgment: false };
+        account.set_socket(Some(stream.as_raw_fd()));
+        let (arrivals, pause, owes_acknowledgment) = Default::default();
+        let socket = Self { stream, account, queues, arrivals, pause, owes_acknowledgment };
         socket.queues().add(socket.stream.as_raw_fd(), socket.account.clone());
         Ok(socket)
     }
@@ -78,6 +83,7 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         self.queues().remove(self.stream.as_raw_fd());
+        self.account.set_socket(None);
         // After an ordinary close, the kernel would keep the queue for minutes.
         if self.account.is_evicted() {
             self.stream.set_zero_linger().ok();
@@ -87,10 +93,13 @@ impl Drop for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<Result<()>> {
-        let socket = self.get_mut();
+        let (socket, filled) = (self.get_mut(), buffer.filled().len());
         let read = Pin::new(&mut socket.stream).poll_read(cx, buffer);
         if read.is_ready() {
-            socket.account.note_read(Vitals::of(&socket.stream).heard_ago);
+            let Vitals { received_bytes, heard_ago, .. } = Vitals::of(&socket.stream);
+            let length = buffer.filled().len() - filled;
+            let waited = socket.arrivals.note_read(since_boot(), length, received_bytes, heard_ago);
+            socket.account.note_read(waited);
         }
         // A client with Nagle's algorithm on keeps its next bytes until the last are acknowledged, and
         // the kernel would wait 40 ms for an answer to carry that.

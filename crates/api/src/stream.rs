@@ -8,15 +8,16 @@ use axum::http::header::ACCEPT;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, lazy};
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
+use serde::Serialize;
 use stillframe_client::wire::{CBOR, CBOR_SEQUENCE, Format, JSON};
 use tokio::time::Instant;
 
 use crate::account::{Account, Charge};
 use crate::body::{endless, of_length};
-use crate::encode::{Chunks, Preamble, opening};
+use crate::encode::{Chunks, IN_MEMORY, Preamble, opening};
 use crate::failure::Failure;
 use crate::follower::{Follower, Item, Terms};
 use crate::handle::{Handle, Interest};
@@ -87,15 +88,25 @@ impl Reader {
         let (length, chunks) = match prepared.get(self.format, &shown) {
             Some(encoded) if held.is_none() && beyond.is_none() => {
                 let opening = opening(self.format, preamble, encoded.count);
-                let length = opening.len() + encoded.slots.len();
-                (length, stream::iter([opening.into()]).chain(self.slices(encoded)).left_stream())
+                let (length, slots) =
+                    (opening.len() + encoded.slots.len(), Arc::downgrade(&encoded));
+                let (reader, charge) = (self.clone(), self.account.charge_view(&shown.snapshot));
+                // An answer that waits keeps no encoded view, since those share no memory.
+                let slots = lazy(move |_| {
+                    let _charge = charge;
+                    match slots.upgrade() {
+                        Some(encoded) => reader.slices(encoded).left_stream(),
+                        None => reader.chunks(None, shown, None).1.right_stream(),
+                    }
+                });
+                (length, stream::iter([opening.into()]).chain(slots.flatten_stream()).left_stream())
             }
             _ => {
-                let (length, chunks) = self.chunks(preamble, shown, held);
+                let (length, chunks) = self.chunks(Some(preamble), shown, held);
                 (length, chunks.right_stream())
             }
         };
-        let outflow = (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow());
+        let outflow = self.outflow_for(length);
         Outgoing { format: self.format, length, chunks: holding(charge, chunks).boxed(), outflow }
     }
 
@@ -129,7 +140,7 @@ impl Reader {
                     std::mem::replace(&mut last, next).filter(|(_, held, _)| held.fits(&shown));
                 let (since, held) = base.map(|(id, held, _)| (id, held)).unzip();
                 preamble.since = since;
-                self.chunks(&preamble, shown, held.as_ref()).1.left_stream()
+                self.chunks(Some(&preamble), shown, held.as_ref()).1.left_stream()
             }
             Item::Heartbeat => stream::iter([Bytes::from(vec![heartbeat])]).right_stream(),
         };
@@ -142,8 +153,33 @@ impl Reader {
         length: usize,
         chunks: impl Stream<Item = Bytes> + Send + 'static,
     ) -> Response {
-        let outflow = (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow());
+        let outflow = self.outflow_for(length);
         Outgoing { format: Format::Json, length, chunks: chunks.boxed(), outflow }.send()
+    }
+
+    /// JSON of about `size` bytes, which is made only once the connection can take it. Without a
+    /// `deadline`, it is never refused.
+    pub async fn json_in_turn<T: Serialize>(
+        &self,
+        size: usize,
+        deadline: Option<Instant>,
+        make: impl AsyncFnOnce() -> Result<T, Failure>,
+    ) -> Result<Response, Failure> {
+        let place = match (self.outflow_for(size), deadline) {
+            (Some(outflow), Some(deadline)) => Some(outflow.join_by(deadline).await?),
+            (outflow, _) => OptionFuture::from(outflow.map(Outflow::join)).await,
+        };
+        let answer = match &place {
+            Some(place) => place.during(make()).await?,
+            None => make().await?,
+        };
+        let text = charged(serde_json::to_vec(&answer).expect(IN_MEMORY), &self.account);
+        Ok(of_length(JSON, text.len(), sent_from(place, slices(text, self.account.clone()))))
+    }
+
+    /// The line that an answer of that length must pass.
+    fn outflow_for(&self, length: usize) -> Option<Outflow> {
+        (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow())
     }
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {
@@ -154,13 +190,13 @@ impl Reader {
 
     fn chunks(
         &self,
-        preamble: &Preamble,
+        preamble: Option<&Preamble>,
         shown: Shown,
         held: Option<&Held>,
     ) -> (usize, impl Stream<Item = Bytes> + use<>) {
         let account = self.account.clone();
         let view_charge = account.charge_view(&shown.snapshot);
-        let mut chunks = Chunks::new(self.format, Some(preamble), shown, held);
+        let mut chunks = Chunks::new(self.format, preamble, shown, held);
         let length = chunks.remaining();
         let next = move || chunks.next(account.chunk_bytes()).map(Bytes::from);
         (length, holding(view_charge, stream::iter(std::iter::from_fn(next))))
@@ -203,6 +239,23 @@ pub(crate) fn slices(mut rest: Bytes, account: Account) -> impl Stream<Item = By
         let size = rest.len().min(account.slice_bytes());
         (size > 0).then(|| rest.split_to(size))
     }))
+}
+
+/// `text`, which the connection is charged for until the last slice of it has been sent.
+pub(crate) fn charged(mut text: Vec<u8>, account: &Account) -> Bytes {
+    text.shrink_to_fit();
+    Bytes::from_owner(Charged { _charge: account.charge_bytes(text.capacity()), text })
+}
+
+struct Charged {
+    text: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
 }
 
 /// An encoded view, charged for until the last slice of it has been sent.

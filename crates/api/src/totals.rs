@@ -24,7 +24,7 @@ pub(crate) use self::exports::Exports;
 pub use self::past::PastTotals;
 use self::question::{Question, TotalQuery};
 use self::upkeep::Upkeep;
-use crate::account::{Account, Charge};
+use crate::account::Account;
 use crate::app::App;
 use crate::backlog::Call;
 use crate::body::{endless, of_length};
@@ -36,7 +36,7 @@ use crate::floor::{Demand, Naming};
 use crate::handle::{Newest, Purpose};
 use crate::operations::fresh_view;
 use crate::request::Params;
-use crate::stream::{JSON_LINES, Reader, slices};
+use crate::stream::{JSON_LINES, Reader, charged, slices};
 use crate::worker::Worker;
 
 /// Each line of a watch costs a scan.
@@ -151,7 +151,7 @@ async fn answer(
     let job =
         move |adder: &mut Adder| adder.add_up(&question, &scan).map(|it| (it.round, line(&it)));
     let (round, text) = app.totaling.run(deadline, job).await??;
-    Ok((round, Bytes::from_owner(Charged { _charge: account.charge_bytes(text.capacity()), text })))
+    Ok((round, charged(text, account)))
 }
 
 /// Waits until the node has a view of a later round, or any other view or marks than it has now.
@@ -185,16 +185,4 @@ fn line(totals: &Totals) -> Vec<u8> {
     let mut line = serde_json::to_vec(totals).expect(IN_MEMORY);
     line.push(b'\n');
     line
-}
-
-/// A text that its connection is charged for until the last slice has been sent.
-struct Charged {
-    text: Vec<u8>,
-    _charge: Charge,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.text
-    }
 }

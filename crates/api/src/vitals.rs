@@ -6,6 +6,9 @@ use std::time::Duration;
 /// The kernel's first state of congestion in which it resends. The next, and last, follows a timeout.
 const TCP_CA_RECOVERY: u8 = 3;
 
+/// A full link can lose a packet this many times in a row, which takes about 6 s.
+const TIMEOUTS_MAX: u8 = 4;
+
 /// All zero where the system does not say.
 #[derive(Clone, Copy, Default)]
 pub struct Vitals {
@@ -25,6 +28,11 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    /// How long the peer has taken nothing, unless the link is to blame.
+    pub(crate) fn unread_for(&self) -> Duration {
+        if (1..=TIMEOUTS_MAX).contains(&self.timeouts) { Duration::ZERO } else { self.age }
+    }
+
     #[expect(unsafe_code, reason = "no library has this call")]
     pub fn of(socket: &impl AsRawFd) -> Self {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

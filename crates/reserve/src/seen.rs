@@ -74,6 +74,11 @@ impl Seen {
         Some(seen)
     }
 
+    /// About how much memory it takes, beside the claims, which it shares with others.
+    pub fn own_bytes(&self) -> usize {
+        2 * self.slots.len() * size_of::<(NodeId, Arc<Listing>)>()
+    }
+
     /// Takes in the entry that has one slot's claims. A void one has no body.
     pub fn read(&mut self, slot: NodeId, seq: Seq, body: Option<Body>, earlier: Option<&Self>) {
         if !self.has_read(slot) {

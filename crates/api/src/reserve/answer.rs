@@ -6,17 +6,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use axum::Json;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use base64_simd::STANDARD as BASE64;
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use stillframe_core::Snapshot;
 
 use super::receipts::Pieces;
 use crate::account::Charge;
-use crate::stream::Reader;
+use crate::stream::{Reader, charged, slices};
 
 const FIELD: &[u8] = br#","receipt":""#;
 const END: &[u8] = br#""}"#;
@@ -27,19 +26,21 @@ pub(super) fn with_receipt(
     answer: impl Serialize,
     receipt: Option<Pieces>,
 ) -> Response {
-    let Some(receipt) = receipt else { return Json(answer).into_response() };
     let mut head = serde_json::to_vec(&answer).expect("an answer has only text and numbers");
+    let account = reader.account.clone();
+    let Some(receipt) = receipt else {
+        return reader.json(head.len(), slices(charged(head, &account), account));
+    };
     head.pop();
     head.extend(FIELD);
     let length = head.len() + BASE64.encoded_length(receipt.bytes()) + END.len();
-    let account = reader.account.clone();
+    let head = slices(charged(head, &account), account.clone());
     let _view = receipt.view.map(|it| (account.charge_view(&it), it));
     let mut unsent = Unsent { pieces: receipt.all.into(), _view };
     // Only the last chunk may need padding.
     let chunks = std::iter::from_fn(move || unsent.take(account.chunk_bytes() / 4 * 3));
     let text = chunks.map(|it| Bytes::from(BASE64.encode_to_string(it)));
-    let all = [Bytes::from(head)].into_iter().chain(text).chain([Bytes::from_static(END)]);
-    reader.json(length, stream::iter(all))
+    reader.json(length, head.chain(stream::iter(text.chain([Bytes::from_static(END)]))))
 }
 
 struct Unsent {

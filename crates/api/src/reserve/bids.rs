@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
@@ -23,6 +22,11 @@ use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::request::{Params, Upload};
 use crate::stream::Reader;
+
+/// About what an answer has for each period that is short.
+const SHORT_BYTES: usize = 80;
+/// The same for each byte of the site's claims, in which a run of equal amounts is short.
+const LISTED_BYTES_A_BYTE: usize = 32;
 
 /// Bid for ranges of periods in one or more pools, all or nothing
 #[utoipa::path(
@@ -56,15 +60,32 @@ pub(crate) async fn bid(
     let name = request.name;
     let Answer { outcome, sight, ground, .. } = visit.claim(&roster, &id, request).await?;
     let refusal = if let Outcome::Refused(refusal) = outcome { Some(refusal) } else { None };
+    let naming = visit.demand.naming(sight.seen.round);
     let keys = app.handle.secret_keys().filter(|_| receipt && refusal.is_none());
     let receipt = keys.and_then(|keys| {
         let deal = |time_ms| deal(slot, &id, false, &asked, time_ms);
         app.reservations.receipts.of(deal(0), deal(now_ms()), &ground, keys)
     });
-    let is_short = refusal.is_some_and(|it| it != Refusal::GivenBack);
-    let short =
-        is_short.then(|| short(&sight.seen, slot, name, &legs)).flatten().unwrap_or_default();
-    let message = refusal.map(|why| match short.split_first() {
+    let decision = |short: Vec<Short>| Decision {
+        granted: outcome == Outcome::Granted,
+        slot,
+        id,
+        legs: asked,
+        reason: refusal.map(|it| it.code().into()),
+        message: refusal.map(|why| explain(why, &short)),
+        short,
+        receipt: None,
+    };
+    if refusal.is_none_or(|it| it == Refusal::GivenBack) {
+        return Ok((naming, with_receipt(&reader, decision(Vec::new()), receipt)));
+    }
+    let _charge = reader.account.charge_view(&sight.snapshot);
+    let make = async || Ok(decision(short(&sight.seen, slot, name, &legs).unwrap_or_default()));
+    Ok((naming, reader.json_in_turn(SHORT_BYTES * legs.held().len(), None, make).await?))
+}
+
+fn explain(why: Refusal, short: &[Short]) -> String {
+    match short.split_first() {
         None => why.to_string(),
         Some((Short { pool, period, asked, free, .. }, [])) => {
             format!("{why}. Pool {pool} has {free} of {asked} for period {period}")
@@ -73,10 +94,7 @@ pub(crate) async fn bid(
             "{why}. Pool {pool} has {free} of {asked} for period {period}, and {} more are short",
             more.len()
         ),
-    });
-    let (granted, reason) = (outcome == Outcome::Granted, refusal.map(|it| it.code().into()));
-    let answer = Decision { granted, slot, id, legs: asked, reason, message, short, receipt: None };
-    Ok((visit.demand.naming(sight.seen.round), with_receipt(&reader, answer, receipt)))
+    }
 }
 
 /// Give back what has not been sold of a bid, or cancel one that is yet to arrive
@@ -137,26 +155,31 @@ pub(crate) async fn bids(
     State(app): State<Arc<App>>,
     Params(query): Params<CallQuery>,
     demand: Demand,
-) -> Result<(Naming, Json<Holdings>), Failure> {
+    reader: Reader,
+) -> Result<(Naming, Response), Failure> {
     let (mut visit, slot) = (Visit::admit(&app, demand, query.limit())?, app.handle.slot());
     if slot as usize >= app.handle.roster().slots() {
         app.handle.check_limits(0, query.limit()).await?;
     }
     let fresh = visit.scan(&Some(Arc::new([slot].into_iter().collect()))).await?;
-    let round = fresh.seen.round;
-    let held = match app.reservations.clerk.get() {
-        Some(clerk) => clerk.holdings(fresh.into()).await,
-        None => fresh.seen.holdings(slot, now_seconds()),
+    let (round, _charge) = (fresh.seen.round, reader.account.charge_view(&fresh.snapshot));
+    let size = LISTED_BYTES_A_BYTE * fresh.snapshot.claims(slot).1.len();
+    let make = async || {
+        let held = match app.reservations.clerk.get() {
+            Some(clerk) => clerk.holdings(fresh.into()).await,
+            None => fresh.seen.holdings(slot, now_seconds()),
+        };
+        let roster = app.handle.roster();
+        let bids = held.ok_or_else(|| conflict(Refusal::Lying))?.into_iter().map(|it| Holding {
+            id: it.id.as_deref().map(Into::into),
+            legs: named(&roster, &it.legs),
+            state: it.standing.code().into(),
+            reservation: it.name.place.is_some(),
+        });
+        Ok(Holdings { round, slot, bids: bids.collect() })
     };
-    let roster = app.handle.roster();
-    let bids = held.ok_or_else(|| conflict(Refusal::Lying))?.into_iter().map(|it| Holding {
-        id: it.id.as_deref().map(Into::into),
-        legs: named(&roster, &it.legs),
-        state: it.standing.code().into(),
-        reservation: it.name.place.is_some(),
-    });
-    let answer = Holdings { round, slot, bids: bids.collect() };
-    Ok((visit.demand.naming(round), Json(answer)))
+    let response = reader.json_in_turn(size, Some(visit.deadline()), make).await?;
+    Ok((visit.demand.naming(round), response))
 }
 
 fn pool_names(legs: &[wire::Leg]) -> Vec<&str> {

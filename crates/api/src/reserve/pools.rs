@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use serde::Deserialize;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
 use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, Span, Use};
 use stillframe_client::wire::Problem;
 use stillframe_core::NodeId;
@@ -22,6 +22,27 @@ use crate::failure::Failure;
 use crate::floor::{Demand, Naming};
 use crate::operations::default_timeout;
 use crate::request::{Millis, Params};
+use crate::stream::Reader;
+
+/// About what an answer has for each site that holds some of a period, for each period, and for each pool.
+const HOLDER_BYTES: usize = 50;
+const PERIOD_BYTES: usize = 32;
+const POOL_BYTES: usize = 400;
+
+/// Answers with what `add_up` makes of `seen`, in about `size` bytes. That runs aside, once the connection
+/// can take it.
+async fn answer<T: Serialize + Send + 'static>(
+    (app, visit, reader): (&App, Visit<'_>, Reader),
+    seen: Seen,
+    size: usize,
+    add_up: impl FnOnce(&Seen) -> Result<T, Failure> + Send + 'static,
+) -> Result<(Naming, Response), Failure> {
+    let (round, deadline) = (seen.round, visit.deadline());
+    let _charge = reader.account.charge_bytes(seen.own_bytes());
+    let make = async move || app.pool_usage.run("pools", deadline, move |_| add_up(&seen)).await?;
+    let response = reader.json_in_turn(size, Some(deadline), make).await?;
+    Ok((visit.demand.naming(round), response))
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -50,26 +71,35 @@ pub(crate) async fn free(
     State(app): State<Arc<App>>,
     Params(query): Params<FreeQuery>,
     demand: Demand,
-) -> Result<(Naming, Json<Room>), Failure> {
+    reader: Reader,
+) -> Result<(Naming, Response), Failure> {
     let mut visit = Visit::admit(&app, demand, query.timeout_ms.0)?;
     let seen = visit.scan_pool(&query.pool).await?;
     let pool = pool_in(&seen.roster, &query.pool)?;
-    let tally = Tally::of(&seen, pool, query.period);
-    let off_sale = off_sale(pool, query.period, now_seconds());
+    let size = HOLDER_BYTES * pool.sites(seen.roster.slots()).count();
+    let _charge = reader.account.charge_bytes(seen.own_bytes());
+    // One period is soon added up, so it waits for no longer job.
+    let make = async || Ok(room_in(&seen, pool, query.period, app.handle.slot()));
+    let response = reader.json_in_turn(size, Some(visit.deadline()), make).await?;
+    Ok((visit.demand.naming(seen.round), response))
+}
+
+fn room_in(seen: &Seen, pool: &Pool, period: Period, me: NodeId) -> Room {
+    let tally = Tally::of(seen, pool, period);
+    let off_sale = off_sale(pool, period, now_seconds());
     let sites = tally.holders().into_iter().map(|it| Holder {
         slot: it.slot,
         amount: it.amount(),
         basis: it.basis.code().into(),
     });
-    let room = Room {
+    Room {
         round: seen.round,
         limit: tally.limit,
         free: if off_sale == Some(Refusal::Over) { 0 } else { tally.free() },
-        available: available(&tally, off_sale, app.handle.slot()),
+        available: available(&tally, off_sale, me),
         lost: tally.is_lost,
         sites: sites.collect(),
-    };
-    Ok((visit.demand.naming(seen.round), Json(room)))
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -103,7 +133,8 @@ pub(crate) async fn pool(
     name: Result<Path<String>, PathRejection>,
     Params(RangeQuery { from, count, timeout_ms }): Params<RangeQuery>,
     demand: Demand,
-) -> Result<(Naming, Json<Outlook>), Failure> {
+    reader: Reader,
+) -> Result<(Naming, Response), Failure> {
     let Path(name) = name.map_err(Failure::bad_request)?;
     let last = from.checked_add(count.wrapping_sub(1));
     let last = last.filter(|_| (1..=BID_PERIODS_MAX as u64).contains(&count)).ok_or_else(|| {
@@ -112,14 +143,16 @@ pub(crate) async fn pool(
         ))
     })?;
     let mut visit = Visit::admit(&app, demand, timeout_ms.0)?;
-    let seen = visit.scan_pool(&name).await?;
-    let pool = pool_in(&seen.roster, &name)?;
-    let mut outlook = Outlook { round: seen.round, pool: name, from, ..Outlook::default() };
-    for periods in Vec::from_iter(from..=last).chunks(PERIODS_AT_ONCE) {
-        extend(&mut outlook, &seen, pool, periods, app.handle.slot());
-        tokio::task::yield_now().await;
-    }
-    Ok((visit.demand.naming(seen.round), Json(outlook)))
+    let (seen, me) = (visit.scan_pool(&name).await?, app.handle.slot());
+    let add_up = move |seen: &Seen| {
+        let pool = pool_in(&seen.roster, &name)?;
+        let mut outlook = Outlook { round: seen.round, pool: name, from, ..Outlook::default() };
+        for periods in Vec::from_iter(from..=last).chunks(PERIODS_AT_ONCE) {
+            extend(&mut outlook, seen, pool, periods, me);
+        }
+        Ok(outlook)
+    };
+    answer((&app, visit, reader), seen, PERIOD_BYTES * count as usize, add_up).await
 }
 
 fn extend(outlook: &mut Outlook, seen: &Seen, pool: &Pool, periods: &[Period], me: NodeId) {
@@ -166,15 +199,16 @@ pub(crate) async fn pools(
     State(app): State<Arc<App>>,
     Params(query): Params<CallQuery>,
     demand: Demand,
-) -> Result<(Naming, Json<Pools>), Failure> {
+    reader: Reader,
+) -> Result<(Naming, Response), Failure> {
     let mut visit = Visit::admit(&app, demand, query.limit())?;
-    let deadline = tokio::time::Instant::now() + query.limit();
     let (seen, me) = (visit.scan(&chosen::none()).await?.seen, app.handle.slot());
-    let (round, list) = (seen.round, move |_: &mut _| {
-        seen.roster.pools().all().iter().map(|it| terms_of(&seen, it, me)).collect()
-    });
-    let pools = app.pool_usage.run("pools", deadline, list).await?;
-    Ok((visit.demand.naming(round), Json(Pools { round, pools })))
+    let size = POOL_BYTES * seen.roster.pools().all().len();
+    let add_up = move |seen: &Seen| {
+        let pools = seen.roster.pools().all().iter().map(|it| terms_of(seen, it, me));
+        Ok(Pools { round: seen.round, pools: pools.collect() })
+    };
+    answer((&app, visit, reader), seen, size, add_up).await
 }
 
 fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {

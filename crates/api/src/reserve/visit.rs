@@ -68,6 +68,10 @@ impl<'a> Visit<'a> {
         Ok(Self::new(app, demand, limit))
     }
 
+    pub fn deadline(&self) -> Instant {
+        self.start + self.limit
+    }
+
     /// The body as JSON, whatever its content type: `curl -d` names another.
     pub async fn read<T: DeserializeOwned>(&self, upload: Upload) -> Result<T, Failure> {
         let (body, ..) =

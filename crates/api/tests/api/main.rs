@@ -6,6 +6,7 @@ mod backlog;
 mod changes;
 mod chosen;
 mod confirmed;
+mod crowds;
 mod fences;
 mod fixture;
 mod floors;

@@ -19,7 +19,7 @@ use crate::snapshots::{after, in_second_roster, random, second_roster};
 const SITES: usize = 200;
 
 /// Saves each of site 0's writes at once.
-async fn drive(node: &mut Served, view: &mut Arc<Snapshot>) -> ! {
+pub async fn drive(node: &mut Served, view: &mut Arc<Snapshot>) -> ! {
     loop {
         match node.inbox.recv().await.unwrap() {
             Command::Scan { request } | Command::Choose { request, .. } => {
