@@ -20,7 +20,7 @@ A view that has not moved for a second counts no more among the four, up to 32 i
 
 **The second try took any line for standing that had not been empty for a while.** A model tester sent 200 scans that drained in 2 s, and one more after 400 ms had 101 of them refused. A line now stands only if the scans that came after its first burst number over three quarters of those that it has sent. The share is under one since a connection whose streams are all taken gets exactly one new scan for each that ends. Up to 32 that were sent before the line formed count too: without them the tester's case still failed, since the connection's buffers took 63 views at once, and the line then did not move for 390 ms. A full line is now shed after about 1 to 2 s, where it was 250 ms, with a timeout of 5 s. The tables below were measured before this change. With it, the old client recovered at 700 and 1,400 scans a second, in one run each. Tests: `a_line_that_drains_refuses_none_though_later_scans_come` and `a_line_that_fills_as_fast_as_it_is_sent_stands`.
 
-A fixed short wait, such as 250 ms, would also refuse a burst of patient scans that the link can carry. A line for the whole node would let one client's slow readers hold up another's scans. Scans on separate HTTP/1.1 connections therefore have no line: a turn of the server's thread sends until the socket is full, and `backlog.rs` sheds scans that lie unread. That was read and not measured.
+A fixed short wait, such as 250 ms, would also refuse a burst of patient scans that the link can carry. A line for the whole node would let one client's slow readers hold up another's scans. Scans on separate HTTP/1.1 connections at first had no line, and now [share their address's](bugs/readers-lose-their-connections.md).
 
 ## In the clients
 
@@ -64,7 +64,7 @@ Up to 1,000 scans a second, this machine recovered with the old release too.
 | Old | New | All, 0% | All, 0% | All, 0% | All, 0% | All, 0% |
 | New | New | All, 0% | All, 0% | All, 0% | All, 0% | All, 0% |
 
-So in a lasting overload the gain in scans is all the client's. The node alone saves the updates, and **served a fifth to three fifths fewer scans than the old one.** Why was not found out.
+So in a lasting overload the gain in scans is all the client's. The node alone saves the updates, and **served a fifth to three fifths fewer scans than the old one.** [A later measurement](goodput.md) did not show that.
 
 **600 sites on one machine** under the main job, of which 31 vote, all paused for 4 s. The runs were in turn. Each figure is the calls that failed from 10 s after the pause, of 270,000, with the share of the machine that its host took, where the report gave one.
 
