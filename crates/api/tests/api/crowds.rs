@@ -122,3 +122,19 @@ async fn so_do_three_hundred_bids_that_are_short_in_every_period() {
     let answers = tokio::select! { it = calls => it, never = drive(&mut node, &mut view) => never };
     assert!(answers.into_iter().all(|it| it.unwrap() == 4096));
 }
+
+#[tokio::test]
+async fn a_client_whose_calls_have_long_waited_for_streams_refuses_only_hasty_new_ones() {
+    let mut node = Served::start(4).await;
+    let client = unshared(&node);
+    let scan = |client: Client| tokio::spawn(async move { client.scan().await });
+    let mut scans = Vec::from_iter((0..1100).map(|_| scan(unshared(&node))));
+    let first = node.next_scan().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let hasty = client.clone().with_timeout(Duration::from_secs(2)).update("late").await;
+    assert!(hasty.unwrap_err().to_string().contains("more calls under way"));
+    scans.push(scan(client));
+    let view = refilled(&node.genesis, 8);
+    node.inbox.scanned(first, view.clone());
+    assert!(node.serving(&view, join_all(scans)).await.into_iter().all(|it| it.unwrap().is_ok()));
+}
