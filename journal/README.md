@@ -97,6 +97,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones | Stands |
 | [store](store.md) | How the log reaches the disk | Stands |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits | Stands |
+| [goodput](goodput.md) | What a node serves at up to four times its capacity, and how late it answers | Stands |
 | [late-scans](late-scans.md) | Clients share scans that overlap, and a node sends the newest first | Stands |
 | [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts | Stands |
 | [totals](totals.md) | Adding up a field exactly, dating values, and labelling light sites | Stands |

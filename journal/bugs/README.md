@@ -386,6 +386,11 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
 | [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late |
+| [reads-of-pools-fill-memory](reads-of-pools-fill-memory.md) | Reads of a pool's range filled a node's memory |
+| [readers-lose-their-connections](readers-lose-their-connections.md) | A node closed connections that were being read |
+| [selling-starves-the-bridge](selling-starves-the-bridge.md) | At a light site that sold, the bridge never wrote |
+| [agent-never-sells-at-a-slow-home](agent-never-sells-at-a-slow-home.md) | The example agent never got a reservation at a light site with a long gap |
+| [rust-updates-collapse](rust-updates-collapse.md) | Under overload, none of the Rust client's updates succeeded |
 | [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
