@@ -21,7 +21,7 @@ These were weighed by reasoning, and only the last was built.
 A process has leave for a bid once one view has shown room for all that it holds, in each period. It never saves that. A period that is over, or that another site has dropped, needs no room if the bid was marked as granted and no doubt covers it.
 One that is over and has neither is left out: the repeat is refused, and `bids` shows the rest as `kept`. So an open period never waits on the past, and no clock sells anything.
 
-One of the spare bits keeps the mark of a grant while a bid is `unsure`. A process of 0.5.0 clears it, which only sends a repeat the stricter way.
+A grant [keeps its mark](bugs/restart-loses-a-mark.md) from one process to the next. A process of 0.5.0 clears it, which only sends a repeat the stricter way.
 
 ## What is left
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_forgotten_bid_in_two_calendars_marks_no_far_future`.
 
-**Left.** The coarser pool is still marked as far as it was on sale, so the tester's script, which wants a period nine days ahead unmarked, still fails. The list would need lapses for each calendar. The finer pool's past is marked too far back, and a pool with no calendar is not cut. All these only mark too much.
+**Left.** The coarser pool is still marked as far as it was on sale, so the tester's script, which wants a period nine days ahead unmarked, still fails. The list would need lapses for each calendar. The finer pool's past is marked too far back, and a pool with no calendar is not cut. All these only mark too much. `known_issue_a_forgotten_bid_in_two_calendars_marks_all_that_was_on_sale` shows it.

@@ -58,8 +58,9 @@ pub enum Stage {
     Waiting(#[serde(with = "postcard::fixint::le")] Round),
     /// It has that place and counts, since it may have been granted by now.
     Asked(#[serde(with = "postcard::fixint::le")] Round),
+    /// This process or an earlier one has granted it.
     Granted,
-    /// An earlier process or key may have granted it.
+    /// An earlier process may have granted it with no mark, or an earlier key.
     Unsure,
     /// It holds what its caller has kept.
     GivenBack,
@@ -126,6 +127,13 @@ impl Bid {
             is_of_earlier_key: false,
             turn: 0,
         }
+    }
+
+    /// Whether it is marked as granted, or is what a list of wire version 8 had kept of a reservation. That has
+    /// room neither for the mark nor for the first amount, and nothing stays of a claim that is undecided.
+    pub(crate) fn may_have_been_marked(&self, name: Name) -> bool {
+        let is_bare_rest = self.stage == Stage::GivenBack && self.first.is_none();
+        !self.is_unproven || is_bare_rest && name.place.is_some()
     }
 
     /// Whether it stands for a give-back that found nothing with its id.

@@ -127,7 +127,7 @@ pub(crate) fn holdings(seen: &Seen, slot: NodeId, claims: &Claims, now: u64) -> 
         let standing = match &bid.leave {
             None => Standing::Unsure,
             Some(_) if bid.legs.held().iter().any(is_in_doubt) => Standing::Unsure,
-            Some(_) if bid.stage == Stage::Granted => Standing::Granted,
+            Some(it) if bid.stage == Stage::Granted && it.except.is_empty() => Standing::Granted,
             Some(_) => Standing::Kept,
         };
         Holding { name: *name, id: bid.id.clone(), legs: bid.legs.cut(is_told), standing }

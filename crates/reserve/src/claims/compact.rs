@@ -36,10 +36,7 @@ const HAS_FIRST: u8 = 1 << 5;
 const HAS_SAME_ID: u8 = 1 << 6;
 /// Of a reservation: it is for the next period of the same pool.
 const IS_NEXT: u8 = 1 << 7;
-/// Of an unsure bid: it had been marked as granted. Release 0.5.0 ignores this flag and the next two, and
-/// writes none of them.
-const WAS_GRANTED: u8 = 1 << 6;
-/// Of a bid that was given back.
+/// Of a bid that was given back. Release 0.5.0 ignores this flag and the next, and writes neither.
 const HAS_LATE_GIVE_BACK: u8 = 1 << 6;
 /// Of any bid.
 const IS_CUT: u8 = 1 << 7;
@@ -180,12 +177,8 @@ impl Writer {
     }
 
     fn bid(&mut self, bid: &Bid) {
-        let by_stage = match bid.stage {
-            Stage::Unsure => u8::from(!bid.is_unproven) * WAS_GRANTED,
-            Stage::GivenBack => u8::from(bid.has_late_give_back) * HAS_LATE_GIVE_BACK,
-            _ => 0,
-        };
-        self.flags(bid, by_stage | (u8::from(bid.is_cut) * IS_CUT));
+        let late = u8::from(bid.has_late_give_back) * HAS_LATE_GIVE_BACK;
+        self.flags(bid, late | (u8::from(bid.is_cut) * IS_CUT));
         self.put((bid.id.as_deref().unwrap_or_default(), bid.legs.iter().count()));
         for leg in bid.legs.iter() {
             self.put((leg.pool, leg.from, leg.amounts.len()));
@@ -264,7 +257,6 @@ impl<'a> Reader<'a> {
     fn bid(&mut self, slot: NodeId) -> Option<(Name, Bid)> {
         let (flags, mut bid) = self.flags()?;
         bid.has_late_give_back = bid.stage == Stage::GivenBack && flags & HAS_LATE_GIVE_BACK != 0;
-        bid.is_unproven &= !(bid.stage == Stage::Unsure && flags & WAS_GRANTED != 0);
         bid.is_cut = flags & IS_CUT != 0;
         let (id, count): (&str, usize) = self.take()?;
         let legs = (0..count).map(|_| {

@@ -139,7 +139,7 @@ impl Desk {
     /// that was never marked as granted for sold, so there the caller's word holds.
     fn lowered(&self, claims: &Claims, name: Name, keep: &Keep, seen: &Seen) -> Option<Bid> {
         let bid = claims.bids.get(&name).filter(|_| keep.concerns(name.place))?;
-        let was_sold = !bid.is_unproven || bid.is_of_earlier_key || bid.is_cut;
+        let was_sold = bid.may_have_been_marked(name) || bid.is_of_earlier_key || bid.is_cut;
         let most = |place @ (pool, period): Place| {
             let last = period.saturating_add(keep.legs.at(place).is_some().into());
             match bid.stage.since() {

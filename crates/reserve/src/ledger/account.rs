@@ -32,6 +32,8 @@ struct Claim {
     /// It was given back in a list of wire version 8, which does not say whether it was granted. Nothing stays of
     /// one that is undecided, so it was, unless a process had taken it over.
     is_granted_unless_unsure: bool,
+    /// Its site may have forgotten some claim on the period, whose id is then free for a new one.
+    may_reuse_id: bool,
     /// Its site says that no caller has been told of a grant.
     is_untold: bool,
 }
@@ -245,6 +247,8 @@ impl Account {
             self.is_doubtful |= !self.is_empty();
             return Vec::new();
         };
+        let may_reuse_id = seen.is_crowded_under_version_8(key.slot)
+            || claims.forgotten.lapses.iter().any(|it| (it.first..=it.last).contains(&key.period));
         let listed = BTreeMap::from_iter(claims.at(place).map(|(name, bid, amount)| {
             let (tag, first) = (name.tag, bid.first.as_ref().and_then(|legs| legs.at(place)));
             let outlives_period = name.place.is_none();
@@ -258,6 +262,7 @@ impl Account {
                     is_granted_unless_unsure: bid.stage == Stage::GivenBack
                         && !bid.is_of_earlier_key
                         && !seen.needs_version_9(key.slot),
+                    may_reuse_id,
                     is_untold: bid.is_marked_first,
                     tag,
                     stage: bid.stage,
@@ -329,10 +334,11 @@ impl Account {
                         && line.standing != Standing::Restored
                         && line.is_exceeded_by(claim);
                     // A process may also take a claim over from before its give-back had landed (C3).
-                    let may_be_old = claim.stage == Stage::Unsure
+                    let may_be_old = matches!(claim.stage, Stage::Unsure | Stage::Granted)
                         && (claim.amount == line.claimed.0 || line.was_missed);
                     line.was_missed |= may_be_new && may_be_old;
-                    !may_be_new || may_be_old
+                    let is_likely_new = claim.stage == Stage::Granted && claim.may_reuse_id;
+                    !may_be_new || may_be_old && !is_likely_new
                 }
                 None => line.standing == Standing::Closed,
             };

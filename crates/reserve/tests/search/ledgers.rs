@@ -46,7 +46,7 @@ impl Ledger {
         self.views.push(seen);
     }
 
-    fn balance(&self, slot: NodeId, period: Period) -> Balance {
+    pub fn balance(&self, slot: NodeId, period: Period) -> Balance {
         let account = self.accounts.get(&Key { pool: 0, period, slot });
         account.map(|it| it.0.balance()).unwrap_or_default()
     }
@@ -282,8 +282,8 @@ fn a_bid_that_was_given_back_unseen_before_the_way_back_is_marked() {
     }
 }
 
-#[test]
-fn a_forgotten_bid_in_two_calendars_marks_no_far_future() {
+/// It has missed bids that were forgotten, all for hour 500,024 and its first quarter.
+fn after_lapses_in_two_calendars() -> Ledger {
     const TIME: u64 = 3600 * 500_000;
     let pool = |(name, seconds): (&str, u32)| {
         let calendar =
@@ -301,7 +301,21 @@ fn a_forgotten_bid_in_two_calendars_marks_no_far_future() {
         fleet.call(cancel(0, id));
     }
     ledger.look(&fleet);
+    ledger
+}
+
+#[test]
+fn a_forgotten_bid_in_two_calendars_marks_no_far_future() {
+    let ledger = after_lapses_in_two_calendars();
     assert_eq!([500_024, 500_300].map(|it| ledger.amounts(0, it)), [None, Some([0, 0])]);
+}
+
+/// `journal/bugs/lapse-marks-far-future.md` says why this is expected to fail.
+#[test]
+#[should_panic(expected = "no bid named that hour")]
+fn known_issue_a_forgotten_bid_in_two_calendars_marks_all_that_was_on_sale() {
+    let ledger = after_lapses_in_two_calendars();
+    assert!(ledger.amounts(0, 500_150).is_some(), "no bid named that hour");
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod marks;
 mod model;
 mod orders;
 mod receipts;
+mod restarts;
 mod selling;
 mod waves;
 mod words;

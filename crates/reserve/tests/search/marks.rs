@@ -1,9 +1,10 @@
 //! C2, C3: a grant is saved as granted before anybody hears of it, so the next process frees what is undecided.
 
+use stillframe_kernel::lattice::Body;
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_reserve::Outcome::{Granted, Kept, Refused};
 use stillframe_reserve::Refusal::{Limit, Rating};
-use stillframe_reserve::{Name, Stage, Standing};
+use stillframe_reserve::{Desk, Name, Request, Seen, Stage, Standing};
 
 use crate::ledgers::Ledger;
 use crate::orders::search;
@@ -12,7 +13,7 @@ use crate::waves::Fleet;
 use crate::world::Change::{self, Disaster, Periods, Version};
 use crate::world::Step::{self, Backup, Cancel, Certify, Crash, Hear, Look, Sign, Surface};
 use crate::world::World;
-use crate::{bid, cancel, reserve, terms};
+use crate::{bid, cancel, legs, reserve, terms};
 
 const SAVE: [Step; 3] = [Sign(0), Certify(0), Hear(0)];
 
@@ -51,6 +52,40 @@ fn a_caller_that_leaves_while_the_mark_is_saved_has_its_grant_only_afterwards() 
     assert!(matches!(listed(&fleet), Some((Standing::Unsure, ..))));
     take(&mut fleet, SAVE);
     assert!(matches!(listed(&fleet), Some((Standing::Granted, ..))));
+}
+
+#[test]
+fn a_mark_that_nobody_waits_for_ends_on_a_view_that_lacks_its_pool() {
+    let view = market().world.view;
+    let show = |claims: &[u8], slots| {
+        let mut seen = Seen::new(view.roster.clone(), view.seen().round).unwrap();
+        for slot in 0..slots {
+            seen.read(
+                slot,
+                1,
+                Some(Body { claims: if slot == 0 { claims } else { &[] }, ..Body::default() }),
+                None,
+            );
+        }
+        seen
+    };
+    let (mut desk, call) =
+        (Desk::open(0, &show(&[], 3)), Request::bid(0, "day", legs(&[(0, 5, &[600])])));
+    let name = call.name;
+    desk.handle_call(0, call);
+    desk.advance(&show(&[], 3));
+    let save = |desk: &mut Desk, slots| {
+        let (edition, update) = desk.poll_write().unwrap();
+        desk.handle_saved(edition);
+        desk.advance(&show(&Body::of(&update).claims[size_of::<u32>()..], slots));
+    };
+    while desk.marking().next().is_none() {
+        save(&mut desk, 3);
+    }
+    desk.cancel(0, name);
+    save(&mut desk, 1);
+    desk.nudge();
+    assert_eq!(desk.poll_write(), None);
 }
 
 #[test]
