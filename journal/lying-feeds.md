@@ -64,7 +64,7 @@ When a region's voters hang and its followers do not, the small fleet's fibre we
 | Question | Chosen | Rejected |
 |---|---|---|
 | What shows that an upstream is late? | The other voter's height, or a poll's tags, which prove a certificate of the round before. A follower whose entry waits polls once when a view is overdue | A timer for each lie. The gateway's word alone, which an accomplice understates |
-| How long does it wait? | 50 ms and two trips, and twice the lesser of the last two rivals' times. That lapses after 200 times as long | The upstream's own usual lag, which it can raise at will. The link's best rate, since a view of one piece has none |
+| How long does it wait? | 50 ms and two trips, and twice the lesser of the last two rivals' times. That lapses after 16 times as long, which each further slow rival [doubles, up to 200](bugs/two-slow-rivals-teach-patience.md) | The upstream's own usual lag, which it can raise at will. The link's best rate, since a view of one piece has none |
 | What is a thin link allowed? | Four more trips while a view arrives, or while it skips rounds. A rival that has had its chance and lost counts as a slow witness | 3 s for any arriving view, as before |
 | When is a gateway replaced? | When it loses two hedges, is twice as slow as the best of the last three, or passes over two entries. Or when neither voter answers. It is closed only once its successor has ponged | Closing first, which leaves a follower with only its upstream |
 | How large is an unproven view? | Twice the last certified one and 8 MiB, and twice as much after each overflow | Keeping digests and proving the size, as a light site does. It saves three moves in a rare case, for a second path |
