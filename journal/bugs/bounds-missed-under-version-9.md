@@ -4,16 +4,16 @@
 
 **How it showed.** Eight tests were pinned to version 8 since they fail under 9, and thirteen had their members write once beforehand. So CI said nothing of what new fleets run.
 
-**Fix.** None for the system: these are open. Each bound now also runs under version 9, with its own seeds and limit, and is expected to fail. The earlier tests are as they were.
+**Fix.** None was aimed at most of them: these are open, unless the table says otherwise. Each bound now also runs under version 9, with its own seeds and limit, and an open one is expected to fail. The earlier tests are as they were.
 
 | `known_issue_…` | Limit | Version 9 | Cause |
 |---|---|---|---|
 | `a_link_that_has_just_become_thin_stalls_a_bare_quorum` | 5 s | 6.1 s | Repeats queue before pings show the link |
 | `a_quorum_that_needs_the_slow_members_takes_more_round_trips` | No late seed of 24 | One | Not traced |
-| `hidden_voters_whose_relays_have_died_are_called_back_late` | 5 s | Over that in seed 0 | Not traced. Since the changes to stalled rounds and follower mode, 12 seeds take 3.0 to 4.5 s, and it is a plain test |
+| `hidden_voters_whose_relays_have_died_are_called_back_late` | 5 s | Over that in seed 0 | Not traced. Since the changes to stalled rounds and follower mode, 12 seeds take 3.0 to 4.5 s. None of 64 is late, and those are plain tests |
 | `a_calm_fleet_asks_further_hubs_now_and_then` | No poll | 1 of 471 | Not traced |
 | `a_cutter_that_no_relay_reaches_slows_the_rest` | A median 25% longer | 27% | Not traced |
-| `a_cutter_with_a_twin_does_not_stand_on_far_links` | Each seed reaches its case | One does not. That may be the script's fault | Not traced. Since owners repeat less, 64 seeds reach it, and it is a plain test |
+| `a_cutter_with_a_twin_does_not_stand_on_far_links` | Each seed reaches its case | One does not. That may be the script's fault | Not traced. Since owners repeat less, 64 seeds reach it, and a plain test runs them all |
 | `very_far_links_are_slower_under_wire_version_9` | 12 late seeds of 96 | 15 | Not traced |
 | `a_light_site_that_signs_ahead_passes_its_rate` | 60 values | 61 | [Fixed](light-site-outruns-its-rate.md), and a plain test |
 | `a_lone_first_update_takes_over_four_round_trips` | Four of 20 ms, and two syncs | 153 ms | A take |

@@ -244,12 +244,11 @@ fn guests_do_not_keep_dialling_while_rounds_are_slow() {
     assert!(updates > 200 && dials * 10 < updates, "{dials} dials for {updates} updates");
 }
 
-/// Under wire version 9 it gets one value more: see `journal/wire-9.md`.
 #[test]
 fn a_light_site_that_signs_ahead_is_kept_to_its_rate() {
     let crowd =
         Crowd { light: 1, per_second: 20.0, guest_lies: vec![GuestLie::Hurry], ..Crowd::default() };
-    let mut world = fleet(Setup::new(7), crowd);
+    let mut world = fleet(Setup::new(7).under_version_8(), crowd);
     run(&mut world, 10);
     let answers = world.clients.operations.iter().flat_map(|it| &it.answer);
     let seqs =

@@ -45,7 +45,7 @@ fn it_does_where_waves_are_rare() {
 fn it_does_on_far_links_with_the_least_caps() {
     let mut setup = spread_out(4, 4, 147);
     setup.tuning.least_caps = true;
-    with_seeds(0..6, &setup, owner_behind_a_twin);
+    with_seeds(0..64, &setup, owner_behind_a_twin);
     with_seeds(0..6, &setup.under_version_8(), owner_behind_a_twin);
 }
 

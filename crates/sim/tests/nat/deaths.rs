@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use rayon::prelude::*;
 use stillframe_core::NodeId;
 use stillframe_core::nat::Nat;
 use stillframe_sim::changes::Step;
@@ -59,26 +60,33 @@ fn hidden_sites_turn_to_the_live_relay_as_soon_as_they_miss_their_own() {
     assert!(took < ms(2400), "{took:?}");
 }
 
+/// Whether hidden voters that are away serve in time, once their relays have died and a quorum needs them.
+fn are_called(seed: u64, wire_version: u16) -> bool {
+    let (mut world, _) = fleet(Setup { seed, wire_version, ..Setup::new(16) }, &(6..16).collect());
+    let values = ValueKind::Random(2048);
+    let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, values, impatience: 0.0 };
+    world.clients.loads.fill(load);
+    (0..16).for_each(|pid| world.begin_load(pid));
+    world.run_for(ms(2000)).unwrap();
+    (12..16).for_each(|pid| world.set_link_rate(pid, Some(300_000)));
+    world.run_for(ms(15_000)).unwrap();
+    assert_eq!(world.status(0).unwrap().margin(&world.roster), 1, "seed {seed}");
+    (1..6).for_each(|pid| world.crash(pid));
+    (12..16).for_each(|pid| world.set_link_rate(pid, None));
+    serves(&mut world, 6..12, ms(5000))
+}
+
 #[test]
 fn hidden_voters_that_are_away_are_called_back_once_their_relays_have_died() {
-    let are_called = |seed, wire_version| {
-        let (mut world, _) =
-            fleet(Setup { seed, wire_version, ..Setup::new(16) }, &(6..16).collect());
-        let values = ValueKind::Random(2048);
-        let load = Load { updates_per_second: 4.0, scans_per_second: 1.0, values, impatience: 0.0 };
-        world.clients.loads.fill(load);
-        (0..16).for_each(|pid| world.begin_load(pid));
-        world.run_for(ms(2000)).unwrap();
-        (12..16).for_each(|pid| world.set_link_rate(pid, Some(300_000)));
-        world.run_for(ms(15_000)).unwrap();
-        assert_eq!(world.status(0).unwrap().margin(&world.roster), 1, "seed {seed}");
-        (1..6).for_each(|pid| world.crash(pid));
-        (12..16).for_each(|pid| world.set_link_rate(pid, None));
-        serves(&mut world, 6..12, ms(5000))
-    };
     for version in [8, 9] {
         assert_eq!([0, 1, 2, 3].map(|seed| are_called(seed, version)), [true; 4], "{version}");
     }
+}
+
+#[test]
+fn hidden_voters_whose_relays_have_died_are_called_back_in_time_on_many_seeds() {
+    let late: Vec<u64> = (4..64).into_par_iter().filter(|seed| !are_called(*seed, 9)).collect();
+    assert!(late.is_empty(), "they are called back late in seeds {late:?}");
 }
 
 /// The blackout strikes as the bid spreads. With one site down, the rest are too few to deny the larger roster's quorum.

@@ -65,8 +65,9 @@ fn poll_for(voters: u32, followers: u32, homes: u32, each_second: u32) -> (u32, 
 
 #[test]
 fn hubs_that_are_short_of_time_drop_no_poll_of_569_followers() {
-    let (sent, asked, _) = poll_for(31, 569, 0, 569 * 5);
+    let (sent, asked, longest) = poll_for(31, 569, 0, 569 * 5);
     assert_eq!((sent, asked), (569 * 15, 569 * 15));
+    assert!(longest < Duration::from_secs(1), "{longest:?}");
 }
 
 #[test]
