@@ -31,10 +31,16 @@ struct Site {
 
 impl Site {
     async fn start(slot: NodeId) -> Self {
+        Self::start_under(slot, Some(9)).await
+    }
+
+    /// With no `version`, it keeps the first roster's, which is 8.
+    async fn start_under(slot: NodeId, version: Option<u16>) -> Self {
         let keys = vec![(&SecretKeys::stand_in(LIGHT, 0).public()).into()];
         let limits = Limits { gap_ms: 20_000, ..Limits::default() };
         let first = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(limits))]).0;
-        let roster = changed(&first, vec![pool("line"), Edit::Version(9)]);
+        let edits = [pool("line")].into_iter().chain(version.map(Edit::Version));
+        let roster = changed(&first, edits.collect());
         let node = Served::of(slot, roster.clone(), ([127, 0, 0, 1], 0).into(), Default::default());
         let node = node.await;
         Self { view: after(&node.genesis, []), node, slot, roster }
@@ -130,19 +136,21 @@ fn changed(roster: &Roster, edits: Vec<Edit>) -> Arc<Roster> {
 
 #[tokio::test]
 async fn a_mark_that_a_new_roster_overtakes_is_saved_two_writes_later() {
-    let mut site = Site::start(0).await;
-    let _call = site.claim();
-    let mark = site.mark().await;
-    site.change_roster();
-    let next = tokio::time::timeout(Duration::from_secs(20), site.next_write()).await;
-    site.acknowledge(mark);
-    site.acknowledge(next.expect("it waits for a write that cannot be signed"));
-    // The first has the claim judged by the new roster.
-    for _ in 0..2 {
-        let again = site.next_write().await;
-        site.acknowledge(again);
+    for version in [None, Some(9)] {
+        let mut site = Site::start_under(0, version).await;
+        let _call = site.claim();
+        let mark = site.mark().await;
+        site.change_roster();
+        let next = tokio::time::timeout(Duration::from_secs(20), site.next_write()).await;
+        site.acknowledge(mark);
+        site.acknowledge(next.expect("it waits for a write that cannot be signed"));
+        // The first has the claim judged by the new roster.
+        for _ in 0..2 {
+            let again = site.next_write().await;
+            site.acknowledge(again);
+        }
+        assert_eq!(site.stage(), Some(Stage::Granted), "{version:?}");
     }
-    assert_eq!(site.stage(), Some(Stage::Granted));
 }
 
 #[tokio::test]

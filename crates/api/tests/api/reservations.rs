@@ -91,8 +91,13 @@ fn is_first(write: &[u8]) -> bool {
 }
 
 /// Whether the site in that slot tells of a grant, if only so many of its entries are saved.
-async fn is_granted_on(slot: NodeId, mut entries: usize, timeout_ms: u32) -> bool {
-    let mut node = in_a_pool(slot, Some(9)).await;
+async fn is_granted_on(
+    slot: NodeId,
+    version: Option<u16>,
+    mut entries: usize,
+    timeout_ms: u32,
+) -> bool {
+    let mut node = in_a_pool(slot, version).await;
     let mut view = after(&node.genesis, []);
 
     let head = format!("POST /v1/reserve?timeout_ms={timeout_ms}");
@@ -126,9 +131,9 @@ async fn is_granted_on(slot: NodeId, mut entries: usize, timeout_ms: u32) -> boo
 
 #[tokio::test]
 async fn a_grant_takes_two_saved_entries() {
-    for slot in [0, 4] {
-        assert!(!is_granted_on(slot, 1, 500).await);
-        assert!(is_granted_on(slot, 2, 30_000).await);
+    for (slot, version) in [(0, None), (0, Some(9)), (4, Some(9))] {
+        assert!(!is_granted_on(slot, version, 1, 500).await);
+        assert!(is_granted_on(slot, version, 2, 30_000).await);
     }
 }
 
