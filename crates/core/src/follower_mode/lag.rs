@@ -23,8 +23,6 @@ pub(crate) struct Signs {
     pub certified: Round,
     /// Its polls or pings get no answer in time.
     pub is_clogged: bool,
-    /// Its processor is full, and has not merely paused.
-    pub is_overworked: bool,
     /// Its round trips are far longer than the fleet's.
     pub is_slow: bool,
     /// It has caught up since it started.
@@ -136,9 +134,6 @@ impl LagDetector {
     ) -> Option<Cause> {
         let Signs { held, certified, .. } = signs;
         let late_by = now.saturating_sub(std::mem::replace(&mut self.looked_at, now) + LOOK_EVERY);
-        let new_rounds = certified.saturating_sub(self.newest.0);
-        let are_rounds_brisk = new_rounds >= STALE_ROUNDS
-            && now <= self.newest.1 + BRISK_ROUND.saturating_mul(new_rounds as u32);
         if certified != self.newest.0 {
             // One round in all this time does not show that the rest can do without this node.
             let was_stalled =
@@ -165,12 +160,6 @@ impl LagDetector {
         self.wait.take_if(|it| held >= it.certified && !is_queued);
         // Even the thinnest link brings something. What it missed in an outage says nothing of the mended one.
         self.wait.take_if(|_| now > self.heard_at + STARVED_FOR + late_by);
-        // Such a node's looks are seconds apart, so its calls would time out before two more had ruled out a pause.
-        let is_starved = signs.is_overworked && late_by > LOOK_EVERY && signs.has_joined;
-        if is_starved && are_rounds_brisk && certified >= held + STALE_ROUNDS && !has_just_returned
-        {
-            return Some(Cause::Processor);
-        }
         let Some(wait) = &mut self.wait else {
             let wait =
                 Wait { certified, since: now, looks: 0, late_looks: 0, idle: Duration::ZERO };
@@ -221,7 +210,6 @@ mod tests {
                 held: 0,
                 certified: 1 + at / round_ms,
                 is_clogged,
-                is_overworked: false,
                 is_slow: false,
                 has_joined: true,
                 is_round_open: false,

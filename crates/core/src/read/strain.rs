@@ -42,11 +42,6 @@ impl Strain {
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + BUSY_ANSWER_LATE), None);
     }
 
-    /// Whether the rest of the node has been overdue for long, and no pause explains that.
-    pub fn is_overworked(&self) -> bool {
-        self.level > FREE * 2
-    }
-
     pub fn gap(&mut self, cx: &mut Context) -> Duration {
         let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
