@@ -42,6 +42,11 @@ impl Strain {
         (self.due_at, self.wake_at) = (Some(now + LOOK_EVERY + BUSY_ANSWER_LATE), None);
     }
 
+    /// Whether the rest of the node has lately been overdue for more than one long turn.
+    pub fn is_overdue(&self) -> bool {
+        self.level > FREE
+    }
+
     pub fn gap(&mut self, cx: &mut Context) -> Duration {
         let now = cx.now;
         let passed = now.saturating_sub(std::mem::replace(&mut self.seen_at, now));
