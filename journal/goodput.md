@@ -62,6 +62,6 @@ A voter on 2% of a core was given up to 1,000 open calls by an HTTP/2 client wit
 - The node dated a request by its socket's newest byte. `arrivals.rs` dates it by the first look that found it.
 - Once a turn had used up the runtime's budget, every further request was polled for nothing and woken in reverse order. The turn now ends there. That cause is from reading.
 
-The runs differ more than the columns do, so no change has shown a gain by itself. The window has a cost: at 400 and 400, updates whose bodies waited got 408, and 802 and 1,087 succeeded, against 1,759 and 5,048 before, many of them late.
+The runs differ more than the columns do, so no change has shown a gain by itself. The window has a cost: at 400 and 400, updates whose bodies waited got 408, and 802 and 1,087 succeeded, against 1,759 and 5,048 before, many of them late. So the window was taken out again.
 
 **The aim of at most 1 s past the timeout is not met** at such loads. One turn of a connection with 1,000 requests takes such a node about that long.

@@ -223,11 +223,12 @@ class Load:
             kind, body["keep"] = "give-back", body.pop("amount") // 2 * rng.randrange(2)
         else:
             kind, body["receipt"] = "reserve", rng.random() < 0.3
-        was_upgraded = self.site.is_upgraded.value
+        was_upgraded, might_sell = self.site.is_upgraded.value, self.site.may_sell.value
         reply = self.http.request("POST", f"/v1/{kind}{query}", json.dumps(body).encode())
         if self.plan.from_release and self.site.role == "light" and reply[0] == 409:
             # It is granted nothing new until the fleet is at wire version 9.
-            event["patient"] &= "old_wire_version" not in reply[1]
+            may_sell = might_sell and self.site.may_sell.value
+            event["patient"] &= may_sell or "old_wire_version" not in reply[1]
         self.finish(kind, event | body, reply)
         if reply[0] == 200 and reply[1].get("receipt"):
             may_be_old = self.plan.from_release and not (was_upgraded and self.site.is_upgraded.value)

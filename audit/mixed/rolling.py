@@ -42,6 +42,7 @@ class Rolling(Changes):
         self.roll([site for site in others if site not in first], is_next=True)
         self.insist("version", old + 1)
         self.close_the_way_back(old, kept)
+        kept.may_sell.value = True
         self.wait(JUDGED_SECONDS)
         for site in list(self.ready_since):
             self.end_calm(site)

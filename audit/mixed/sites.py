@@ -74,6 +74,7 @@ class Site:
         self.is_hidden = self.is_paused = self.is_starved = self.has_no_disk = False
         self.is_faulty = False  # It counts among the f until it is ready.
         self.is_gone, self.is_demoted = (multiprocessing.RawValue(ctypes.c_bool) for _ in range(2))
+        self.may_sell = multiprocessing.RawValue(ctypes.c_bool)  # It has surely seen wire version 9.
         self.is_upgraded = multiprocessing.RawValue(ctypes.c_bool)
         self.mute_until = multiprocessing.RawValue(ctypes.c_double)
 

@@ -267,7 +267,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
-| [follower-mistakes-liar-for-link](follower-mistakes-liar-for-link.md) | A follower could not tell a slow liar from its own link |
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
@@ -277,8 +276,10 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [equal-values-keep-fleet-down](equal-values-keep-fleet-down.md) | Equal values, then a blackout, kept the fleet down for good |
 | [first-cut-served-last](first-cut-served-last.md) | A voter served the round's first cut after all its rivals |
 | [float-period-is-misread](float-period-is-misread.md) | A large period was read as its neighbour |
+| [follower-mistakes-liar-for-link](follower-mistakes-liar-for-link.md) | A follower could not tell a slow liar from its own link |
 | [full-list-forgets](full-list-forgets.md) | A full list forgets given-back ids, and takes sales far ahead for the passing of time (open) |
 | [give-back-spells-id-otherwise](give-back-spells-id-otherwise.md) | The Python client gave back another id than it had bid with |
+| [lapse-marks-far-future](lapse-marks-far-future.md) | One outage of an archive marked a site's next 170 years |
 | [lost-polls-look-like-overload](lost-polls-look-like-overload.md) | Lost polls were taken for an overloaded quorum |
 | [moved-follower-keeps-its-region](moved-follower-keeps-its-region.md) | A home that became a follower stayed in its old region after a move |
 | [mqtt-cleared-or-lost](mqtt-cleared-or-lost.md) | The bridge misjudged a broker that retained nothing any more |
@@ -300,8 +301,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
-| [version-8-sale-stays-undecided](version-8-sale-stays-undecided.md) | Under wire version 8 the ledger left sales undecided |
-| [lapse-marks-far-future](lapse-marks-far-future.md) | One outage of an archive marked a site's next 170 years |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |
 | [set-back-fails-true-ledger](set-back-fails-true-ledger.md) | `verify` rejected a true ledger that spans a set-back |
@@ -314,11 +313,13 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stale-key-file-retires-site](stale-key-file-retires-site.md) | A stale key file made `apply` retire a listed site |
 | [stray-cell-crashes-voters](stray-cell-crashes-voters.md) | One liar crashed every voter at any change of the roster |
 | [thin-line-carries-twice](thin-line-carries-twice.md) | A full line was taken for a lossy one, and carried every small message twice |
+| [thin-voter-takes-itself-for-a-standby](thin-voter-takes-itself-for-a-standby.md) | Under wire version 8, a voter that had been away took its own entries for a standby's |
 | [total-adds-replaced-keys-value](total-adds-replaced-keys-value.md) | After a key was replaced, totals added the convicted key's value again |
 | [unlanded-take-stops-holder](unlanded-take-stops-holder.md) | A take that never landed stops the holder (open) |
 | [unproven-rest-counts-as-kept](unproven-rest-counts-as-kept.md) | The ledger counted the rest of a bid that was never granted as kept |
 | [unread-peer-shrinks-packets](unread-peer-shrinks-packets.md) | A peer that stopped reading was taken for a path that loses large packets |
 | [upgrade-unsells-ledger](upgrade-unsells-ledger.md) | An archive's upgrade turned past sales from kept into undecided |
+| [version-8-sale-stays-undecided](version-8-sale-stays-undecided.md) | Under wire version 8 the ledger left sales undecided |
 
 ## A wait followed a stale measurement, or the wrong clock
 

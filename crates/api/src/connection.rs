@@ -36,9 +36,6 @@ use crate::settings::Protection;
 
 /// Further requests on one HTTP/2 connection wait in the client.
 const STREAMS_MAX: u32 = 1024;
-/// Further bodies wait in the client, and let requests' heads pass. A head that queued behind them in the
-/// client's socket would begin its timeout only seconds later.
-const WINDOW_BYTES: u32 = 128 << 10;
 /// Caps what is queued for a reader before the next chunk is encoded. An unfinished head of this
 /// size is refused too, though one read can take a head past it.
 const BUFFER_BYTES_MAX: usize = 32 << 10;
@@ -78,7 +75,6 @@ pub(crate) async fn converse(
             .max_concurrent_streams(STREAMS_MAX)
             // A node that was paused finds its clients' cancellations queued, which is no attack.
             .max_pending_accept_reset_streams(STREAMS_MAX as usize)
-            .initial_connection_window_size(WINDOW_BYTES)
             .max_send_buf_size(BUFFER_BYTES_MAX)
             .header_table_size(0)
             .serve_connection(stream, service)

@@ -26,6 +26,7 @@ def early_update(
     has_written: bool = True,
     update: Callable[[Site, str], int] = put,
     versions: tuple[int, int] = (9, 9),
+    loses_disk: bool = False,
 ) -> Verdict:
     """Site 3 gets an update before it has ever caught up, and its standby then saves another.
 
@@ -42,6 +43,9 @@ def early_update(
         update(original, "before")
     original.kill()
     shutil.copytree(original.dir, standby.dir)
+    if loses_disk:
+        shutil.rmtree(original.dir / "data")
+        (original.dir / "data").mkdir()
     original.host.drop("ip daddr != 127.0.0.1")
     original.start()
     reach(original.status, "the original answers")

@@ -26,9 +26,13 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    /// For a disk whose last vote was in that round.
-    pub fn after(voted: Round, has_takes: bool) -> Self {
-        Self { has_voted: voted > 0, began_without_takes: !has_takes, ..Self::new(seq_of(voted)) }
+    /// For a disk whose last vote was in that round. A voter that was away signed entries with no votes.
+    pub fn after(voted: Round, has_takes: bool, was_away: bool) -> Self {
+        Self {
+            has_voted: voted > 0 && !was_away,
+            began_without_takes: !has_takes,
+            ..Self::new(seq_of(voted))
+        }
     }
 
     pub fn new(stored_seq: Seq) -> Self {
@@ -68,7 +72,8 @@ impl Arrival {
 #[test]
 fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_disk_lacks() {
     let dropped = |(shown_round, seconds)| {
-        let mut arrival = Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9, false) };
+        let mut arrival =
+            Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9, false, false) };
         for (request, value) in [(1, "value".into()), (2, Body::setting_claims(0, b"claims"))] {
             arrival.note(&Command::Update { request, value });
         }
@@ -80,7 +85,7 @@ fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_dis
 #[test]
 fn a_disk_that_has_voted_tells_of_a_standby_that_no_peer_has_met() {
     let is_behind = |(voted, shown)| {
-        Arrival { shown_seq: seq_of(shown), ..Arrival::after(voted, false) }.is_behind()
+        Arrival { shown_seq: seq_of(shown), ..Arrival::after(voted, false, false) }.is_behind()
     };
     assert_eq!([(9, 11), (9, 10), (0, 11)].map(is_behind), [true, false, false]);
 }
