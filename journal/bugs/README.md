@@ -87,6 +87,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
 | [ledger-misses-go-unmarked](ledger-misses-go-unmarked.md) | Sales that were missed across a disaster or a switch of the wire version summed to 0 |
+| [restart-loses-a-mark](restart-loses-a-mark.md) | A restart took the mark from a grant |
+| [unawaited-mark-writes-for-ever](unawaited-mark-writes-for-ever.md) | A desk could write for ever after a call had timed out |
+| [bid-with-zeros-gets-no-fingerprint](bid-with-zeros-gets-no-fingerprint.md) | The repeat of a bid that began with zeros was refused |
 | [way-back-hides-give-back](way-back-hides-give-back.md) | The ledger kept a bid that was given back before the way back |
 | [ledger-refuses-times](ledger-refuses-times.md) | `history ledger --from` refused a time |
 | [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
