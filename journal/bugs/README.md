@@ -52,6 +52,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [apply-plans-blind](apply-plans-blind.md) | `apply` signed a plan with no knowledge of the dead |
 | [apply-promotes-before-it-demotes-the-dead](apply-promotes-before-it-demotes-the-dead.md) | `apply` could not put a follower in a dead voter's place |
 | [bad-heading-erases-names](bad-heading-erases-names.md) | One bad byte in a heading erased every site's name |
+| [bid-with-zeros-gets-no-fingerprint](bid-with-zeros-gets-no-fingerprint.md) | The repeat of a bid that began with zeros was refused |
 | [busy-period-fails-verify](busy-period-fails-verify.md) | `verify` rejected the true ledger of a busy period |
 | [calls-wait-at-retired-node](calls-wait-at-retired-node.md) | Calls in flight at a node that was retired waited out their whole timeout |
 | [claims-rest-on-words](claims-rest-on-words.md) | Three wrong counts that no view can tell from right ones |
@@ -87,10 +88,6 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [late-hand-over](late-hand-over.md) | A key that had been replaced or retired wrote after `submit` had returned |
 | [late-mixed-seeds](late-mixed-seeds.md) | A few mixed seeds were late after the healing |
 | [ledger-misses-go-unmarked](ledger-misses-go-unmarked.md) | Sales that were missed across a disaster or a switch of the wire version summed to 0 |
-| [restart-loses-a-mark](restart-loses-a-mark.md) | A restart took the mark from a grant |
-| [unawaited-mark-writes-for-ever](unawaited-mark-writes-for-ever.md) | A desk could write for ever after a call had timed out |
-| [bid-with-zeros-gets-no-fingerprint](bid-with-zeros-gets-no-fingerprint.md) | The repeat of a bid that began with zeros was refused |
-| [way-back-hides-give-back](way-back-hides-give-back.md) | The ledger kept a bid that was given back before the way back |
 | [ledger-refuses-times](ledger-refuses-times.md) | `history ledger --from` refused a time |
 | [lost-answers-hide-among-the-dead](lost-answers-hide-among-the-dead.md) | A starting node took 12 s to ask again for its last few answers |
 | [lowered-limit-stalls-updates](lowered-limit-stalls-updates.md) | Updates stalled after a light site's limit was lowered |
@@ -125,13 +122,13 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
-| [thin-follower-never-learns-a-change](thin-follower-never-learns-a-change.md) | A follower on 32 kbit/s never learned of a change of 90 KB |
 | [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
 | [repeated-submit-blames-the-token](repeated-submit-blames-the-token.md) | A repeated `submit` blames the token |
 | [restart-enacts-refused-change](restart-enacts-refused-change.md) | A restart carried out a refused change without a word |
 | [restart-frees-sold-period](restart-frees-sold-period.md) | `roster restart` took a period that its own salvage disproved |
+| [restart-loses-a-mark](restart-loses-a-mark.md) | A restart took the mark from a grant |
 | [restart-passes-over-a-site](restart-passes-over-a-site.md) | A site that `begin` had refused followed the restart, and dropped its update |
 | [restarted-node-never-musters](restarted-node-never-musters.md) | A restarted node never mustered |
 | [restarted-thin-voter-stays-in](restarted-thin-voter-stays-in.md) | A voter that restarted on a thin link never served |
@@ -146,13 +143,17 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [settle-refused-for-period-0](settle-refused-for-period-0.md) | A right `settle` was refused for a period that nobody had given |
 | [stage-refuses-tarball-site](stage-refuses-tarball-site.md) | `upgrade stage` refused a site whose token came from its unit |
 | [submit-leaves-no-quorum](submit-leaves-no-quorum.md) | `submit` took changes that left the running sites unable to serve |
+| [thin-follower-never-learns-a-change](thin-follower-never-learns-a-change.md) | A follower on 32 kbit/s never learned of a change of 90 KB |
 | [tools-write-the-old-log-format](tools-write-the-old-log-format.md) | `trust-copy`, `begin` and `first-start` wrote a log in the format of wire version 8 |
+| [unawaited-mark-writes-for-ever](unawaited-mark-writes-for-ever.md) | A desk could write for ever after a call had timed out |
 | [undecided-claim-stays](undecided-claim-stays.md) | A claim that a crash left undecided keeps its power unsold |
 | [unsubmitted-change-keeps-fleet-down](unsubmitted-change-keeps-fleet-down.md) | A change that was never submitted kept a healthy fleet down after a blackout |
 | [unsubmitted-change-shuts-out-site](unsubmitted-change-shuts-out-site.md) | A change that was never submitted kept its sites from starting, or moved their port |
+| [upgraded-light-site-refuses-its-grants](upgraded-light-site-refuses-its-grants.md) | An upgraded light site refused to repeat the grants of 0.4.1 |
 | [votes-bind-only-a-number](votes-bind-only-a-number.md) | A certificate of one roster was valid under any other with its number |
 | [watch-at-retired-node-never-ends](watch-at-retired-node-never-ends.md) | A watch at a retired node showed an old view for ever |
 | [watch-misses-retirement](watch-misses-retirement.md) | A watch missed a retirement |
+| [way-back-hides-give-back](way-back-hides-give-back.md) | The ledger kept a bid that was given back before the way back |
 | [way-back-loses-claims](way-back-loses-claims.md) | Going back to 0.4.1 freed a retired site's sale, and erased a light site's grants |
 | [withdraw-hides-a-change-in-force](withdraw-hides-a-change-in-force.md) | `withdraw` did not say that one of two changes was in force |
 | [withdrawn-change-comes-into-force](withdrawn-change-comes-into-force.md) | `withdraw` succeeded, and the change came into force |

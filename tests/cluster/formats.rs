@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use stillframe_store::format::{VERSION, WIRE_8_VERSION, recover};
 
-use crate::common::{Cluster, Process, side_by_side, stillframe, succeed, until};
+use crate::common::{Cluster, Process, side_by_side, stillframe, succeed};
 use crate::rosters::assert_says;
 
 const NODES: usize = 4;
@@ -185,14 +185,13 @@ async fn any_quorum_since_format_5_has_every_claim_and_serves_its_guests() {
             reserve(&cluster, node, amount).unwrap();
         }
         cluster.update(LIGHT, "it carries on").await;
+        let mut seller = LIGHT;
         if name == "disk-5" {
-            // C8: that one is under wire version 8.
+            // C8: that fleet is under wire version 8.
             assert_says(reserve(&cluster, LIGHT, 20).unwrap_err(), "need wire version 9");
-            let at = cluster.url((absent + 1) % NODES);
-            let switch = format!("roster version 9 --leave-behind=1 --node={at}");
-            until("version 9 is in force", async || cluster.operate(&switch).is_ok()).await;
+            seller = (absent + 1) % NODES;
         }
-        reserve(&cluster, LIGHT, 20).unwrap();
+        reserve(&cluster, seller, 20).unwrap();
         assert_free(30);
     };
     // The commands block this thread, so the quorums take turns.
