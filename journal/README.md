@@ -30,7 +30,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [what-a-site-may-sell](what-a-site-may-sell.md) | Leave to sell lives in the process, and a bid's past needs a mark or is left out | Stands |
 | [marking-first](marking-first.md) | A grant is saved as granted before its answer, so the next process can free what is undecided | Stands |
 | [bids-and-roles-under-test](bids-and-roles-under-test.md) | What a model tester tried against bids, roles and paged views, and a run of every weakening | Stands |
-| [keeping-a-slot](keeping-a-slot.md) | The last writer keeps its slot across a change of the roster, and nobody takes one unasked | Stands |
+| [keeping-a-slot](keeping-a-slot.md) | A voter takes its slot while it catches up. Keeping a slot across rosters was built, and taken out | In part |
 | [wire-9](wire-9.md) | A process takes its slot before it writes, and claims stay in the annex | Stands |
 | [guests](guests.md) | Light sites and observers check everything, and ride on the voters' polls and cuts | Stands, but [light-signatures](light-signatures.md) replaced its tags on entries |
 | [light-signatures](light-signatures.md) | Every voter checks light sites' signatures, in batches, and their tags are gone | Stands |

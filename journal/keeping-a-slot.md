@@ -1,4 +1,12 @@
-# The last writer keeps its slot across a change of the roster
+# Cheaper first writes
+
+**Only the take during a start is in the product.** Keeping a slot (20abf32d) and a copy of the holder's note in the machine's memory (d2d1ce4b) were taken out again, since a model tester broke both within ten minutes, three times of three each:
+
+- A spare that had once signed a take which never landed outranked the keeper's write, so its waiting update replaced a later, acknowledged value. The model had no such take.
+- On a restored disk, the machine's note hid a running spare's later value. Its even notes say only what was *seen*.
+- A wiped standby got its old rank back from the machine, and stopped the holder at its second start.
+
+Each is worse than the two rounds, or the false alarm, that it saved. A next try must rank a kept slot above every take that it has outlived. The rest of this entry describes the design as it was built.
 
 **Problem.** Under [wire version 9](wire-9.md#options-for-takes) a process took its slot again under each roster, and after R11 at each start. That is two more rounds for a first write, at the moments when rounds are slowest. On a thin link each costs a view.
 

@@ -9,3 +9,5 @@
 **Fix.** None: this is open. No update that was acknowledged is lost.
 
 **Test.** `old_disk_passes_for_a_standby`.
+
+**A failed attempt.** A copy of the note in the machine's memory cured it within one boot, but [let a waiting update replace a standby's value](../keeping-a-slot.md).

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::heritage::Heritage;
-use self::hold::{Hold, kept_seq};
+use self::hold::Hold;
 pub(crate) use self::signing::Signer;
 use self::takeover::Takeover;
 use crate::dating::is_timely;
@@ -109,13 +109,17 @@ impl Owner {
         next.earlier.extend(next.uncovered.drain(..).map(|it| it.entry));
         next.earlier.retain(|it| it.seq > next.certified_seq);
         // R23: once it has signed a take, whoever wrote before it did is the one to stop.
-        let first_floor = match next.hold.taken_at() {
+        let first_floor = match next.hold.take() {
             Some(_) => next.hold.writes_from(),
             None => next.first_floor.or(floor),
         };
-        let ((signed_seq, signed_update, takeover), hold) =
-            (Default::default(), next.hold.handed_over());
+        let (signed_seq, signed_update, hold, takeover) = Default::default();
         Self { signed_seq, signed_update, hold, takeover, first_floor, ..next }
+    }
+
+    /// R23: whether any entry that it signs now is a take.
+    pub fn must_take(&self) -> bool {
+        self.owner.must_take(&self.roster, self.snapshot())
     }
 
     /// R24: takes the note that the process has found in its folder.
@@ -252,9 +256,6 @@ impl Owner {
         self.hold.note_view(&snapshot.view, snapshot.round());
         for shown in Vec::from_iter(self.shown_in(snapshot)) {
             self.takeover = self.takeover.max(shown.takeover);
-            if matches!(shown.kind, Kind::Value | Kind::Claims) {
-                self.hold.note_certified(shown.entry.seq);
-            }
             self.claims_ahead = match shown.kind {
                 Kind::Claims => self.claims_ahead.map(|count| count.saturating_add(1)),
                 Kind::Take => self.claims_ahead.and(Some(0)),
@@ -282,10 +283,7 @@ impl Owner {
         let written = value.max(claims);
         // A void take has the seq of the next round.
         let foreign = written.max(take.map(|seq| (seq - 1) & !1));
-        let is_taking = self.hold.taken_at().is_some();
-        if foreign.is_some() {
-            self.hold.forget_last_write();
-        }
+        let is_taking = self.hold.take().is_some();
         if let Some(Version { seq, .. }) = self.hold.lost_to(view) {
             return Some(seq);
         }
@@ -294,10 +292,7 @@ impl Owner {
         if foreign.is_some_and(|seq| is_from(own_from, seq)) {
             return foreign;
         }
-        // A process that has kept the slot writes with no take.
-        let is_of_roster = |seq: &Seq| roster.has_takes() && *seq > roster.first_round();
-        let holder = take.or(written.filter(is_of_roster).map(kept_seq));
-        self.heritage.note_holder(holder.unwrap_or_default());
+        self.heritage.note_holder(take.unwrap_or_default());
         let is_overtaken =
             |seq| self.hold.writes_from().is_none() && self.heritage.is_anothers(seq, *floor);
         let round = snapshot.round();
@@ -395,14 +390,9 @@ impl Kernel {
         self.owner.first_round(self.floor(), self.snapshot()) > Some(self.round())
     }
 
-    /// R23: the seq of its last take under this roster, or what stands for that if it has kept the slot.
+    /// R23: the seq of its last take under this roster.
     pub fn taken_at(&self) -> Option<Seq> {
-        self.owner.hold.taken_at()
-    }
-
-    /// R23: whether any entry that it signs now is a take.
-    pub fn must_take(&self) -> bool {
-        self.owner.must_take(&self.roster, self.me, self.snapshot())
+        self.owner.hold.take().map(|it| it.seq)
     }
 
     /// R24: takes the note that the process has found in its folder.

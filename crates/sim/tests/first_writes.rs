@@ -1,4 +1,4 @@
-//! What a process's first write costs, after a change of the roster and after a start (R23).
+//! What a process's first write costs, after a start (R23).
 
 use stillframe_core::lattice::{round_of, take_of};
 use stillframe_sim::{Setup, World, ms};
@@ -18,22 +18,6 @@ fn save(world: &mut World) -> (u64, u64) {
     world.drain(&[0]).unwrap();
     let view = &world.clients.answer(update).unwrap().view;
     (view.version(take_of(0)).seq, view.version(0).seq)
-}
-
-#[test]
-fn a_voter_keeps_its_slot_through_changes_of_the_roster() {
-    let mut world = fleet(0);
-    let mut roster = world.roster.clone();
-    for number in 1..=3 {
-        roster = world.sign(&roster, &[]).unwrap();
-        world.submit(1, &roster);
-        world.run_for(ms(10_000)).unwrap();
-        assert_eq!(world.roster_in_force(), number);
-        // It writes nothing under the second.
-        if number != 2 {
-            assert_eq!(save(&mut world).0, 0, "it took its slot under roster {number}");
-        }
-    }
 }
 
 /// R11 ends with round r+4, so round r+5 is the first that can have a value.

@@ -3,8 +3,8 @@
 use crate::lattice::{Round, Seq};
 use crate::roster::{first_round_at, number_at};
 
-/// A folder's **note** is the seq of the last take that it signed or [kept](super::hold::kept_seq), or an
-/// even seq up to which it has seen its slot.
+/// A folder's **note** is the seq of the last take that it signed, or an even seq up to which it has
+/// seen its slot.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Heritage {
     /// The note as it was at the start, and as it should be now.

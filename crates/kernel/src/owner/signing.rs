@@ -77,13 +77,13 @@ impl Owner {
         }
     }
 
-    pub(super) fn must_take(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> bool {
-        roster.has_takes() && !self.hold.needs_no_take(roster, slot, &snapshot.view)
+    pub(super) fn must_take(&self, roster: &Roster, snapshot: &Snapshot) -> bool {
+        roster.has_takes() && self.hold.first_round(&snapshot.view).is_none()
     }
 
     fn next_kind(&self, roster: &Roster, slot: NodeId, snapshot: &Snapshot) -> Option<Kind> {
-        let kind = self.next_write(roster, slot, snapshot)?;
-        Some(if self.must_take(roster, slot, snapshot) { Kind::Take } else { kind })
+        let must_take = self.must_take(roster, snapshot);
+        self.next_write(roster, slot, snapshot).map(|it| if must_take { Kind::Take } else { it })
     }
 
     fn body(
@@ -161,14 +161,13 @@ impl Owner {
         let signature = keys.sign(Statement::Entry(&entry).topic(roster));
         let (update, takeover) = (self.last_for(kind), self.takeover.next());
         (self.signed_seq, self.signed_update) = (seq, update);
-        if kind == Kind::Both {
-            self.hold.forget_last_write();
-            self.heritage.note_own_entry(seq);
-        } else {
+        if kind != Kind::Both {
             self.hold.note_signed(entry);
         }
-        if let Some(take) = self.hold.taken_at() {
-            self.heritage.note_own_take(take);
+        match kind {
+            Kind::Take => self.heritage.note_own_take(seq),
+            Kind::Both => self.heritage.note_own_entry(seq),
+            Kind::Value | Kind::Claims => {}
         }
         // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
         let is_unsafe = kind == Kind::Both

@@ -4,7 +4,6 @@
 //! never, a round has any number of views, and gateways show a process whichever views they please.
 
 mod copy;
-mod kept;
 mod search;
 
 use stillframe_kernel::lattice::{Body, Equivocation, Published, annex_of, seq_of};
@@ -75,10 +74,7 @@ fn a_late_entry_of_the_last_holder_does_not_stop_the_next_under_a_later_roster()
 fn three_copies_erase_no_grant_on_walks_with_lost_disks_and_a_change() {
     let left = Left { restarts: 3, changes: 1, ..Left::PLENTY };
     let reached = State::new(NEW, 3, 2, left).walk(3000);
-    assert!(
-        matches!(reached, Reached { grants: 3.., tie: true, pointer: true, kept: true }),
-        "{reached:?}"
-    );
+    assert!(matches!(reached, Reached { grants: 3.., tie: true, pointer: true }), "{reached:?}");
 }
 
 #[test]

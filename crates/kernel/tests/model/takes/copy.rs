@@ -18,16 +18,15 @@ use crate::world::{self, LIAR, NOW};
 
 const QUORUM: [NodeId; 3] = [0, 1, LIAR];
 
-/// Rosters 1 to 6 have these wire versions. The last is a restart's.
-const VERSIONS: [Option<u16>; 6] = [Some(8), Some(9), Some(9), Some(8), Some(9), None];
+/// Rosters 1 to 5 have these wire versions.
+const VERSIONS: [u16; 5] = [8, 9, 9, 8, 9];
 
 /// Each with the kernels that make a quorum's tags.
 static ROSTERS: LazyLock<Vec<(Arc<Roster>, [Kernel; 3])>> = LazyLock::new(|| {
     let mut roster = ROSTER.clone();
     let mut pool = Some(Terms::new("line", 1000, 600).into());
     Vec::from_iter(VERSIONS.map(|version| {
-        let restart = Edit::Restart { view: Digest::default(), weight: 0 };
-        let edits = pool.take().into_iter().chain([version.map_or(restart, Edit::Version)]);
+        let edits = pool.take().into_iter().chain([Edit::Version(version)]);
         roster = world::changed(&roster, edits.collect());
         let voters = QUORUM.map(|id| {
             let storage = Storage { records: Vec::new(), checkpoint_after_bytes: 1 << 40 };
@@ -116,13 +115,9 @@ pub struct Copy {
     pub has_read: bool,
     pub is_granted: bool,
     pub has_stopped: bool,
-    /// It goes on once it has been displaced, as a voter does (R2).
-    pub is_voter: bool,
     /// The seqs of the values that have been acknowledged, and how often waiting ones were dropped.
     pub saved: Vec<Seq>,
     pub overtaken: u8,
-    /// The seq of its last entry that acknowledged anything.
-    pub acknowledged: Seq,
 }
 
 impl Clone for Copy {
@@ -147,10 +142,8 @@ impl Copy {
             has_read: false,
             is_granted: false,
             has_stopped: false,
-            is_voter: false,
             saved: Vec::new(),
             overtaken: 0,
-            acknowledged: 0,
         };
         copy.claiming = Some(copy.update(Body::barrier()));
         copy.save_value();
@@ -188,16 +181,12 @@ impl Copy {
         let certified = kernel.check_certificate(NOW, &certificate).unwrap();
         kernel.take_view(&certified, &shown.items, None).expect("the view is true");
         while let Some(effect) = self.kernel.poll_effect() {
-            if let Effect::Updated { seq, .. } = effect {
-                self.acknowledged = seq;
-            }
             match effect {
                 Effect::Updated { request, snapshot, .. } if self.claiming == Some(request) => {
                     self.go_on_claiming(&snapshot)
                 }
                 Effect::Updated { seq, .. } => self.saved.push(seq),
                 Effect::Overtaken { .. } => self.overtaken += 1,
-                Effect::Displaced { .. } if self.is_voter => self.overtaken += 1,
                 Effect::Halt(_) | Effect::Displaced { .. } => self.has_stopped = true,
                 _ => {}
             }

@@ -8,7 +8,7 @@ use stillframe_kernel::Held;
 use stillframe_kernel::crypto::{Digest, hash_of};
 use stillframe_kernel::lattice::{Body, Round, Seq, round_of, take_of};
 
-use super::copy::{Certified, Copy, roster};
+use super::copy::{Certified, Copy};
 use crate::hosts::LIGHT;
 use crate::member::{Violation, ensure};
 
@@ -61,8 +61,6 @@ pub struct Reached {
     pub grants: u32,
     pub tie: bool,
     pub pointer: bool,
-    /// A copy has written with no take.
-    pub kept: bool,
 }
 
 #[derive(Clone)]
@@ -72,10 +70,6 @@ pub struct State {
     on_their_way: Vec<Arc<Held>>,
     /// The take and the seq of every value and every set of claims that has been signed under a take.
     writes: Vec<(Seq, Seq)>,
-    /// The bit of the copy that has written under this roster with no take.
-    keeper: Option<u8>,
-    /// The highest seq that has been acknowledged, and the bit of the copy that signed it.
-    last_writer: (Seq, u8),
     granted: u8,
     lives: u8,
     values: u8,
@@ -92,8 +86,6 @@ impl State {
             processes: (0..copies).map(start).collect(),
             on_their_way: Vec::new(),
             writes: Vec::new(),
-            keeper: None,
-            last_writer: (0, 0),
             granted: 0,
             lives: copies,
             values,
@@ -112,10 +104,6 @@ impl State {
         copy.values_left += 1;
         copy.save_value();
         (process.print, process.copy) = (copy.fingerprint(), copy.into());
-    }
-
-    pub fn make_voter(&mut self, who: usize) {
-        Rc::make_mut(&mut self.processes[who].copy).is_voter = true;
     }
 
     /// Lets that copy go on alone for so many rounds, which count against no bound.
@@ -172,7 +160,7 @@ impl State {
             // A second hand-over may bring any entry later, but no take.
             Step::Change => {
                 spend(&mut self.left.changes)?;
-                (self.top, self.keeper) = (self.top.handed_over(), None);
+                self.top = self.top.handed_over();
                 self.on_their_way.retain(|it| !it.entry().is_take());
                 self.processes.iter_mut().for_each(|it| (it.signed, it.take) = ([0; 2], 0));
             }
@@ -208,7 +196,6 @@ impl State {
         (signs == held.is_some()).then_some(())?;
         (process.copy, process.print) = (next.copy.clone(), next.print);
         self.granted |= if process.copy.is_granted { process.copy.bit() } else { 0 };
-        self.last_writer = self.last_writer.max((process.copy.acknowledged, process.copy.bit()));
         let is_passed = process.take > 0 && top.view.version(take_of(LIGHT)).seq > process.take + 1;
         if is_passed && !process.copy.has_stopped {
             return Some(Err("R23: a copy has outlived a higher take"));
@@ -219,16 +206,6 @@ impl State {
         let count = &mut process.signed[usize::from(!is_take)];
         (*count < most).then(|| *count += 1)?;
         self.on_their_way.push(held.clone());
-        let roster = roster(top.number());
-        if roster.has_takes() && !is_take && process.take == 0 {
-            if self.keeper.replace(process.copy.bit()).is_some() {
-                return Some(Err("R23: two copies have kept the slot"));
-            }
-            if self.last_writer.1 != process.copy.bit() {
-                return Some(Err("R23: a copy has kept a slot that it was not the last to write"));
-            }
-            process.take = roster.first_round() + 1;
-        }
         if is_take {
             process.take = seq;
         } else if process.take > 0 {
@@ -256,7 +233,6 @@ impl State {
         let take = self.top.view.version(take_of(LIGHT));
         reached.grants = reached.grants.max(self.granted.count_ones());
         reached.tie |= take.digest == Digest::VOID;
-        reached.kept |= self.keeper.is_some();
         reached.pointer |=
             self.on_their_way.iter().any(|it| Body::of(it.value()).points_to_annex());
     }
@@ -270,8 +246,7 @@ impl State {
         writes.sort();
         let Left { rounds, restarts, changes, .. } = self.left;
         let rest = (self.top.round, &self.top.view, self.granted, [rounds, restarts, changes]);
-        let holders = (self.keeper, self.last_writer.1);
-        let hash = hash_of("state", &(processes, entries, writes, holders, rest));
+        let hash = hash_of("state", &(processes, entries, writes, rest));
         u128::from_le_bytes(*hash.0.first_chunk().unwrap())
     }
 
