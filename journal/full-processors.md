@@ -16,6 +16,6 @@ The level is the lesser of two timers' lateness, and was under 30 ms in half of 
 
 **The read thread's rests lost.** The rounds' datagrams pass through it, so a quorum that needs the starved voter waited at every hop: the median acknowledgment went from about 2.1 s to 2.6.
 
-**What is built.** While a voter's timers are late *and* its rounds are, its clients' thread rests before it sleeps, for four times the lesser of the two and 250 ms at most. A fleet whose rounds are on time never rests, so a machine that is only busy costs its scans nothing.
+**The last design** (413c6064) kept only the clients' rests: while a voter's timers were late *and* its rounds were, that thread rested before it slept, for four times the lesser of the two and 250 ms at most.
 
-**Cost.** Calls at such a voter take up to 500 ms longer.
+**It was taken out again.** A model tester throttled a needed voter to a tenth of the time, and scanned 1.2 MB there over 50 Mbit/s. 10 of 35 scans failed, against none of 59 before, since the thread also rested whenever a socket was only full. And it showed no clear gain where f are dead. A next try must rest only while no answer is being sent.

@@ -193,8 +193,6 @@ pub struct Status {
     pub unread: Vec<NodeId>,
     /// A typical round trip to a peer.
     pub round_trip: Duration,
-    /// How late its turns are for want of a processor. It is zero unless the rounds are late too.
-    pub shortage: Duration,
 }
 
 pub const DISK_HANGS_AFTER: Duration = Duration::from_secs(3);

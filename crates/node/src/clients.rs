@@ -7,13 +7,12 @@ use anyhow::Result;
 use stillframe_api::service::Routes;
 use stillframe_api::{Capacity, Handle, ServeError, Server, TlsFiles};
 use stillframe_config::ApiSettings;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::daemon::listen;
 use crate::files::Shares;
-use crate::shortage::Shortage;
 
 pub fn protection(api: ApiSettings) -> stillframe_api::Settings {
     let tls = api.tls_certificate.zip(api.tls_key);
@@ -32,8 +31,6 @@ pub fn check_api(api: &ApiSettings) -> Result<()> {
 
 /// The signals that have come since this was made, which would otherwise end the process.
 pub struct Signals {
-    /// The server's thread heeds it.
-    pub shortage: Shortage,
     runtime: Runtime,
     hangups: Signal,
     interruption: Pin<Box<dyn Future<Output = ()> + Send>>,
@@ -41,13 +38,11 @@ pub struct Signals {
 
 impl Signals {
     pub fn catch() -> Result<Self> {
-        let (shortage, mut builder) = (Shortage::default(), Builder::new_current_thread());
-        let heeded = shortage.clone();
-        let runtime = builder.enable_all().on_thread_park(move || heeded.rest()).build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let entered = runtime.enter();
         let (hangups, interruption) = (signal(SignalKind::hangup())?, Box::pin(interruption()?));
         drop(entered);
-        Ok(Self { shortage, runtime, hangups, interruption })
+        Ok(Self { runtime, hangups, interruption })
     }
 }
 
@@ -78,7 +73,7 @@ pub fn serve_routes(api: ApiSettings, start: impl FnOnce() -> Result<Routes>) ->
 fn serve_port(
     listener: TcpListener,
     open: impl FnOnce(tokio::net::TcpListener) -> Result<Server, ServeError>,
-    Signals { runtime, mut hangups, interruption, .. }: Signals,
+    Signals { runtime, mut hangups, interruption }: Signals,
     stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     runtime.block_on(async {
@@ -109,21 +104,4 @@ pub fn interruption() -> std::io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
-}
-
-#[test]
-fn a_node_that_is_short_of_time_wakes_seldom_for_its_clients() {
-    use std::time::Duration;
-    let Signals { runtime, shortage, .. } = Signals::catch().unwrap();
-    shortage.note(Duration::from_millis(100));
-    let calls = (1..=50).map(|it| {
-        runtime.spawn(async move { tokio::time::sleep(Duration::from_millis(10 * it)).await })
-    });
-    let calls = Vec::from_iter(calls);
-    runtime.block_on(async {
-        for call in calls {
-            call.await.unwrap();
-        }
-    });
-    assert!(runtime.metrics().worker_park_count(0) <= 4);
 }

@@ -31,7 +31,6 @@ mod requests;
 mod role;
 mod roster_file;
 mod roster_note;
-mod shortage;
 mod staging;
 #[cfg(test)]
 mod testing;

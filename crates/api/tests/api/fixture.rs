@@ -141,7 +141,6 @@ pub fn without_flag(update: Bytes) -> Bytes {
 
 pub fn healthy() -> Status {
     Status {
-        shortage: Default::default(),
         standing: Standing::Voting,
         settling: false,
         is_copy: false,

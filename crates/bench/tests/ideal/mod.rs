@@ -82,7 +82,6 @@ async fn run(listeners: Vec<TcpListener>, flaw: Flaw) {
 
 fn healthy(round: u64) -> Status {
     Status {
-        shortage: Default::default(),
         standing: Standing::Voting,
         settling: false,
         is_copy: false,

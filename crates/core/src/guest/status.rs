@@ -87,7 +87,6 @@ impl Guest {
             shunned: Vec::new(),
             unread: Vec::new(),
             round_trip: Duration::ZERO,
-            shortage: Duration::ZERO,
         }
     }
 }
