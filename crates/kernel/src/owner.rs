@@ -117,11 +117,6 @@ impl Owner {
         Self { signed_seq, signed_update, hold, takeover, first_floor, ..next }
     }
 
-    /// R23: whether any entry that it signs now is a take.
-    pub fn must_take(&self) -> bool {
-        self.owner.must_take(&self.roster, self.snapshot())
-    }
-
     /// R24: takes the note that the process has found in its folder.
     pub fn set_note(&mut self, note: Option<Seq>) {
         self.heritage = Heritage::new(note);
@@ -393,6 +388,11 @@ impl Kernel {
     /// R23: the seq of its last take under this roster.
     pub fn taken_at(&self) -> Option<Seq> {
         self.owner.hold.take().map(|it| it.seq)
+    }
+
+    /// R23: whether any entry that it signs now is a take.
+    pub fn must_take(&self) -> bool {
+        self.owner.must_take(&self.roster, self.snapshot())
     }
 
     /// R24: takes the note that the process has found in its folder.
