@@ -271,6 +271,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 
 | Entry | What went wrong |
 |---|---|
+| [follower-mistakes-liar-for-link](follower-mistakes-liar-for-link.md) | A follower could not tell a slow liar from its own link |
+| [two-slow-rivals-teach-patience](two-slow-rivals-teach-patience.md) | Two slow liars in a row made a follower keep a third |
 | [convicted-light-sites-count-as-voters](convicted-light-sites-count-as-voters.md) | Convicted light sites counted as missing voters |
 | [cut-misnames-a-light-take](cut-misnames-a-light-take.md) | A cut misnamed each light site's take, so starved voters failed up to half of their updates as a load began |
 | [dated-periods-close-tomorrow](dated-periods-close-tomorrow.md) | Periods that are written as dates were taken for wild |
@@ -502,6 +504,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [guest-ignores-later-addresses](guest-ignores-later-addresses.md) | A guest ignored the later addresses in its file |
 | [guest-needs-dns-for-next-voter](guest-needs-dns-for-next-voter.md) | A guest needed DNS to find its next voter |
 | [guest-searches-hidden-voters](guest-searches-hidden-voters.md) | A guest took 12 s to find its next gateway |
+| [starved-gateway-repeats-polls](starved-gateway-repeats-polls.md) | A starved gateway repeated its guests' polls, and its own calls timed out |
 | [hand-over-asked-of-a-liar](hand-over-asked-of-a-liar.md) | A late node asked only a liar for the hand-over, and the fleet stayed down |
 | [hand-over-of-takes-alone](hand-over-of-takes-alone.md) | A change of the roster stalls in a fleet that has takes and no value yet |
 | [hidden-sites-stay-in-doubt](hidden-sites-stay-in-doubt.md) | A fleet behind NAT stayed in doubt after a blackout |
