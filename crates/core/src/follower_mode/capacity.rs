@@ -37,6 +37,8 @@ pub(super) struct Capacity {
     /// In bytes a second, newest first, each with the peer whose train showed it.
     rates: VecDeque<(f64, NodeId)>,
     survey: Option<Survey>,
+    /// Its link was long at its start.
+    is_far: bool,
     started_at: Option<Time>,
     surveyed_at: Option<Time>,
     trains: u32,
@@ -75,6 +77,11 @@ impl Capacity {
         [true, false].into_iter().find(|it| count(*it) * 2 > RATES_KEPT)
     }
 
+    /// Whether the link is long or the fleet is large, so that a probe's few bytes cannot judge it.
+    pub fn is_in_doubt(&self, base: &Base) -> bool {
+        self.is_far || base.cx.roster.voters().len() > SMALL_FLEET_MAX
+    }
+
     pub fn is_surveying(&self) -> bool {
         self.survey.is_some()
     }
@@ -88,11 +95,13 @@ impl Capacity {
     /// One that has proved thin is measured again now and then.
     pub fn look(&mut self, base: &Base) {
         let (now, trips, rate) = (base.cx.now, base.pace.trips, busy_rate(base));
-        let is_in_doubt =
-            trips.near.min(trips.far) >= SLOW_BY || base.cx.roster.voters().len() > SMALL_FLEET_MAX;
         let started_at = *self.started_at.get_or_insert(now);
+        // Later, a queue would pass for a long link.
+        if now < started_at + IDLE_AFTER {
+            self.is_far = trips.near.min(trips.far) >= SLOW_BY;
+        }
         let is_due = match self.surveyed_at {
-            None => is_in_doubt && now < started_at + IDLE_AFTER,
+            None => self.is_in_doubt(base) && now < started_at + IDLE_AFTER,
             Some(at) => now > at + AWAY_FOR && self.is_below(rate) == Some(true),
         };
         if is_due && !self.is_surveying() {

@@ -25,6 +25,9 @@ const TIMED_GAPS_MIN: usize = 3;
 /// A busy machine reads several pieces at once, so one view can seem quick. The verdict is that of so many gaps.
 const JUDGED_GAPS: RangeInclusive<usize> = 6..=32;
 
+/// After so many checks with slow pings, the link may only have become longer.
+const QUEUED_CHECKS_MAX: u32 = 5;
+
 /// A view that is arriving.
 #[derive(Default)]
 struct Arrival {
@@ -49,6 +52,8 @@ pub(super) struct Headroom {
     crowded_until: Time,
     /// Pings are slow until then. That is a queue, unless trains show that the link has only become longer.
     queued_until: Time,
+    /// How many checks in a row have met that.
+    queued_checks: u32,
     /// Since when it has been asking for trains.
     checked_from: Option<Time>,
     /// When those last showed too little.
@@ -151,7 +156,12 @@ impl Headroom {
 
     /// When the link last proved too thin.
     pub fn thin_at(&self) -> Time {
-        self.too_thin_at.unwrap_or_default().max(self.crowded_until).max(self.thin_until)
+        let failed_at = self.verdict.filter(|it| !it.0).map(|it| it.1);
+        self.too_thin_at
+            .max(failed_at)
+            .unwrap_or_default()
+            .max(self.crowded_until)
+            .max(self.thin_until)
     }
 
     /// Whether the link has room, if that has lately shown.
@@ -198,20 +208,25 @@ impl Headroom {
         }
         // An idle fleet needs next to nothing, but its next load would flood the link.
         let needed = self.needed.max(busy_rate(base));
-        let Some(began_at) = self.checked_from.take() else {
-            if base.cx.is_due(due_at) {
-                self.checked_from = Some(now);
+        match self.checked_from.take() {
+            None if !base.cx.is_due(due_at) => return,
+            // A train crowds a very thin link's feed out, so it goes only where a probe cannot tell.
+            None if capacity.is_in_doubt(base) || self.queued_checks >= QUEUED_CHECKS_MAX => {
+                (self.checked_from, self.queued_checks) = (Some(now), 0);
                 capacity.check(now, needed);
-                base.cx.go_on_soon();
+                return base.cx.go_on_soon();
             }
-            return;
-        };
-        if let Some(is_below) = capacity.is_below(needed) {
-            self.probe_at = now + gap.max(((now - began_at) * 4).min(AWAY_FOR / 6));
-            self.verdict = Some((!is_below, now));
-            (!is_below).then(|| self.queued_until = now);
-            return self.too_thin_at = is_below.then_some(now);
+            None => {}
+            Some(began_at) => {
+                if let Some(is_below) = capacity.is_below(needed) {
+                    self.probe_at = now + gap.max(((now - began_at) * 4).min(AWAY_FOR / 6));
+                    self.verdict = Some((!is_below, now));
+                    (!is_below).then(|| self.queued_until = now);
+                    return self.too_thin_at = is_below.then_some(now);
+                }
+            }
         }
+        self.queued_checks = if now < self.queued_until { self.queued_checks + 1 } else { 0 };
         if now < self.queued_until {
             return self.end_probe(now, false);
         }
