@@ -198,6 +198,7 @@ That core had a lead, and was replaced whole. [no-lead](no-lead.md) says why.
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout | Replaced by [blackouts](blackouts.md) |
 | [overload](overload.md) | Timeouts grow when a node is short of processor | Replaced by [lateness](lateness.md) |
 | [limits-on-600-sites](limits-on-600-sites.md) | Overload and recovery on the mixed fleet, beside 0.5.0 | Measurements |
+| [checks-changed-for-overload](checks-changed-for-overload.md) | A second reader's verdict on each check that those fixes changed | Record |
 | [full-processors](full-processors.md) | Serving a starved voter's clients in batches | Lost |
 | [backing-off](backing-off.md) | Polls make way for rounds that are late, by one measure that every node takes | In use |
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help | Replaced by [threads-and-cost](threads-and-cost.md) |

@@ -6,6 +6,8 @@
 - On a restored disk, the machine's note hid a running spare's later value. Its even notes say only what was *seen*.
 - A wiped standby got its old rank back from the machine, and stopped the holder at its second start.
 
+The second has an older root. On an intact disk, 0.5.0 lost that value too, in one run: a note moves past a holder that still runs.
+
 Each is worse than the two rounds, or the false alarm, that it saved. A next try must rank a kept slot above every take that it has outlived. The rest of this entry describes the design as it was built.
 
 **Problem.** Under [wire version 9](wire-9.md#options-for-takes) a process took its slot again under each roster, and after R11 at each start. That is two more rounds for a first write, at the moments when rounds are slowest. On a thin link each costs a view.

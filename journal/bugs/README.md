@@ -122,6 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
+| [promoted-again-voter-stays-demoted](promoted-again-voter-stays-demoted.md) | A voter that missed its demotion and its promotion serves no more (open) |
 | [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |
@@ -384,30 +385,31 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | Entry | What went wrong |
 |---|---|
 | [advocates-end-every-round](advocates-end-every-round.md) | Advocates' cuts ended every round, so no wave was cut |
-| [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sent a thin voter more, so f empty disks stopped updates (partly open) |
-| [bare-quorum-makes-rivals](bare-quorum-makes-rivals.md) | Voters of a bare quorum differed over the first cutter |
+| [agent-never-sells-at-a-slow-home](agent-never-sells-at-a-slow-home.md) | The example agent never got a reservation at a light site with a long gap |
 | [banned-cutter-costs-lists](banned-cutter-costs-lists.md) | Voters that had banned a cutter asked for the lists of its batches |
-| [surge-counts-only-voters](surge-counts-only-voters.md) | The waits at a load's start left out the followers |
-| [search-for-an-end-fills-a-thin-link](search-for-an-end-fills-a-thin-link.md) | A thin voter asked every peer for the view of its roster's end |
+| [bare-quorum-makes-rivals](bare-quorum-makes-rivals.md) | Voters of a bare quorum differed over the first cutter |
+| [empty-disks-stall-updates](empty-disks-stall-updates.md) | A stalled round sent a thin voter more, so f empty disks stopped updates (partly open) |
 | [first-scans-jam-a-client](first-scans-jam-a-client.md) | A new client whose scans overlapped never got a view |
 | [large-change-jams-gateways](large-change-jams-gateways.md) | One large change takes every light site down |
 | [large-values-fill-links](large-values-fill-links.md) | Large values on full links never finished |
 | [late-homes-multiply-their-dials](late-homes-multiply-their-dials.md) | Late homes dial and ask more, and so stay late |
-| [reads-of-pools-fill-memory](reads-of-pools-fill-memory.md) | Reads of a pool's range filled a node's memory |
-| [readers-lose-their-connections](readers-lose-their-connections.md) | A node closed connections that were being read |
-| [selling-starves-the-bridge](selling-starves-the-bridge.md) | At a light site that sold, the bridge never wrote |
-| [agent-never-sells-at-a-slow-home](agent-never-sells-at-a-slow-home.md) | The example agent never got a reservation at a light site with a long gap |
-| [rust-updates-collapse](rust-updates-collapse.md) | Under overload, none of the Rust client's updates succeeded |
 | [late-scans-stay-late](late-scans-stay-late.md) | Scans that piled up after a pause never drained |
 | [lateness-makes-work](lateness-makes-work.md) | On full processors, lateness made more cuts, questions and probes |
 | [mqtt-fetches-all-again](mqtt-fetches-all-again.md) | The bridge fetched all retained messages every 5 s |
 | [mqtt-limit-by-trial](mqtt-limit-by-trial.md) | At a full light site the bridge wrote every 25 s |
 | [mqtt-polls-through-gap](mqtt-polls-through-gap.md) | The bridge polled all through a light site's gap |
 | [polls-starve-rounds](polls-starve-rounds.md) | On full processors, polls took all the time and no round ended |
+| [readers-lose-their-connections](readers-lose-their-connections.md) | A node closed connections that were being read |
+| [reads-of-pools-fill-memory](reads-of-pools-fill-memory.md) | Reads of a pool's range filled a node's memory |
 | [rebuild-searches-in-every-turn](rebuild-searches-in-every-turn.md) | A restarted voter among 100,000 homes spent its time on finding its next batch |
+| [rust-updates-collapse](rust-updates-collapse.md) | Under overload, none of the Rust client's updates succeeded |
+| [search-for-an-end-fills-a-thin-link](search-for-an-end-fills-a-thin-link.md) | A thin voter asked every peer for the view of its roster's end |
+| [selling-starves-the-bridge](selling-starves-the-bridge.md) | At a light site that sold, the bridge never wrote |
+| [surge-counts-only-voters](surge-counts-only-voters.md) | The waits at a load's start left out the followers |
 | [thin-link-finishes-nothing](thin-link-finishes-nothing.md) | A site on a very thin link finishes nothing |
 | [thin-voter-lags-after-blackout](thin-voter-lags-after-blackout.md) | A thin voter started in the rounds after a blackout, and lagged |
 | [thin-voters-meet-the-first-wave](thin-voters-meet-the-first-wave.md) | Thin voters' calls failed as a load began (partly fixed) |
+| [trains-crowd-a-thin-feed](trains-crowd-a-thin-feed.md) | A voter's tests of its thin link made its calls time out |
 | [unheard-region-is-left-out](unheard-region-is-left-out.md) | Voters that had missed a region's word dropped its entries |
 | [views-asked-of-collectors](views-asked-of-collectors.md) | A region that had fallen behind asked a few collectors for all its views |
 | [waiting-observer-dials-too-often](waiting-observer-dials-too-often.md) | An observer that waits to be admitted dials twice as often as a light site |

@@ -11,4 +11,6 @@ from harness.steps import Verdict
 
 
 def case() -> Verdict:
-    return early_update(is_light=False, peers_restart=True, versions=(8, 8), loses_disk=True)
+    return early_update(
+        is_light=False, peers_restart=True, versions=(8, 8), loses_disk=True
+    )

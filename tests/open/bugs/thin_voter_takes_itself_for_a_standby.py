@@ -39,4 +39,7 @@ def case() -> Verdict:
     status, answer = thin.call("PUT", UPDATE, b"third")
     need_running(sites)
     blames = "another process" in Path(f"{thin.dir.name}.log").read_text()
-    return status != 200 or blames, f"{status} {answer!r}. Its log blames another process: {blames}"
+    return (
+        status != 200 or blames,
+        f"{status} {answer!r}. Its log blames another process: {blames}",
+    )
