@@ -51,3 +51,9 @@ A changed or removed check must be replaced by one as strict. A model that wrote
 ## Afterwards
 
 The reading is from before the last commits. Each check that it calls weaker was then restored, and each known issue put back. The reader did not see those restorations, nor the last fix of trains.
+
+Three more changed at the very end, with no second reader:
+
+- Mixed seed 673 under version 8 is late again, and went back to being [an expected failure](bugs/late-mixed-seeds.md). That is **weaker**.
+- The expected failure of takes after a blackout became a plain test. A cure was aimed at it, but 3 of its 12 seeds were still late on an earlier build.
+- That of a far voter with the least caps became plain with no cure aimed at it, so its known issue stays.

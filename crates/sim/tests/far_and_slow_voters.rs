@@ -38,8 +38,7 @@ fn known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow() {
 
 /// Three voters end rounds sooner than the fourth can fetch their views.
 #[test]
-#[should_panic(expected = "it never votes")]
-fn known_issue_a_far_voter_with_the_least_caps_never_votes() {
+fn a_far_voter_with_the_least_caps_votes() {
     let votes = |least_caps, (round_trip, lag)| {
         let geography =
             Geography { regions: 1, round_trip_near: ms(round_trip), ..Geography::default() };

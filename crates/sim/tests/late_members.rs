@@ -98,9 +98,8 @@ fn polls_leave_slow_processors_to_the_shards_after_a_blackout() {
     black_out_slow_processors(8);
 }
 
-/// A first update needs two more rounds, for its take.
+/// A first update also needs a take, which a voter signs while it catches up.
 #[test]
-#[should_panic(expected = "are late")]
-fn known_issue_takes_time_out_on_slow_processors_after_a_blackout() {
+fn takes_end_in_time_on_slow_processors_after_a_blackout() {
     black_out_slow_processors(9);
 }

@@ -52,7 +52,7 @@ pub(super) struct Headroom {
     crowded_until: Time,
     /// Pings are slow until then. That is a queue, unless trains show that the link has only become longer.
     queued_until: Time,
-    /// How many checks in a row have met that.
+    /// How many checks have met that since trains last gave a verdict.
     queued_checks: u32,
     /// Since when it has been asking for trains.
     checked_from: Option<Time>,
@@ -212,7 +212,7 @@ impl Headroom {
             None if !base.cx.is_due(due_at) => return,
             // A train crowds a very thin link's feed out, so it goes only where a probe cannot tell.
             None if capacity.is_in_doubt(base) || self.queued_checks >= QUEUED_CHECKS_MAX => {
-                (self.checked_from, self.queued_checks) = (Some(now), 0);
+                self.checked_from = Some(now);
                 capacity.check(now, needed);
                 return base.cx.go_on_soon();
             }
@@ -220,14 +220,14 @@ impl Headroom {
             Some(began_at) => {
                 if let Some(is_below) = capacity.is_below(needed) {
                     self.probe_at = now + gap.max(((now - began_at) * 4).min(AWAY_FOR / 6));
-                    self.verdict = Some((!is_below, now));
+                    (self.verdict, self.queued_checks) = (Some((!is_below, now)), 0);
                     (!is_below).then(|| self.queued_until = now);
                     return self.too_thin_at = is_below.then_some(now);
                 }
             }
         }
-        self.queued_checks = if now < self.queued_until { self.queued_checks + 1 } else { 0 };
         if now < self.queued_until {
+            self.queued_checks += 1;
             return self.end_probe(now, false);
         }
         let (cx, signers) = (&base.cx, &base.kernel.snapshot().certificate.votes.signers);
