@@ -4,8 +4,8 @@
 
 **Cause.** In a small fleet, a voter that was away asked for a train each second. On 200 kbit/s that is a quarter of the link, and unlike a probe it does not share it with the feed as TCP does.
 
-**Fix.** Trains go only where a probe cannot tell: in a large fleet, on a link that was long at the start, and once five checks have met slow pings. A first try wanted five in a row, and left a voter away whose link had become long.
+**Fix.** Trains go only where a probe cannot tell: in a large fleet, on a link that was long at the start, and after each four probes that have failed. Two tries that waited for slow pings left a voter away whose link had become long.
 
 **Test.** That script, which shows it only beside about a hundred busy processes. It then held 6 times of 6, while the earlier build failed.
 
-**Cost.** A short link that has become long is noticed about 5 s later.
+**Cost.** A short link that has become long is noticed 5 to 12 s later.

@@ -25,8 +25,8 @@ const TIMED_GAPS_MIN: usize = 3;
 /// A busy machine reads several pieces at once, so one view can seem quick. The verdict is that of so many gaps.
 const JUDGED_GAPS: RangeInclusive<usize> = 6..=32;
 
-/// After so many checks with slow pings, the link may only have become longer.
-const QUEUED_CHECKS_MAX: u32 = 5;
+/// After so many, the link may only have become longer.
+const FAILED_PROBES_MAX: u32 = 4;
 
 /// A view that is arriving.
 #[derive(Default)]
@@ -52,8 +52,8 @@ pub(super) struct Headroom {
     crowded_until: Time,
     /// Pings are slow until then. That is a queue, unless trains show that the link has only become longer.
     queued_until: Time,
-    /// How many checks have met that since trains last gave a verdict.
-    queued_checks: u32,
+    /// How many probes have failed since trains last gave a verdict.
+    failed_probes: u32,
     /// Since when it has been asking for trains.
     checked_from: Option<Time>,
     /// When those last showed too little.
@@ -182,6 +182,7 @@ impl Headroom {
         let took = self.probe.take().map_or(Duration::ZERO, |it| now - it.began_at);
         self.probe_at = now + (took * 4).clamp(LOOK_EVERY * 4, AWAY_FOR / 6);
         self.verdict = Some((has_passed, now));
+        self.failed_probes += u32::from(!has_passed);
     }
 
     /// Call this once it is worth knowing. `clear_trip` is to the nearest peer, with no queue, and trains are
@@ -211,7 +212,7 @@ impl Headroom {
         match self.checked_from.take() {
             None if !base.cx.is_due(due_at) => return,
             // A train crowds a very thin link's feed out, so it goes only where a probe cannot tell.
-            None if capacity.is_in_doubt(base) || self.queued_checks >= QUEUED_CHECKS_MAX => {
+            None if capacity.is_in_doubt(base) || self.failed_probes >= FAILED_PROBES_MAX => {
                 self.checked_from = Some(now);
                 capacity.check(now, needed);
                 return base.cx.go_on_soon();
@@ -220,14 +221,13 @@ impl Headroom {
             Some(began_at) => {
                 if let Some(is_below) = capacity.is_below(needed) {
                     self.probe_at = now + gap.max(((now - began_at) * 4).min(AWAY_FOR / 6));
-                    (self.verdict, self.queued_checks) = (Some((!is_below, now)), 0);
+                    (self.verdict, self.failed_probes) = (Some((!is_below, now)), 0);
                     (!is_below).then(|| self.queued_until = now);
                     return self.too_thin_at = is_below.then_some(now);
                 }
             }
         }
         if now < self.queued_until {
-            self.queued_checks += 1;
             return self.end_probe(now, false);
         }
         let (cx, signers) = (&base.cx, &base.kernel.snapshot().certificate.votes.signers);
