@@ -122,7 +122,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [own-poll-block-never-ready](own-poll-block-never-ready.md) | A node with its own `poll_block` never got ready |
 | [part-of-a-view-refuses-a-bid](part-of-a-view-refuses-a-bid.md) | A light site with a full list refused a bid in a pool that was almost empty |
 | [pending-version-stops-fleet](pending-version-stops-fleet.md) | A refused `roster version` stopped the fleet later |
-| [promoted-again-voter-stays-demoted](promoted-again-voter-stays-demoted.md) | A voter that missed its demotion and its promotion serves no more (open) |
+| [promoted-again-voter-stays-demoted](promoted-again-voter-stays-demoted.md) | A voter that missed its demotion and its promotion served no more |
 | [promoted-site-cannot-stand-in](promoted-site-cannot-stand-in.md) | One voter's lost disk in a promotion kept the fleet down |
 | [proven-liar-keeps-writing](proven-liar-keeps-writing.md) | A proven liar went on writing |
 | [repeat-trims-an-old-list](repeat-trims-an-old-list.md) | A repeated call dropped periods from a list that an earlier process had filled |

@@ -1,9 +1,13 @@
-# A voter that missed its demotion and its promotion serves no more
+# A voter that missed its demotion and its promotion served no more
 
-**Found by** a model tester. A voter is paused, or can send nothing, while it is demoted and promoted again. It then serves no more until it is restarted. 0.5.0 serves again, so this is a regression.
+**Found by** a model tester. A voter is paused, or can send nothing, while it is demoted and promoted again. It then served no more until it was restarted. 0.5.0 serves again, so this was a regression.
 
-**Cause,** by reading. A demoted voter waits for a proof of the new roster (H17), which it would get as a visitor. But its peers see a member, and send it the next change, which a voter that has left drops.
+**Cause.** A demoted voter waits for a certificate of the new roster (H17), and took one only from the transport, as a visitor. But after the promotion its peers see a member, and send the same as a message, which a voter that had left dropped.
 
-**Open.** It was found too late for a fix to be tested. Undoing H17 would bring back a fleet that stays down.
+**The same mistake.** If the roster that promotes it needs its vote, there is no certificate at all, only a hand-over. That was worked out from the code, and then shown on real processes: the whole fleet stayed down, with one voter dead of five.
 
-**Test.** `promoted_again_voter_stays_demoted`, which is expected to fail.
+**Fix.** A voter that has left goes on hearing of later rosters. If one has its keys again, it enters that like any voter that was paused, on a certificate or a hand-over, and with no restart.
+
+**Not chosen.** To start the process again, as for a new role. With only a hand-over it has no proof to save, and a new process could not vote at once (H3).
+
+**Tests.** `promoted_again_voter_stays_demoted`, `promoted_again_voter_is_needed`.

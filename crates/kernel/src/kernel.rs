@@ -187,7 +187,7 @@ impl Kernel {
     /// If `entrance` is not to `roster`, or this kernel has retired.
     pub fn succeed(&mut self, roster: Arc<Roster>, entrance: &Entrance, nonce: Nonce) -> Self {
         assert!(roster.number() > self.roster.number(), "rosters only go forward");
-        assert!(!self.recovery.is_retired, "a member has one kernel under each roster");
+        assert!(!self.log.is_given_up, "a member has one kernel under each roster");
         let (proof, hand_over) = match entrance {
             Entrance::HandOver(hand_over) => {
                 (hand_over.certificate(), Some(hand_over.sealed(&roster)))

@@ -100,7 +100,7 @@ impl Site {
             return;
         }
         match note.next().map(|next| next.change.number) {
-            Some(next) if next <= number || is_retired => {
+            Some(next) if next <= self.newest_roster().number() => {
                 return self.tell(from, next.saturating_sub(1));
             }
             Some(next) if next > number + 1 => return self.ask(from),
@@ -123,15 +123,6 @@ impl Site {
                 self.on_want_values(from, view, &seqs, first, bytes)
             }
             Note::WantChange(signature) => self.on_want_change(from, signature),
-            _ if is_retired => {}
-            Note::Next(next) if is_own => self.on_submitted(next),
-            Note::Next(next) => self.on_bid(from, Bid::first(next)),
-            Note::Bid(bid) => self.on_bid(from, bid),
-            Note::WantBid => self.show_choice(from),
-            Note::WantPledge(rank) => self.on_want_pledge(from, rank),
-            Note::Closed(successor, word) => self.on_closed(from, successor, &word),
-            Note::Pledge(pledge) => self.on_pledge(from, pledge),
-            Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
             Note::InForce { changes, proof } => self.on_in_force(from, &changes, proof, None, None),
             Note::Unnamed { changes, proof, hand_over, word } => {
                 hand_over.iter().for_each(|it| self.on_end(from, it));
@@ -142,6 +133,15 @@ impl Site {
                 self.on_values(from, view, slots)
             }
             Note::Changes(changes) => self.on_changes(from, &changes),
+            _ if is_retired => {}
+            Note::Next(next) if is_own => self.on_submitted(next),
+            Note::Next(next) => self.on_bid(from, Bid::first(next)),
+            Note::Bid(bid) => self.on_bid(from, bid),
+            Note::WantBid => self.show_choice(from),
+            Note::WantPledge(rank) => self.on_want_pledge(from, rank),
+            Note::Closed(successor, word) => self.on_closed(from, successor, &word),
+            Note::Pledge(pledge) => self.on_pledge(from, pledge),
+            Note::Chosen(next, decision) => self.on_chosen(from, next, decision),
         }
     }
 
@@ -150,7 +150,9 @@ impl Site {
         if theirs <= number {
             return self.tell(from, theirs);
         }
-        self.ask(from);
+        if theirs > self.newest_roster().number() {
+            self.ask(from);
+        }
         if theirs == number + 1 && self.kernel().closing_change().is_some() && is_small(&message) {
             if self.news.early.len() == EARLY_MAX {
                 self.news.early.pop_front();
@@ -160,7 +162,7 @@ impl Site {
     }
 
     fn ask(&mut self, peer: NodeId) {
-        if self.retirement.is_none() && self.allows(peer, Favour::Ask) {
+        if self.allows(peer, Favour::Ask) {
             self.send(vec![peer], Note::Behind(self.roster().number()));
         }
     }
@@ -196,7 +198,7 @@ impl Site {
 
     /// Shows `peer`, who is under roster number `theirs`, that a later one is in force.
     pub(super) fn tell(&mut self, peer: NodeId, theirs: u32) {
-        let roster = self.retirement.as_ref().map_or(self.roster(), |it| &it.roster).clone();
+        let roster = self.newest_roster().clone();
         let (gist, now) = ((theirs, self.in_force().is_some()), self.node.base.cx.now);
         let same = self.news.told.get(&peer).copied().filter(|it| it.gist == gist);
         let is_soon = same.is_some_and(|it| now < it.at + NOTE_GAP * (1 << it.repeats));
@@ -278,7 +280,7 @@ impl Site {
     ) {
         let number = self.roster().number();
         let changes = &self.lead_up_to(changes)[..];
-        let Some(first) = changes.first() else { return };
+        let Some(first) = changes.first().filter(|_| !self.has_proof_of(changes)) else { return };
         if first.change.number > number + 1 {
             return self.ask(from);
         }
@@ -296,6 +298,10 @@ impl Site {
                 self.enter(roster, Ground::Certificate(from, proof));
             }
         } else if self.fetch.knows(&proof, &roster) || proof.is_hand_over_to(&roster) {
+            // Those who made it hold it, and the site has left already.
+            if self.retirement.is_some() && !self.votes_in(&roster) {
+                return;
+            }
             self.on_hand_over(from, roster, proof.clone());
             if let [next] = changes
                 && self.roster().number() == number

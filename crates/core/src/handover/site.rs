@@ -165,12 +165,32 @@ impl Site {
         &self.node.base.kernel
     }
 
-    /// Leaves the current roster for `roster`, a later one.
+    /// The newest roster that the site knows to have begun.
+    pub(super) fn newest_roster(&self) -> &Arc<Roster> {
+        self.retirement.as_ref().map_or(self.roster(), |it| &it.roster)
+    }
+
+    pub(super) fn votes_in(&self, roster: &Roster) -> bool {
+        let me = self.node.base.cx.me;
+        roster.keys(me) == self.roster().keys(me)
+    }
+
+    /// Leaves the current roster for `roster`, a later one. H17: that ends a retirement if it has promoted the
+    /// site again.
     pub(super) fn enter(&mut self, roster: Arc<Roster>, ground: Ground) {
+        let is_retired = !self.votes_in(&roster);
+        if roster.number() < self.newest_roster().number() {
+            return;
+        }
+        if let Some(retirement) = self.retirement.as_mut().filter(|_| is_retired) {
+            if let Ground::Certificate(_, certificate) = ground {
+                (retirement.roster, retirement.certificate) = (roster, Some(certificate));
+            }
+            return;
+        }
         self.collect_outputs();
         (self.fetch, self.ends.search) = Default::default();
         let Context { me, now, .. } = self.node.base.cx;
-        let is_retired = roster.keys(me) != self.roster().keys(me);
         // H13. It saves nothing of that roster, and so comes back as a site that was off.
         if !is_retired && let Err(halt) = check_version(&roster) {
             return self.outputs.push_back(Output::Halt(halt));
@@ -205,7 +225,7 @@ impl Site {
         self.outputs.push_back(Output::Wake);
         let old = self.node.base.cx.roster.clone();
         self.rekeyed.extend(old.peers().iter().filter(|id| old.keys(*id) != roster.keys(*id)));
-        self.choosing = Choosing::default();
+        (self.choosing, self.retirement) = Default::default();
         self.node = node;
         for (from, message) in self.news.begin_again() {
             self.handle_message(now, from, message);
@@ -333,6 +353,8 @@ impl Machine for Site {
     }
 
     fn advance(&mut self, now: Time) {
+        self.node.base.cx.now = now;
+        self.advance_retirement();
         while self.retirement.is_none() {
             let number = self.roster().number();
             self.node.base.cx.now = now;
@@ -343,12 +365,11 @@ impl Machine for Site {
             self.advance_news();
             self.advance_fetch();
             self.advance_ends();
+            self.advance_retirement();
             if self.roster().number() == number {
                 break;
             }
         }
-        self.node.base.cx.now = now;
-        self.advance_retirement();
         self.supply_changes();
         if let Some(reader) = self.reader.as_mut().filter(|_| self.retirement.is_none()) {
             reader.advance(now);

@@ -68,7 +68,7 @@ impl Stubs {
 
 impl Site {
     fn held_change(&self, signature: &Signature) -> Option<&SignedChange> {
-        let roster = self.retirement.as_ref().map_or(self.roster(), |it| &it.roster);
+        let roster = self.newest_roster();
         let (bid, closing) = (self.kernel().best_bid(), self.kernel().closing_change());
         let next =
             bid.map(|it| &it.next).into_iter().chain(closing).chain(self.news.later.values());

@@ -93,20 +93,20 @@ impl Site {
         // All visitors share one allowance, which a stranger must not be able to use up.
         let next = changes.iter().find(|it| it.change.number > number);
         let is_news = next.is_some_and(|it| it.is_signed_after(self.roster()));
-        let is_told = self.retirement.as_ref().is_some_and(|it| it.certificate.is_some());
-        if !is_news || is_told || !self.allows(me, Favour::CheckProof) {
+        if !is_news || self.has_proof_of(changes) || !self.allows(me, Favour::CheckProof) {
             return;
         }
         let Some(roster) = self.made_by(changes, &proof) else { return };
         bearer.inspect(|key| self.node.base.kernel.hear_visitor(*key, &roster));
-        if !self.kernel().is_borne_out(&roster, &proof) {
-            return;
+        if self.kernel().is_borne_out(&roster, &proof) {
+            self.enter(roster, Ground::Certificate(me, proof));
         }
-        match &mut self.retirement {
-            Some(retirement) if roster.number() < retirement.roster.number() => {}
-            Some(retirement) => (retirement.roster, retirement.certificate) = (roster, Some(proof)),
-            None => self.enter(roster, Ground::Certificate(me, proof)),
-        }
+    }
+
+    /// Whether it holds a certificate of the roster that `changes` lead to, or of a later one.
+    pub(super) fn has_proof_of(&self, changes: &[SignedChange]) -> bool {
+        let number = changes.last().map_or(0, |it| it.change.number);
+        self.in_force().is_some_and(|(roster, _)| roster.number() >= number)
     }
 
     /// A retired site calls on those who stay, until one of them shows that they do without it.
@@ -130,5 +130,8 @@ impl Site {
             self.send(Vec::from_iter(peer), Note::Behind(self.roster().number()));
             self.news.gossip_at = self.node.base.cx.after(self.node.base.pace.step());
         }
+        // A later roster may have promoted it again, and need its vote for a first certificate.
+        self.advance_stubs();
+        self.advance_fetch();
     }
 }
