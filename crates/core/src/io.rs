@@ -55,7 +55,7 @@ pub trait Machine {
     }
 
     /// What its folder's note should be (R24).
-    fn note(&self) -> Option<Seq> {
+    fn note(&self) -> Option<stillframe_kernel::SlotNote> {
         None
     }
 

@@ -48,7 +48,7 @@ pub enum Effect {
         seq: Seq,
         round: crate::lattice::Round,
     },
-    /// R24: the view of `round` has a value from another folder, which the values that waited must not
+    /// R24: the view of `round` has a value that may be from another folder, which the values that waited must not
     /// replace. They are dropped, and get no answer.
     Overtaken {
         round: crate::lattice::Round,

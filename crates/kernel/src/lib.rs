@@ -85,6 +85,7 @@ pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;
 pub use opening::{Fate, Listed, RosterProof};
+pub use owner::SlotNote;
 pub use recovery::{Answer, Standing};
 pub use restart::{RestartError, held_in, restart_edit, restart_record, unused_restart};
 pub use roster::{NodeId, Roster};

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::heritage::Heritage;
+pub use self::heritage::SlotNote;
 use self::hold::Hold;
 pub(crate) use self::signing::Signer;
 use self::takeover::Takeover;
@@ -106,6 +107,7 @@ impl Owner {
     /// An owner for a later roster, with the updates that wait here. `floor` is this roster's.
     pub fn take_updates(&mut self, floor: Option<Round>) -> Self {
         let mut next = std::mem::take(self);
+        next.heritage.note_floor(floor);
         next.earlier.extend(next.uncovered.drain(..).map(|it| it.entry));
         next.earlier.retain(|it| it.seq > next.certified_seq);
         // R23: once it has signed a take, whoever wrote before it did is the one to stop.
@@ -117,14 +119,19 @@ impl Owner {
         Self { signed_seq, signed_update, hold, takeover, first_floor, ..next }
     }
 
-    /// R24: takes the note that the process has found in its folder.
-    pub fn set_note(&mut self, note: Option<Seq>) {
-        self.heritage = Heritage::new(note);
+    /// R24: takes the note that the process has found in its folder, as it starts.
+    pub fn set_note(&mut self, note: Option<SlotNote>, now: Time) {
+        self.heritage = Heritage::new(note, now);
     }
 
     /// R24: what the folder's note should be.
-    pub fn note(&self) -> Option<Seq> {
+    pub fn note(&self) -> Option<SlotNote> {
         self.heritage.note()
+    }
+
+    /// R24: a guest learns its floor only after it has taken its first fresh view.
+    pub fn note_floor(&mut self, floor: Option<Round>) {
+        self.heritage.note_floor(floor);
     }
 
     /// Whether a second entry must follow the last, which only begins to take the slot (R23, G7).
@@ -243,7 +250,7 @@ impl Owner {
     /// R2, for a view that the member had by `now`. An entry that it shows late is overdue, and waits
     /// for a scan (R17).
     pub fn take_snapshot(&mut self, mut tenure: Tenure, now: Time, snapshot: &Arc<Snapshot>) {
-        let twin = self.look_for_others(&mut tenure, snapshot);
+        let twin = self.look_for_others(&mut tenure, now, snapshot);
         self.certified_seq = self.certified_seq.max(snapshot.view.seq(tenure.slot));
         if let Some(seq) = twin {
             return tenure.halt(seq);
@@ -270,7 +277,12 @@ impl Owner {
 
     /// Acts on the entries of other processes that are new in `snapshot`. Returns the seq of one that
     /// this process must stop for (R2, R23).
-    fn look_for_others(&mut self, tenure: &mut Tenure, snapshot: &Snapshot) -> Option<Seq> {
+    fn look_for_others(
+        &mut self,
+        tenure: &mut Tenure,
+        now: Time,
+        snapshot: &Snapshot,
+    ) -> Option<Seq> {
         let (Tenure { roster, slot, floor, .. }, view) = (&*tenure, &snapshot.view);
         let [value, claims, take] =
             [*slot, annex_of(*slot), take_of(*slot)].map(|cell| self.foreign_seq(cell, snapshot));
@@ -287,17 +299,17 @@ impl Owner {
         if foreign.is_some_and(|seq| is_from(own_from, seq)) {
             return foreign;
         }
-        self.heritage.note_holder(take.unwrap_or_default());
-        let is_overtaken =
-            |seq| self.hold.writes_from().is_none() && self.heritage.is_anothers(seq, *floor);
         let round = snapshot.round();
+        // A voter may have learnt its floor since the last view, or reach it with this one.
+        self.heritage.note_floor(*floor);
+        let is_overtaken =
+            self.heritage.note_view(now, view, round, *slot) && self.hold.writes_from().is_none();
+        self.heritage.note_floor(*floor);
         let effect = match foreign {
             Some(seq) if !is_taking && is_from(self.first_floor, seq) => {
                 Some(Effect::Displaced { seq, round })
             }
-            _ if roster.has_takes() => {
-                value.is_some_and(is_overtaken).then_some(Effect::Overtaken { round })
-            }
+            _ if roster.has_takes() => is_overtaken.then_some(Effect::Overtaken { round }),
             // C8: this entry has landed late, so the claims that wait may lack one of its own.
             Some(_) if roster.is_light(*slot) && floor.is_some() => {
                 self.newest.forget_claims();
@@ -305,9 +317,6 @@ impl Owner {
             }
             _ => None,
         };
-        if roster.has_takes() {
-            self.heritage.note_view(round, view.seq(*slot), *floor);
-        }
         if effect.is_some() {
             self.drop_values();
             // R24: it goes on to take the slot, or each of its takes could come as late, and neither stop.
@@ -395,13 +404,13 @@ impl Kernel {
         self.owner.must_take(&self.roster, self.snapshot())
     }
 
-    /// R24: takes the note that the process has found in its folder.
-    pub fn set_note(&mut self, note: Option<Seq>) {
-        self.owner.set_note(note);
+    /// R24: takes the note that the process has found in its folder, as it starts.
+    pub fn set_note(&mut self, note: Option<SlotNote>, now: Time) {
+        self.owner.set_note(note, now);
     }
 
     /// R24: what the folder's note should be.
-    pub fn note(&self) -> Option<Seq> {
+    pub fn note(&self) -> Option<SlotNote> {
         self.owner.note()
     }
 

@@ -76,7 +76,7 @@ pub struct Process {
     /// It started from an old or empty disk, and counts among the f until it has caught up.
     pub(crate) amnesiac: bool,
     /// Its folder's note (R24). Once that has been lost, an earlier life's value may pass for a standby's.
-    pub(crate) note: Option<stillframe_core::lattice::Seq>,
+    pub(crate) note: Option<stillframe_core::kernel::SlotNote>,
     pub(crate) has_lost_note: bool,
     /// Its folder's note that it is in follower mode.
     pub(crate) has_away_note: bool,

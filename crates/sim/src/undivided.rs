@@ -20,7 +20,7 @@ impl Undivided {
 }
 
 impl Machine for Undivided {
-    fn note(&self) -> Option<stillframe_core::lattice::Seq> {
+    fn note(&self) -> Option<stillframe_core::kernel::SlotNote> {
         self.node.note()
     }
 

@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.fleet import Site, on_lines, roster, start, submit, value
+from harness.fleet import Site, on_lines, roster, sign, start, submit, value
 from harness.network import Line
 from harness.steps import CONTROL, Verdict, reach
 
@@ -27,6 +27,7 @@ def early_update(
     update: Callable[[Site, str], int] = put,
     versions: tuple[int, int] = (9, 9),
     loses_disk: bool = False,
+    roster_changes: bool = False,
 ) -> Verdict:
     """Site 3 gets an update before it has ever caught up, and its standby then saves another.
 
@@ -57,6 +58,9 @@ def early_update(
             standby.kill()
         if versions[1] != versions[0]:
             switch(versions[1], sites[0])
+        if roster_changes:
+            sign("label", 0, "kind=voter")
+            submit(sites[0])
         if peers_restart:
             for peer in sites[:3]:
                 peer.kill()

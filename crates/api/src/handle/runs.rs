@@ -20,7 +20,8 @@ impl Inbox {
     /// Passes on `Output::Displaced`.
     pub fn displaced(&self, round: Round) {
         tracing::warn!(
-            "another process has written this node's slot, so earlier tickets and writers are void"
+            "another process has written this node's slot, or this folder has no note of that write, \
+             so earlier tickets and writers are void"
         );
         self.newest.send_modify(|newest| newest.own_round = newest.own_round.map(|_| round));
         self.run.send_modify(|run| *run += 1);

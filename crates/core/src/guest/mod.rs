@@ -182,12 +182,12 @@ impl Guest {
     }
 
     /// [`GuestKernel::set_note`].
-    pub fn set_note(&mut self, note: Option<Seq>) {
-        self.kernel.set_note(note);
+    pub fn set_note(&mut self, note: Option<stillframe_kernel::SlotNote>, now: Time) {
+        self.kernel.set_note(note, now);
     }
 
     /// [`GuestKernel::note`].
-    pub fn note(&self) -> Option<Seq> {
+    pub fn note(&self) -> Option<stillframe_kernel::SlotNote> {
         self.kernel.note()
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use stillframe_kernel::{Entrance, Halt, HandOver, Kernel, Listed, Nonce, Progress, Storage};
+use stillframe_kernel::{
+    Entrance, Halt, HandOver, Kernel, Listed, Nonce, Progress, SlotNote, Storage,
+};
 
 use super::choice::Choosing;
 use super::ends::Ends;
@@ -137,8 +139,8 @@ impl Site {
     }
 
     /// R24: takes the note that the process has found in its folder.
-    pub fn set_note(&mut self, note: Option<crate::lattice::Seq>) {
-        self.node.base.kernel.set_note(note);
+    pub fn set_note(&mut self, note: Option<SlotNote>) {
+        self.node.base.kernel.set_note(note, self.node.base.cx.now);
     }
 
     /// Has the voter begin in follower mode. Call this at once if its last [`Output::Away`] had itself in it.
@@ -314,7 +316,7 @@ impl Machine for Site {
         self.node.base.kernel.taken_at()
     }
 
-    fn note(&self) -> Option<crate::lattice::Seq> {
+    fn note(&self) -> Option<SlotNote> {
         self.node.base.kernel.note()
     }
 

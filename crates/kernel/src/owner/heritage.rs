@@ -1,63 +1,128 @@
-//! Tells a value of another folder's process from one of this folder's last process (R24).
+//! Tells a value that is older than this process from one that another may have saved since it began (R24).
 
-use crate::lattice::{Round, Seq};
-use crate::roster::{first_round_at, number_at};
+use std::time::Duration;
 
-/// A folder's **note** is the seq of the last take that it signed, or an even seq up to which it has
-/// seen its slot.
+use crate::lattice::{Round, Seq, View, seq_of, take_of};
+use crate::{NodeId, Time};
+
+/// With no note, a process that is no older than this takes what its slot holds for older still.
+const YOUNG_FOR: Duration = Duration::from_secs(3);
+
+/// What a folder keeps of its slot for its next process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SlotNote {
+    /// The seq of the newest value that a process has signed or seen. Whichever process that was, no value up to
+    /// there is from a later call.
+    pub known: Seq,
+    /// The last take that was signed in this very folder. Its process has ended, so its values are old too, even
+    /// those that `known` lacks after a power cut.
+    pub take: Option<Seq>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Heritage {
-    /// The note as it was at the start, and as it should be now.
-    found: Option<Seq>,
-    note: Option<Seq>,
-    /// The highest take of another process that a view has shown.
-    holder: Seq,
+    note: SlotNote,
+    /// The note's take as it was at the start, and whether the highest view shows that.
+    inherited: Option<Seq>,
+    is_inherited_shown: bool,
     /// That of the highest view so far.
     round: Round,
+    /// Whether a value above the note counts as another's. With no note, that begins once the process has caught
+    /// up, or is no longer young.
+    is_wary: bool,
+    young_until: Option<Time>,
 }
 
 impl Heritage {
-    pub fn new(found: Option<Seq>) -> Self {
-        Self { found, note: found, ..Self::default() }
-    }
-
-    pub fn note(&self) -> Option<Seq> {
-        self.note
-    }
-
-    pub fn note_own_take(&mut self, seq: Seq) {
-        self.note = Some(seq);
-    }
-
-    /// Wire version 8 has no takes, so a note from before it moves to the folder's first entry under each roster.
-    pub fn note_own_entry(&mut self, seq: Seq) {
-        self.note = self.note.map(|note| if number_at(note) < number_at(seq) { seq } else { note });
-    }
-
-    pub fn note_holder(&mut self, seq: Seq) {
-        self.holder = self.holder.max(seq);
-    }
-
-    /// Takes in a view of `round` that has the slot at `seq`. The first fresh one is two below the `floor`.
-    pub fn note_view(&mut self, round: Round, seq: Seq, floor: Option<Round>) {
-        self.round = self.round.max(round);
-        let first = first_round_at(round);
-        if self.has_caught_up(floor) && self.note < Some(self.holder.max(first)) {
-            self.note = Some(seq.next_multiple_of(2).max(first));
+    pub fn new(found: Option<SlotNote>, now: Time) -> Self {
+        let note = found.unwrap_or_default();
+        let young_until = Some(now + YOUNG_FOR);
+        Self {
+            note,
+            inherited: note.take,
+            is_wary: found.is_some(),
+            young_until,
+            ..Self::default()
         }
     }
 
-    fn has_caught_up(&self, floor: Option<Round>) -> bool {
-        floor.is_some_and(|floor| self.round + 2 >= floor)
+    pub fn note(&self) -> Option<SlotNote> {
+        self.is_wary.then_some(self.note)
     }
 
-    /// Whether a value at `seq` in the next view, which this process did not sign, is from another
-    /// folder. With no note, that can be told only of one that is new since the first fresh view.
-    pub fn is_anothers(&self, seq: Seq, floor: Option<Round>) -> bool {
-        let is_taken_since = |note: Seq| note < self.holder && self.holder < seq;
-        let is_since = |note: Seq| is_taken_since(note) || number_at(note) < number_at(seq);
-        // The folder's last take may never have been certified.
-        let last_own = self.found.filter(|it| !it.is_multiple_of(2)).unwrap_or_default();
-        self.found.is_some_and(is_since) || self.has_caught_up(floor) && self.holder > last_own
+    pub fn note_own_take(&mut self, seq: Seq) {
+        self.note.take = Some(seq);
+    }
+
+    pub fn note_value(&mut self, seq: Seq) {
+        self.note.known = self.note.known.max(seq);
+    }
+
+    /// The first fresh view is two rounds below the `floor`, and a take that it lacks lets nobody write below that.
+    pub fn note_floor(&mut self, floor: Option<Round>) {
+        let Some(floor) = floor.filter(|floor| self.round + 2 >= *floor) else { return };
+        self.is_wary = true;
+        if self.inherited.take().is_some() && self.is_inherited_shown {
+            self.note_value(seq_of(floor) - 1);
+        }
+    }
+
+    /// Takes in a view of `round`, and says whether it brings a value that may be from a later call.
+    pub fn note_view(&mut self, now: Time, view: &View, round: Round, slot: NodeId) -> bool {
+        let [value, take] = [slot, take_of(slot)].map(|cell| view.version(cell).seq);
+        let is_inherited = self.inherited == Some(take);
+        if round >= self.round {
+            (self.round, self.is_inherited_shown) = (round, is_inherited);
+        }
+        self.is_wary |= self.young_until.is_some_and(|it| now > it);
+        let is_new = value > self.note.known;
+        self.note_value(value);
+        is_new && self.is_wary && !is_inherited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::Digest;
+    use crate::lattice::Entry;
+
+    /// The take of the folder's last process, and the last of its values that reached the note.
+    const LAGGING: SlotNote = SlotNote { known: 30, take: Some(21) };
+
+    /// Whether that view, which has these seqs in the slot's take and value, overtakes the updates that wait.
+    fn overtakes(heritage: &mut Heritage, seconds: u64, round: Round, seqs: [Seq; 2]) -> bool {
+        let mut view = View::empty(1);
+        for (slot, seq) in [take_of(0), 0].into_iter().zip(seqs).filter(|it| it.1 > 0) {
+            view.join(&Entry { slot, seq, digest: Digest::of(b"value") });
+        }
+        heritage.note_view(Time::from_secs(seconds), &view, round, 0)
+    }
+
+    #[test]
+    fn a_value_above_the_note_is_old_only_under_the_folders_own_take() {
+        let is_new = |seqs| overtakes(&mut Heritage::new(Some(LAGGING), Time::ZERO), 0, 50, seqs);
+        // The rest are under an earlier take, a later one, one that has written nothing, and a roster's end.
+        let views = [[21, 40], [35, 30], [11, 40], [35, 40], [45, 40], [0, 40]];
+        assert_eq!(views.map(is_new), [false, false, true, true, true, true]);
+    }
+
+    #[test]
+    fn a_take_of_this_process_hides_no_value_from_the_floor_on() {
+        let is_new = |value| {
+            let mut heritage = Heritage::new(Some(LAGGING), Time::ZERO);
+            assert!(!overtakes(&mut heritage, 0, 50, [21, 40]));
+            heritage.note_floor(Some(52));
+            overtakes(&mut heritage, 0, 60, [seq_of(55) + 1, value])
+        };
+        assert_eq!([seq_of(51), seq_of(52)].map(is_new), [false, true]);
+    }
+
+    #[test]
+    fn with_no_note_only_a_young_process_takes_its_first_value_for_old() {
+        let is_new = |(seconds, value)| {
+            overtakes(&mut Heritage::new(None, Time::ZERO), seconds, 50, [21, value])
+        };
+        assert_eq!([(1, 40), (60, 40), (60, 0)].map(is_new), [false, true, false]);
     }
 }

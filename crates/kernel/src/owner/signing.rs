@@ -166,8 +166,8 @@ impl Owner {
         }
         match kind {
             Kind::Take => self.heritage.note_own_take(seq),
-            Kind::Both => self.heritage.note_own_entry(seq),
-            Kind::Value | Kind::Claims => {}
+            Kind::Value | Kind::Both => self.heritage.note_value(seq),
+            Kind::Claims => {}
         }
         // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
         let is_unsafe = kind == Kind::Both

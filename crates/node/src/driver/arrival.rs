@@ -19,36 +19,25 @@ pub struct Arrival {
     pub shown_seq: Seq,
     /// The waiting updates that set a value.
     values: BTreeSet<RequestId>,
-    /// The disk has a vote, so it can tell by itself that an entry is another folder's.
-    has_voted: bool,
     /// The process began under wire version 8, where a folder's note says too little (R24).
     pub began_without_takes: bool,
 }
 
 impl Arrival {
-    /// For a disk whose last vote was in that round. A voter that was away signed entries with no votes.
-    pub fn after(voted: Round, has_takes: bool, was_away: bool) -> Self {
-        Self {
-            has_voted: voted > 0 && !was_away,
-            began_without_takes: !has_takes,
-            ..Self::new(seq_of(voted))
-        }
+    /// For a disk whose last vote was in that round. The folder's note (R24) has the values up to `known`,
+    /// also if the disk is lost or the voter was away.
+    pub fn after(voted: Round, known: Seq, has_takes: bool) -> Self {
+        Self { began_without_takes: !has_takes, ..Self::new(seq_of(voted).max(known)) }
     }
 
     pub fn new(stored_seq: Seq) -> Self {
-        Self {
-            stored_seq,
-            shown_seq: 0,
-            values: BTreeSet::new(),
-            has_voted: false,
-            began_without_takes: false,
-        }
+        Self { stored_seq, shown_seq: 0, values: BTreeSet::new(), began_without_takes: false }
     }
 
-    /// Whether the disk alone shows that another folder has written. Its own last process may have signed for
+    /// Whether the slot has a value that this folder cannot account for. Its own last process may have signed for
     /// the round after its last vote.
     pub fn is_behind(&self) -> bool {
-        self.has_voted && self.shown_seq > self.stored_seq + (seq_of(1) - seq_of(0))
+        self.shown_seq > self.stored_seq + (seq_of(1) - seq_of(0))
     }
 
     pub fn note(&mut self, command: &Command) {
@@ -72,8 +61,7 @@ impl Arrival {
 #[test]
 fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_disk_lacks() {
     let dropped = |(shown_round, seconds)| {
-        let mut arrival =
-            Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9, false, false) };
+        let mut arrival = Arrival { shown_seq: seq_of(shown_round), ..Arrival::after(9, 0, false) };
         for (request, value) in [(1, "value".into()), (2, Body::setting_claims(0, b"claims"))] {
             arrival.note(&Command::Update { request, value });
         }
@@ -83,9 +71,11 @@ fn only_updates_that_have_long_waited_give_way_and_only_to_an_entry_that_the_dis
 }
 
 #[test]
-fn a_disk_that_has_voted_tells_of_a_standby_that_no_peer_has_met() {
-    let is_behind = |(voted, shown)| {
-        Arrival { shown_seq: seq_of(shown), ..Arrival::after(voted, false, false) }.is_behind()
+fn a_disk_or_a_note_tells_of_a_standby_that_no_peer_has_met() {
+    let is_behind = |(voted, noted, shown)| {
+        let arrival = Arrival::after(voted, seq_of(noted), false);
+        Arrival { shown_seq: seq_of(shown), ..arrival }.is_behind()
     };
-    assert_eq!([(9, 11), (9, 10), (0, 11)].map(is_behind), [true, false, false]);
+    let cases = [(9, 0, 11), (9, 0, 10), (0, 9, 11), (0, 11, 11), (0, 0, 11)];
+    assert_eq!(cases.map(is_behind), [true, false, true, false, true]);
 }

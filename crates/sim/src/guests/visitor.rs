@@ -295,7 +295,7 @@ impl Guests {
                 let note = visitor.machine.note();
                 let new = Visitor::new(roster.clone(), visitor.id, None, &mut self.rng);
                 visitor.machine = new.machine;
-                visitor.machine.set_note(note);
+                visitor.machine.set_note(note, world.now);
                 visitor.life += 1;
                 visitor.roster = visitor.machine.roster().clone();
                 visitor.open.clear();

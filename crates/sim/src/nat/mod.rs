@@ -153,7 +153,7 @@ impl Routed {
 }
 
 impl Machine for Routed {
-    fn note(&self) -> Option<stillframe_core::lattice::Seq> {
+    fn note(&self) -> Option<stillframe_core::kernel::SlotNote> {
         self.site.note()
     }
 

@@ -10,7 +10,7 @@ use stillframe_kernel::lattice::{
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_kernel::roster::{Edit, number_at};
 use stillframe_kernel::{
-    Effect, GuestKernel, Held, Kernel, NodeId, Nonce, Roster, Snapshot, Storage,
+    Effect, GuestKernel, Held, Kernel, NodeId, Nonce, Roster, SlotNote, Snapshot, Storage,
 };
 
 use crate::hosts::{self, KEYS, LIGHT, ROSTER};
@@ -128,10 +128,10 @@ impl Clone for Copy {
 
 impl Copy {
     /// It first saves a barrier, as a desk does, to read its claims from the view that acknowledges that.
-    pub fn start(life: u8, number: u32, values: u8, note: Option<Seq>) -> Self {
+    pub fn start(life: u8, number: u32, values: u8, note: Option<SlotNote>) -> Self {
         let nonce = Nonce([life; 12]);
         let mut kernel = GuestKernel::new(roster(number).clone(), LIGHT, KEYS.clone(), nonce);
-        kernel.set_note(note);
+        kernel.set_note(note, NOW);
         let mut copy = Self {
             kernel,
             bit: 1 << life,
