@@ -310,10 +310,8 @@ fn a_forgotten_bid_in_two_calendars_marks_no_far_future() {
     assert_eq!([500_024, 500_300].map(|it| ledger.amounts(0, it)), [None, Some([0, 0])]);
 }
 
-/// `journal/bugs/lapse-marks-far-future.md` says why this is expected to fail.
 #[test]
-#[should_panic(expected = "no bid named that hour")]
-fn known_issue_a_forgotten_bid_in_two_calendars_marks_all_that_was_on_sale() {
+fn a_forgotten_bid_in_two_calendars_marks_no_other_period_that_was_on_sale() {
     let ledger = after_lapses_in_two_calendars();
     assert!(ledger.amounts(0, 500_150).is_some(), "no bid named that hour");
 }
