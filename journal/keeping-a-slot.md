@@ -6,7 +6,7 @@
 - On a restored disk, the machine's note hid a running spare's later value. Its even notes say only what was *seen*.
 - A wiped standby got its old rank back from the machine, and stopped the holder at its second start.
 
-The second has an older root. On an intact disk, 0.5.0 lost that value too, in one run: a note moves past a holder that still runs.
+The second has an older root. On an intact disk, 0.5.0 lost that value too, in one run: a note moved past a holder that still ran. That [is fixed](bugs/note-hides-spares-value.md).
 
 Each is worse than the two rounds, or the false alarm, that it saved. A next try must rank a kept slot above every take that it has outlived. The rest of this entry describes the design as it was built.
 

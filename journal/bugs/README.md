@@ -229,6 +229,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [given-back-claim-returns](given-back-claim-returns.md) | A claim that was given back was granted again |
 | [late-update-undoes-newer](late-update-undoes-newer.md) | A client's older update replaced its newer, acknowledged one |
 | [late-update-undoes-standbys](late-update-undoes-standbys.md) | A late request undid a standby's update |
+| [note-hides-spares-value](note-hides-spares-value.md) | A folder's note hid its spare's later value |
 | [light-copies-lose-their-key](light-copies-lose-their-key.md) | A light site's copy started beside it, and the key was marked for good |
 | [light-site-started-twice](light-site-started-twice.md) | A light site that was started twice lost its key |
 | [merged-while-given-back](merged-while-given-back.md) | A give-back got 404, and had freed its claim |
@@ -294,7 +295,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-restart-ignores-will](mqtt-restart-ignores-will.md) | After a restart, the bridge ignored the will of a device that had kept repeating itself |
 | [mqtt-restart-keeps-cleared-offer](mqtt-restart-keeps-cleared-offer.md) | An offer that was cleared in an outage stayed, with no error |
 | [new-key-unsells-ledger](new-key-unsells-ledger.md) | A new key or a retirement turned past sales into give-backs in the ledger |
-| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk takes its own value for a standby's (open) |
+| [old-disk-passes-for-standby](old-disk-passes-for-standby.md) | A node on an old disk took its own value for a standby's |
 | [one-fetch-for-all-seals](one-fetch-for-all-seals.md) | One liar stopped the fleet for good, since all seals of a batch shared one fetch |
 | [one-hash-two-views](one-hash-two-views.md) | One liar hid a correct site's claims behind a view's hash |
 | [one-proof-masks-another](one-proof-masks-another.md) | One kind of proof kept a node from getting the other |

@@ -10,4 +10,14 @@
 
 **Test.** `a_forgotten_bid_in_two_calendars_marks_no_far_future`.
 
-**Left.** The coarser pool is still marked as far as it was on sale, so the tester's script, which wants a period nine days ahead unmarked, still fails. The list would need lapses for each calendar. The finer pool's past is marked too far back, and a pool with no calendar is not cut. All these only mark too much. `known_issue_a_forgotten_bid_in_two_calendars_marks_all_that_was_on_sale` shows it.
+## All that was on sale
+
+The coarser pool was still marked as far as it was on sale, and the finer pool's past too far back.
+
+**Fix.** A list's bytes cannot change, but a reader takes the union of its lapses. So a site now makes one lapse for each group of legs whose periods are near each other, and joins only near ones while it can. Calendars count from 1970, so two whose lengths differ by a tenth are never near. Release 0.5.0 reads these lapses as it reads any.
+
+**Tests.** `a_forgotten_bid_in_two_calendars_marks_no_other_period_that_was_on_sale`, `lapses_in_three_calendars_cover_all_that_was_forgotten_and_nothing_between_them`.
+
+**Cost.** The calendars share the six lapses, so each dates what it has forgotten more coarsely.
+
+**Left.** A list that 0.5.0 wrote, that has over six calendars, or that is down to its last bytes still has one lapse across calendars, which is cut as above. A lapse names no pool, so it marks the same numbers in the site's other pools. All these only mark too much.

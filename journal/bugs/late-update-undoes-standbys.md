@@ -58,8 +58,18 @@ The commit "Try taking every voter's key to have been elsewhere" went by the dis
 
 That try failed only for a disk with nothing on it. So a voter whose disk has a vote now needs no peer's word, if the slot's value is over a round past that vote. A process that began under wire version 8 keeps this rule when the fleet switches before it has caught up.
 
-**Tests.** `early_update_replaces_standbys_under_version_8`, `early_update_replaces_standbys_across_a_switch`, `a_disk_that_has_voted_tells_of_a_standby_that_no_peer_has_met`.
+**Tests.** `early_update_replaces_standbys_under_version_8`, `early_update_replaces_standbys_across_a_switch`, `a_disk_or_a_note_tells_of_a_standby_that_no_peer_has_met`.
 
 **Cost.** Under version 8, updates that have waited over 3 s for a start also fail with 504 on an old disk, or at a voter that had written without voting.
 
-**Left.** Under version 8, a voter with an empty disk, whose peers have not met its standby, still cannot tell. Nor do two copies that run at once have takes there, so they can both stop or sign one seq.
+## An empty disk
+
+Under version 8, a voter with an empty disk, whose peers had not met its standby, still could not tell. Nor could one that had left the rounds, since it signs with no votes.
+
+**Fix.** Both go by [the note of the slot's newest value](note-hides-spares-value.md), which is also kept beside `data/`. So the try that failed above now holds for every voter, and its control is saved.
+
+**Test.** `early_update_on_an_empty_disk_replaces_standbys`.
+
+**Cost.** Updates that have waited over 3 s for a start fail with 504 if the whole folder is new.
+
+**Left.** Two copies that run at once have no takes under version 8, so they can both stop or sign one seq.

@@ -57,7 +57,12 @@ class Pair:
 
 
 def case() -> Verdict:
-    pasts = ran_idle_beside_the_holder, was_copied_from_the_holder, is_new, held_the_slot
+    pasts = (
+        ran_idle_beside_the_holder,
+        was_copied_from_the_holder,
+        is_new,
+        held_the_slot,
+    )
     count = 2 * len(pasts)
     home, *lines = (Line(it) for it in range(1 + 2 * count))
     rows = "\n".join(it.address for it in lines[: len(pasts)])
