@@ -343,6 +343,8 @@ impl FollowerMode {
             || now >= left_at.max(away.headroom.thin_at()) + TRIAL_AFTER
         {
             self.come_back(base, board, false);
+            // A probe has overruled the trains, whose rates would send it away at its next look.
+            is_thin.then(|| self.capacity.forget());
             self.chose_return = true;
             // The link may have another length now, and pings would take that for a queue.
             board.notices().has_new_link = true;
