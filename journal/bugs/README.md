@@ -695,3 +695,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [mqtt-needless-doubt](mqtt-needless-doubt.md) | The bridge doubted a topic needlessly |
 | [node-stays-behind-among-liars](node-stays-behind-among-liars.md) | One node of 600 stayed behind among 199 liars, and that is still open |
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
+| [recovered-voter-stays-away](recovered-voter-stays-away.md) | A voter whose link had recovered stayed out of the rounds |
+| [slow-readers-hold-up-a-neighbour](slow-readers-hold-up-a-neighbour.md) | Slow readers failed the scans of a quick client at the same address |

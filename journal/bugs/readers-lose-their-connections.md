@@ -12,7 +12,7 @@ Both cases with receipts now hold. They were run with all three fixes, and not w
 
 **Not chosen.** One line for the whole node would let one host's slow readers hold up every other's scans.
 
-**Cost.** A new HTTP/1.1 connection can wait about 450 ms behind connections from its own address that do not read, and for longer behind 16 that read slowly.
+**Cost.** While memory is short, a new HTTP/1.1 connection can wait about 450 ms behind connections from its own address that do not read or [read slowly](slow-readers-hold-up-a-neighbour.md).
 
 **What is left.** A crowd of hundreds of HTTP/2 connections, or one from hundreds of addresses, shares no line, and can still pass the cap. A reader that gets no processor for a second counts as stuck.
 

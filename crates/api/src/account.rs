@@ -144,6 +144,10 @@ impl Account {
         self.ledger().has_room_to_wait()
     }
 
+    pub fn is_memory_short(&self) -> bool {
+        self.ledger().is_short()
+    }
+
     pub fn note_round_trip(&self, trip: Duration) {
         self.ledger().note_round_trip(self.0.id, trip);
     }
@@ -220,7 +224,7 @@ impl Account {
 
     /// Whether its open scans may be sent values that they may never return.
     pub fn has_room_for_guesses(&self) -> bool {
-        Arc::strong_count(&self.0.open_scans) - 1 <= GUESSERS_MAX && !self.ledger().is_short()
+        Arc::strong_count(&self.0.open_scans) - 1 <= GUESSERS_MAX && !self.is_memory_short()
     }
 
     /// How large the next slice of an encoded view, or the next item of values, should be.
@@ -230,7 +234,7 @@ impl Account {
 
     /// How large the next chunk should be.
     pub fn chunk_bytes(&self) -> usize {
-        if self.ledger().is_short() { CHUNK_BYTES_SHORT } else { CHUNK_BYTES }
+        if self.is_memory_short() { CHUNK_BYTES_SHORT } else { CHUNK_BYTES }
     }
 
     pub fn charge_wait(&self) -> Charge {

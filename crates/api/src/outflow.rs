@@ -8,7 +8,8 @@
 //! An answer that tells of an effect is never refused, so the oldest of those has every other turn.
 //!
 //! An HTTP/2 connection has a line of its own. An HTTP/1.1 client opens a connection for each call, so
-//! those share their [crowd's](Crowd).
+//! those share their [crowd's](Crowd). A crowd may be many clients with links of their own, so an answer that has
+//! begun holds up the rest only while memory is short.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
@@ -93,6 +94,8 @@ struct Waiter {
 }
 
 struct Sender {
+    /// It has been made, so the ledger knows what it holds.
+    is_charged: bool,
     motion: Motion,
     /// Its connection, if that carries nothing else.
     account: Option<Account>,
@@ -107,6 +110,12 @@ enum Motion {
 }
 
 impl Sender {
+    fn holds_up_others(&mut self, now: Instant, stalled_after: Duration) -> bool {
+        let is_harmless =
+            self.is_charged && self.account.as_ref().is_some_and(|it| !it.is_memory_short());
+        !is_harmless && self.is_moving(now, stalled_after)
+    }
+
     fn is_moving(&mut self, now: Instant, stalled_after: Duration) -> bool {
         if matches!(self.motion, Motion::MovedAt(then) if now >= then + stalled_after) {
             // On a slow link, the kernel can be sending for seconds before it takes another chunk.
@@ -152,8 +161,8 @@ impl Line {
             && let Some((number, waiter)) = self.pop_next()
         {
             let account = waiter.account.filter(|_| self.is_crowds);
-            self.sending
-                .insert(number, Sender { motion: Motion::MovedAt(Instant::now()), account });
+            let motion = Motion::MovedAt(Instant::now());
+            self.sending.insert(number, Sender { is_charged: false, motion, account });
             self.sent_scans += u64::from(waiter.patience != Duration::MAX);
             waiter.admission.send(()).ok();
         }
@@ -166,7 +175,8 @@ impl Line {
     fn has_room(&mut self) -> bool {
         let (now, stalled_after) = (Instant::now(), self.stalled_after());
         let senders = self.sending.values_mut();
-        let moving: usize = senders.map(|it| usize::from(it.is_moving(now, stalled_after))).sum();
+        let moving: usize =
+            senders.map(|it| usize::from(it.holds_up_others(now, stalled_after))).sum();
         match self.is_crowds {
             true => moving < CROWD_MOVING_MAX,
             false => moving < MOVING_MAX && self.sending.len() < SENDING_MAX,
@@ -250,19 +260,24 @@ impl Outflow {
 impl Place {
     /// Notes that the connection has taken a part of the view.
     pub fn note_progress(&self) {
-        self.set(Motion::MovedAt(Instant::now()));
+        let mut line = self.outflow.line();
+        let Some(sender) = line.sending.get_mut(&self.number) else { return };
+        sender.motion = Motion::MovedAt(Instant::now());
+        if !std::mem::replace(&mut sender.is_charged, true) {
+            line.advance();
+        }
     }
 
     /// The place is not taken for stalled while `make` runs.
     pub async fn during<T>(&self, make: impl Future<Output = T>) -> T {
-        self.set(Motion::BeingMade);
+        self.outflow
+            .line()
+            .sending
+            .entry(self.number)
+            .and_modify(|it| it.motion = Motion::BeingMade);
         let made = make.await;
         self.note_progress();
         made
-    }
-
-    fn set(&self, motion: Motion) {
-        self.outflow.line().sending.entry(self.number).and_modify(|it| it.motion = motion);
     }
 }
 
