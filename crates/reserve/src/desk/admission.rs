@@ -28,7 +28,6 @@ impl Desk {
             let is_behind =
                 name.place.is_some_and(|it| is_new && (full.contains(&it) || self.shelf.has(it)));
             let waits = is_early || is_behind && may_wait || is_claim && given.contains(id);
-            let waits = waits || !self.has_warned_of(&arrival.request, seen);
             match (!waits).then(|| self.admit(&arrival, seen)) {
                 Some(Ok(())) if is_claim => new.extend(is_new.then_some(name)),
                 Some(Ok(())) => self.refuse_overtaken(&arrival.request, &mut waiting),
@@ -42,9 +41,6 @@ impl Desk {
                     waiting.push_back(arrival);
                 }
             }
-        }
-        if waiting.is_empty() && !std::mem::take(&mut self.warned).is_empty() {
-            self.is_changed = true;
         }
         self.arrivals = waiting;
         new

@@ -59,23 +59,6 @@ impl Desk {
         Ok(())
     }
 
-    /// Whether a write has been saved that lacks the marks of all that the request lowers. The next process may
-    /// hide the give-back, but not that write, and so finds no mark that would excuse a rival's dropped period.
-    pub(super) fn has_warned_of(&mut self, request: &Request, seen: &Seen) -> bool {
-        let Action::GiveBack(keep) = &request.action else { return true };
-        let mut names = self.named_by(request, &self.claims);
-        names.retain(|it| {
-            seen.roster.has_takes()
-                && !self.claims.bids[it].is_unproven
-                && self.lowered(&self.claims, *it, keep, seen).is_some()
-        });
-        for name in &names {
-            self.is_changed |= !self.warned.contains_key(name);
-            self.warned.entry(*name).or_insert(self.written + 1);
-        }
-        names.iter().all(|it| self.warned[it] <= self.saved)
-    }
-
     /// The claims of a list to which the give-back applies.
     fn named_by(&self, request: &Request, claims: &Claims) -> Vec<Name> {
         let names =

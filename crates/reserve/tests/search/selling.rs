@@ -237,30 +237,6 @@ fn known_issue_two_fast_clocks_and_a_forgotten_give_back_oversell() {
 }
 
 #[test]
-fn a_warned_give_back_oversells_nothing() {
-    let (mut fleet, day) = (market(), bid(0, 1, &[(0, 5, &[600; 20])]));
-    assert_eq!(fleet.call(day.clone()), Granted);
-    take(&mut fleet, [cancel(0, 1), Sign(0), Certify(0), Step::Hear(0)]);
-    take(&mut fleet, [Sign(0), Crash(0), Clock(0, 10), cancel(0, 2), Sign(0)]);
-    take(&mut fleet, [Step::Surface(0), bid(1, 1, &[(0, 5, &[600])])]);
-    (0..2).for_each(|_| take(&mut fleet, [Sign(1), Certify(1), Step::Hear(1)]));
-    fleet.finish();
-    assert_eq!(fleet.world.sold(5, |site| site == 1), 600);
-    fleet.take(Clock(1, 10));
-    fill(&mut fleet, 1, 100);
-    assert_eq!(fleet.call(day), Refused(Over));
-}
-
-#[test]
-fn a_give_back_that_is_repeated_after_a_crash_keeps_the_past() {
-    let mut fleet = market();
-    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[600; 4])])), Granted);
-    take(&mut fleet, [Clock(0, 7), cancel(0, 1), Sign(0), Certify(0), Crash(0), Clock(0, 7)]);
-    assert_eq!(fleet.call(cancel(0, 1)), Kept(1200));
-    assert!(!fleet.world.remainder.is_unsure);
-}
-
-#[test]
 fn a_light_site_grants_nothing_new_under_wire_version_8() {
     let mut fleet = Fleet::of(World::with_a_home(Terms::new("line", 1000, 600)));
     assert_eq!(fleet.call(reserve(3, 1, 1, 100)), Granted);
