@@ -31,7 +31,18 @@ Two narrow oversales were left at first.
 The mark now excuses only what other sites have dropped or are in doubt for, and never what they list (`a_mark_excuses_no_rivals_listed_claim_in_a_period_that_a_clock_calls_over`). That costs a repeat after a restart its past periods if their limit has been cut below their claims.
 
 It still oversells if the rival that was granted has also dropped that open period, which takes a second wrong clock: `known_issue_two_fast_clocks_and_a_forgotten_give_back_oversell`. The next process cannot see the write that it hides, so only an acknowledged warning ahead of each give-back would end it.
-That doubles the writes of every give-back, and was not built.
+That doubles the writes of every give-back.
+
+The commit "Try saving a list without its marks ahead of each give-back" built it, with the missing mark as the warning, since a reservation's flags have no free bit. It ended that oversale. But one plain crash between its two writes left a sold bid with no mark, and the repeated give-back then gave back its delivered past: 0 was kept, where 1,200 must be. That is worse, so it was reverted.
+Three more of the search's tests failed, since a give-back no longer took effect at once. These were only weighed:
+
+| Option | Why not |
+|---|---|
+| A warning with bytes of its own | Every give-back must fit a full list, and it would still take two writes |
+| No excuse for a rival's dropped period | Any restart then refuses the repeat of a true grant, once a neighbour's list is full |
+| The rival keeps a period listed while it is overbooked | A liar could overbook every period, and so fill its rivals' lists |
+| A rival does not count on a give-back that is below its slot's take | Power that was given back stays unsold after each restart, until the site writes claims again |
+| The next process waits until no claims from before its take can land | This would end it at the root, but needs the voters' word before a first write of claims. It is the one to try next |
 
 **A repeat could raise the amounts of dropped periods** after a restart, under a fast clock. A bid that loses its first period now gets a fingerprint of all that it asked for, and a repeat must match that (`a_fast_clock_lets_no_repeat_raise_a_dropped_period`).
 It takes 10 bytes, as a dropped span of a pool that cannot exist, which 0.5.0 carries on and counts for nothing. A bid that 0.5.0 has cut has none, so its repeat is refused, and `bids` shows the rest as `kept`. Checking the room instead would not do, since the site no longer knows its own other bids there.
