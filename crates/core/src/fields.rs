@@ -6,9 +6,12 @@
 //! A skip is counted in **markers**, such as JSON's colons, and then in the bytes after the last of those.
 //! Bytes that are in no field, such as a binary header's, are overwritten in place.
 
-use bitstream_io::{BitRead, BitReader, BitWrite, BitWriter, LittleEndian};
+mod reading;
+mod short;
 
-use crate::lattice::BODY_BYTES_MAX;
+use bitstream_io::{BitWrite, BitWriter, LittleEndian};
+
+pub(super) use self::reading::unpack;
 
 /// So many fit in 64 bits.
 const DIGITS_MAX: usize = 19;
@@ -29,7 +32,6 @@ const WORD: u32 = 3;
 const OVERWRITE: u32 = 4;
 
 type Writer = BitWriter<Vec<u8>, LittleEndian>;
-type Reader<'a> = BitReader<&'a [u8], LittleEndian>;
 
 fn is_in_field(byte: &&u8) -> bool {
     matches!(byte, b'0'..=b'9' | b'a'..=b'z' | b'A'..=b'Z' | b'.' | b'-' | b'+')
@@ -38,24 +40,6 @@ fn is_in_field(byte: &&u8) -> bool {
 /// The rest of the field with which `text` begins.
 fn field(text: &[u8]) -> &[u8] {
     &text[..text.iter().take_while(is_in_field).count()]
-}
-
-/// The length of `text` up to and including so many markers. `None` if it has fewer.
-fn through_markers(text: &[u8], marker: u8, mut count: usize) -> Option<usize> {
-    let mut at = 0;
-    for chunk in text.as_chunks::<8>().0 {
-        const LOW: u64 = u64::MAX / 0xff * 0x7f;
-        let others = u64::from_le_bytes(*chunk) ^ u64::from_le_bytes([marker; 8]);
-        let mut marks = !(((others & LOW) + LOW) | others | LOW);
-        while marks != 0 && count > 1 {
-            (marks, count) = (marks & (marks - 1), count - 1);
-        }
-        if marks != 0 {
-            return Some(at + marks.trailing_zeros() as usize / 8 + 1);
-        }
-        at += chunk.len();
-    }
-    (at..text.len()).filter(|at| text[*at] == marker).nth(count - 1).map(|at| at + 1)
 }
 
 /// A Rice code, for numbers from `least` on. Its low part is as wide as their mean.
@@ -78,10 +62,6 @@ impl Rice {
         bits.write::<1, _>(self.least).and(bits.write::<5, _>(self.width))
     }
 
-    fn read_terms(bits: &mut Reader) -> Option<Self> {
-        Some(Self { least: bits.read::<1, _>().ok()?, width: bits.read::<5, _>().ok()? })
-    }
-
     fn write(self, bits: &mut Writer, number: u32) -> std::io::Result<()> {
         let number = number - self.least;
         bits.write_unary::<0>(number >> self.width)?;
@@ -90,13 +70,6 @@ impl Rice {
         } else {
             bits.write_var(self.width, number & ((1 << self.width) - 1))
         }
-    }
-
-    fn read(self, bits: &mut Reader) -> Option<usize> {
-        let high = u64::from(bits.read_unary::<0>().ok()?) << self.width;
-        let number =
-            high | if self.width == 0 { 0 } else { bits.read_var::<u64>(self.width).ok()? };
-        (number + u64::from(self.least)).try_into().ok()
     }
 }
 
@@ -114,7 +87,11 @@ fn common_prefix(a: &[u8], b: &[u8]) -> usize {
 /// How many bits the digits of `field` take together, at 3.322 each. `None` if it has none, or too many.
 fn digit_bits(field: &[u8]) -> Option<u32> {
     let digits = field.iter().filter(|it| it.is_ascii_digit()).count();
-    (1..=DIGITS_MAX).contains(&digits).then(|| digits as u32 * 3322 / 1000 + 1)
+    (1..=DIGITS_MAX).contains(&digits).then(|| bits_for(digits))
+}
+
+fn bits_for(digits: usize) -> u32 {
+    digits as u32 * 3322 / 1000 + 1
 }
 
 /// After the bytes that are the `same`, `new` replaces `old`.
@@ -198,57 +175,6 @@ fn write_edit(bits: &mut Writer, &Edit { new, old, is_field, .. }: &Edit) -> std
         bits.write::<8, _>(new.len() as u32)?;
         bits.write_bytes(new)
     }
-}
-
-/// `None` if `packed` does not fit `old`, or makes a longer body than any slot can have.
-pub(super) fn unpack(packed: &[u8], mut old: &[u8]) -> Option<Vec<u8>> {
-    let (mut bits, mut new) = (Reader::new(packed), Vec::with_capacity(old.len() + old.len() / 32));
-    let (marker, edits) = (bits.read::<8, u8>().ok()?, bits.read::<16, u32>().ok()?);
-    let [markers, bytes] = [Rice::read_terms(&mut bits)?, Rice::read_terms(&mut bits)?];
-    for _ in 0..edits {
-        let passed = match markers.read(&mut bits)? {
-            0 => 0,
-            count => through_markers(old, marker, count)?,
-        };
-        let (same, rest) = old.split_at_checked(passed.checked_add(bytes.read(&mut bits)?)?)?;
-        new.extend_from_slice(same);
-        old = rest.get(read_edit(&mut bits, &mut new, field(rest))?..)?;
-    }
-    new.extend_from_slice(old);
-    Some(new).filter(|it| it.len() <= BODY_BYTES_MAX)
-}
-
-/// Adds an edit's bytes, and says how many they replace. `old` is the field at that place. They are at most twice
-/// as many as their bits' bytes, or else as many as it has.
-fn read_edit(bits: &mut Reader, new: &mut Vec<u8>, old: &[u8]) -> Option<usize> {
-    let start = new.len();
-    match bits.read_unary::<1>().ok()? {
-        DIGITS => {
-            let mut number: u64 = bits.read_var(digit_bits(old)?).ok()?;
-            new.extend_from_slice(old);
-            for digit in new[start..].iter_mut().rev().filter(|it| it.is_ascii_digit()) {
-                (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
-            }
-        }
-        NUMBER => {
-            while let Some(symbol) = SYMBOLS.get(usize::from(bits.read::<4, u8>().ok()?)) {
-                new.push(*symbol);
-            }
-        }
-        HEX_WORD => {
-            for _ in old {
-                new.push(HEX[usize::from(bits.read::<4, u8>().ok()?)]);
-            }
-        }
-        kind @ (WORD | OVERWRITE) => {
-            let length = usize::from(bits.read::<8, u8>().ok()?);
-            new.resize(start + length, 0);
-            bits.read_bytes(&mut new[start..]).ok()?;
-            return Some(if kind == WORD { old.len() } else { length });
-        }
-        _ => return None,
-    }
-    Some(old.len())
 }
 
 #[cfg(test)]
