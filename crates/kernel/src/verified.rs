@@ -30,6 +30,24 @@ impl Held {
         fits.then(|| Self::unchecked(published.signed_entry(), published.value))
     }
 
+    /// The entries of these cells, seqs and values, which have come with no signatures. One with no value is void.
+    /// `None` if any is too long.
+    pub fn of_cells(cells: Vec<(NodeId, Seq, Option<Bytes>)>) -> Option<Vec<Arc<Self>>> {
+        let values = Vec::from_iter(cells.iter().flat_map(|(.., value)| value.as_deref()));
+        values.iter().all(|it| crate::lattice::Body::fits(it, VALUE_BYTES_MAX)).then_some(())?;
+        let (pairs, last) = values.as_chunks();
+        let digests = pairs.iter().flat_map(|pair| Digest::of_both(*pair));
+        let mut digests =
+            Vec::from_iter(digests.chain(last.iter().map(|it| Digest::of(it)))).into_iter();
+        let held = |(slot, seq, value)| match value {
+            Some(value) => {
+                Some(Self::unsigned(Entry { slot, seq, digest: digests.next()? }, value))
+            }
+            None => Some(Self::void(slot, seq)),
+        };
+        cells.into_iter().map(held).collect()
+    }
+
     pub fn void(slot: NodeId, seq: Seq) -> Arc<Self> {
         Self::unsigned(Entry { slot, seq, digest: Digest::VOID }, Bytes::new())
     }

@@ -151,19 +151,20 @@ fn write_cells(cells: &[Cell], writer: &mut impl Write) -> Result<()> {
 }
 
 fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
-    let (all, mut last): (_, (NodeId, Seq)) = (Vec::<u8>::deserialize_reader(reader)?, (0, 0));
+    let (all, mut last): (_, (NodeId, Seq)) =
+        (Bytes::from(Vec::<u8>::deserialize_reader(reader)?), (0, 0));
     let (count, mut rest) = postcard::take_from_bytes(&all).map_err(Error::other)?;
     budget::collect(count, || {
         let ((step, rise, kind, bytes), after): (Row, _) =
             postcard::take_from_bytes(rest).map_err(Error::other)?;
         rest = after;
         last = (last.0.wrapping_add(step), last.1.wrapping_add_signed(rise));
-        // A value may outlive the rest by far, and must not keep the whole message in memory.
-        let body = match (kind, Bytes::copy_from_slice(bytes)) {
-            (0, bytes) if bytes.is_empty() => CellBody::None,
-            (1, bytes) => CellBody::Whole(bytes),
-            (2, bytes) => CellBody::Packed(bytes),
-            (3, bytes) => CellBody::Fields(bytes),
+        let body = match kind {
+            0 if bytes.is_empty() => CellBody::None,
+            // A value may outlive the rest by far, and must not keep the whole message in memory.
+            1 => CellBody::Whole(Bytes::copy_from_slice(bytes)),
+            2 => CellBody::Packed(all.slice_ref(bytes)),
+            3 => CellBody::Fields(all.slice_ref(bytes)),
             _ => return Err(Error::other("a cell is of no known kind")),
         };
         Ok(Cell { cell: last.0, seq: last.1, body })

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stillframe_kernel::{Chosen, Contents, Filled, Held};
 
 use super::difference::{Difference, dictionary};
 use crate::guest::can_hold;
-use crate::lattice::{Ballot, Part, Path, Published, is_annex, slot_of};
+use crate::lattice::{Ballot, Part, Path, is_annex, slot_of};
 use crate::message::feed::{Cell, CellBody, UNCERTIFIED_MAX, VIEWS_KEPT};
 use crate::spread::decompress;
 use crate::{Roster, fields};
@@ -60,10 +61,13 @@ impl Stream {
 
     /// `None` if no view can have these cells next, or if its values outgrow the `room`.
     pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>, room: usize) -> Option<()> {
+        let mut unpacked: Vec<(_, _, Option<Bytes>)> = Vec::with_capacity(cells.len());
         for change in cells {
             let Cell { cell, seq, .. } = change;
             let old = self.views.front().map_or(&[][..], |it| it.body(cell));
-            let like = dictionary(old, self.items.last().map_or(&[], |it| it.value()));
+            let before = unpacked.last().map(|(.., value)| value.as_ref());
+            let before = before.unwrap_or_else(|| self.items.last().map(|it| it.value()));
+            let like = dictionary(old, before.map_or(&[], |it| it));
             let value = match &change.body {
                 CellBody::None => None,
                 CellBody::Whole(body) => Some(body.clone()),
@@ -81,12 +85,10 @@ impl Stream {
             self.bytes =
                 self.bytes.saturating_sub(old.len()) + value.as_ref().map_or(0, |it| it.len());
             (self.bytes <= room).then_some(())?;
-            self.items.push(match value {
-                Some(value) => Held::new(Published { slot: cell, seq, signature: [0; 64], value })?,
-                None => Held::void(cell, seq),
-            });
+            unpacked.push((cell, seq, value));
             self.cells.push(change);
         }
+        self.items.extend(Held::of_cells(unpacked)?);
         Some(())
     }
 
