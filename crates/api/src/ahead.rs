@@ -7,7 +7,7 @@
 mod holdings;
 mod items;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use axum::extract::OptionalFromRequestParts;
 use axum::http::request::Parts;
@@ -107,7 +107,8 @@ pub(crate) fn answer(
 
     let (newest, expected) = (app.handle.newest(), app.handle.expected());
     let guesses_until = Some(newest.borrow().snapshot.round() + 1);
-    let wait = Wait { task, deadline, guesses_until, newest, expected };
+    let wait =
+        Wait { task, deadline, guesses_until, newest, expected, searched: Default::default() };
     let _open = (account.open_scan(), app.holdings.claim(wish.token));
     let (holding, base, next_slot) = Default::default();
     let taker = Taker { app, account, wish, chosen, has_proof, holding, base, next_slot, _open };
@@ -133,6 +134,8 @@ struct Wait {
     guesses_until: Option<Round>,
     newest: watch::Receiver<Newest>,
     expected: watch::Receiver<Vec<Arc<Filled>>>,
+    /// The view and the batches in which the last search found nothing more to send.
+    searched: (Option<Digest>, Vec<Weak<Filled>>),
 }
 
 /// The client of one scan.
@@ -202,12 +205,16 @@ impl Taker {
         let rows = Held::changes(base.as_ref().map(|base| &base.held), &shown);
 
         // The client may pass this view as `since` without a token too.
-        self.app.sent.exchange(&shown, None);
+        let held = self.app.sent.remember(&shown);
         let (holding, rows) = (std::mem::take(self.holding()), Vec::from_iter(rows));
         let listed = rows.iter().map(|row| row.slot).collect();
-        preamble.held =
-            Some(hex::encode(self.app.holdings.keep(self.wish.token, holding, &shown, &listed)));
-        preamble.since = base.as_ref().map(|base| hex::encode(base.id.0));
+        preamble.held = Some(hex::encode(self.app.holdings.keep(
+            self.wish.token,
+            holding,
+            (&shown, held),
+            &listed,
+        )));
+        preamble.since = base.as_ref().map(|base| hex::encode(base.held.id.0));
         Some((items::end(&preamble, &rows), None))
     }
 
@@ -225,19 +232,33 @@ impl Taker {
         }
         let batches = wait.expected.borrow_and_update().clone();
         let batches = if round < last { &batches[..] } else { &[] };
+        // What the client holds only grows, so nothing need be searched twice.
+        let (view, searched) = &wait.searched;
+        let is_new =
+            |batch: &&Arc<Filled>| !searched.iter().any(|it| it.as_ptr() == Arc::as_ptr(batch));
         loop {
             let (first, size) = (self.next_slot, self.account.slice_bytes());
-            let expected = batches.iter().flat_map(|batch| batch.items());
-            let expected = (expected.filter(|held| held.entry().slot >= first).map(|held| {
-                (*held.entry(), value_in(held.value(), held.entry().digest).unwrap_or_default())
-            }))
-            .filter(|(entry, _)| chosen::has(newest.chosen(), entry.slot))
-            .filter(|(entry, value)| is_named(value) && newest.snapshot.view.is_raised_by(entry));
+            let expected = batches.iter().filter(is_new).flat_map(|batch| batch.entries());
+            let expected = expected
+                .filter(|(entry, _)| {
+                    entry.slot >= first && chosen::has(newest.chosen(), entry.slot)
+                })
+                .filter(|(entry, _)| newest.snapshot.view.is_raised_by(entry))
+                .map(|(entry, held)| {
+                    (*entry, value_in(held.value(), entry.digest).unwrap_or_default())
+                })
+                .filter(|(_, value)| is_named(value));
             let changes = Held::changes_from(first, base.as_ref().map(|base| &base.held), &newest);
-            let lacking = self.holding().take_guesses(values_of(changes).chain(expected), size);
+            let changes =
+                (*view != Some(newest.id())).then(|| values_of(changes)).into_iter().flatten();
+            let lacking = self.holding().take_guesses(changes.chain(expected), size);
             let item = self.item_of(&lacking);
-            if item.is_some() || first == 0 {
+            if item.is_some() {
                 return item;
+            }
+            if first == 0 {
+                wait.searched = (Some(newest.id()), batches.iter().map(Arc::downgrade).collect());
+                return None;
             }
         }
     }
@@ -251,7 +272,7 @@ impl Taker {
     fn holding(&mut self) -> &mut Holding {
         let look_up = || {
             let (holding, base) = self.app.holdings.look_up(self.wish.token);
-            self.base = base.filter(|base| Some(base.id) == self.wish.since);
+            self.base = base.filter(|base| Some(base.held.id) == self.wish.since);
             let bytes = Holding::bytes_max(self.app.handle.roster().slots());
             (holding, self.account.charge_bytes(bytes))
         };

@@ -1,11 +1,11 @@
 //! Remembers the views last sent, so that a scan can list only the slots that changed.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use stillframe_core::NodeId;
 use stillframe_core::crypto::Digest;
-use stillframe_core::lattice::Seq;
+use stillframe_core::lattice::{Seq, Version};
 use stillframe_core::members::Members;
 
 use crate::chosen::Chosen;
@@ -14,13 +14,14 @@ use crate::shown::{Row, Shown};
 /// Costs 16 bytes a slot for each view.
 const VIEWS_MAX: usize = 64;
 
-/// The views last sent, by hash and by the slots that were chosen.
+/// The views last sent, each with the slots that were chosen.
 #[derive(Default)]
-pub(crate) struct SentViews(Mutex<VecDeque<((Digest, Chosen), Held)>>);
+pub(crate) struct SentViews(Mutex<VecDeque<(Chosen, Held)>>);
 
 /// What a client that holds one view has.
 #[derive(Clone)]
 pub(crate) struct Held {
+    pub id: Digest,
     /// One for each slot that was listed.
     versions: Arc<[(Seq, [u8; 8])]>,
     /// The slots that any answer with that view has marked.
@@ -29,7 +30,8 @@ pub(crate) struct Held {
 
 impl Held {
     pub fn of(shown: &Shown) -> Self {
-        Self { versions: shown.slots().map(|row| version(&row)).collect(), marked: shown.marked() }
+        let versions = shown.numbers().map(|slot| version(shown, slot)).collect();
+        Self { id: shown.id(), versions, marked: shown.marked() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -53,39 +55,51 @@ impl Held {
         held: Option<&Self>,
         shown: &'a Shown,
     ) -> impl Iterator<Item = Row<'a>> {
-        let numbers = shown.numbers().enumerate().skip_while(move |(_, slot)| *slot < first);
-        let is_new = move |(at, row): &(usize, Row)| !held.is_some_and(|it| it.has(*at, row));
-        numbers.map(|(at, slot)| (at, shown.slot(slot))).filter(is_new).map(|(_, row)| row)
-    }
-
-    /// A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
-    /// `place` is the row's among those that are shown.
-    fn has(&self, place: usize, row: &Row) -> bool {
-        let is_marked = row.equivocated || row.lost || self.marked.contains(row.slot);
-        self.versions[place] == version(row) && !is_marked
+        // A view's id does not fix its marks, so a slot that has one, or may have had, is sent again.
+        let mut marked = shown.marked();
+        held.inspect(|it| marked.extend(it.marked.iter()));
+        let has_all = marked.is_empty() && held.is_some_and(|it| it.id == shown.id());
+        let numbers = shown.numbers().take_while(move |_| !has_all).enumerate();
+        let is_new = move |&(place, slot): &(usize, NodeId)| {
+            held.is_none_or(|it| it.versions[place] != version(shown, slot))
+                || marked.contains(slot)
+        };
+        numbers.skip_while(move |(_, slot)| *slot < first).filter(is_new).map(|it| shown.slot(it.1))
     }
 }
 
 /// A slot and seq fix a value (P3), except at a node that has served from a restored backup and then
 /// rejoined. The start of the digest tells those values apart.
-fn version(row: &Row) -> (Seq, [u8; 8]) {
-    (row.seq, *row.digest.0.first_chunk().expect("a digest is longer"))
+fn version(shown: &Shown, slot: NodeId) -> (Seq, [u8; 8]) {
+    let Version { seq, digest } = shown.snapshot.view.version(slot);
+    (seq, *digest.0.first_chunk().expect("a digest is longer"))
 }
 
 impl SentViews {
+    fn views(&self) -> MutexGuard<'_, VecDeque<(Chosen, Held)>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
     /// Remembers `shown`, and returns the view `held`, if it is known.
     pub fn exchange(&self, shown: &Shown, held: Option<Digest>) -> Option<Held> {
-        let mut views = self.0.lock().expect("nothing panics under this lock");
-        let (id, .., chosen) = shown.name();
-        let (id, held) = ((id, chosen.clone()), held.map(|held| (held, chosen)));
-        let held = views.iter().find(|(known, _)| Some(known) == held.as_ref());
-        let held = held.map(|(_, held)| held.clone()).filter(|held| held.fits(shown));
-        let known =
-            views.iter().position(|(known, _)| *known == id).and_then(|at| views.remove(at));
+        let is_held =
+            |(chosen, it): &&(Chosen, Held)| Some(it.id) == held && chosen == shown.chosen();
+        let held = self.views().iter().find(is_held).map(|(_, held)| held.clone());
+        self.remember(shown);
+        held.filter(|held| held.fits(shown))
+    }
+
+    /// Returns what a client has that is sent `shown`.
+    pub fn remember(&self, shown: &Shown) -> Held {
+        let mut views = self.views();
+        let is_known =
+            |(chosen, it): &(Chosen, Held)| it.id == shown.id() && chosen == shown.chosen();
+        let known = views.iter().position(is_known).and_then(|at| views.remove(at));
         let mut sent = known.map_or_else(|| Held::of(shown), |(_, sent)| sent);
-        sent.marked.extend(shown.marked().iter());
-        views.push_front((id, sent));
+        let own = Held { marked: shown.marked(), ..sent.clone() };
+        sent.marked.extend(own.marked.iter());
+        views.push_front((shown.chosen().clone(), sent));
         views.truncate(VIEWS_MAX);
-        held
+        own
     }
 }

@@ -55,12 +55,17 @@ impl Shown {
         &self.chosen
     }
 
+    /// The hash of its view.
+    pub fn id(&self) -> Digest {
+        self.snapshot.certificate.ballot.view
+    }
+
     /// Equal names mean equal slots.
     pub fn name(&self) -> Name {
         let Self { snapshot, equivocators, chosen, .. } = self;
         let hidden = self.lost.iter().filter(|slot| self.hides(*slot)).collect();
         let marks = [equivocators.clone(), hidden];
-        (snapshot.certificate.ballot.view, snapshot.view.slots(), marks, chosen.clone())
+        (self.id(), snapshot.view.slots(), marks, chosen.clone())
     }
 
     /// The slots that another answer with the same view may show otherwise.
@@ -93,8 +98,8 @@ impl Shown {
     /// One of [`Shown::numbers`].
     pub fn slot(&self, slot: NodeId) -> Row<'_> {
         debug_assert!(self.lists(slot), "slot {slot} is not listed");
-        let (seq, void) = (self.snapshot.view.version(slot).seq, self.snapshot.is_void(slot));
-        let digest = self.snapshot.view.digest(slot);
+        let (seq, digest) = (self.snapshot.view.version(slot).seq, self.snapshot.view.digest(slot));
+        let void = *digest == Digest::VOID;
         let has_value = seq > 0 && !void && !self.hides(slot);
         let value = value_in(self.snapshot.body(slot), *digest).filter(|_| has_value);
         let (equivocated, lost) = (self.equivocators.contains(slot), self.lost.contains(slot));
