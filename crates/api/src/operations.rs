@@ -53,6 +53,9 @@ pub(crate) struct UpdateQuery {
     /// From `POST /v1/ticket`, with or without `.STEP`. A lower ticket never replaces a higher one.
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{32}(\\.[0-9]{1,19}){1,2}$")]
     ticket: Option<Ticket>,
+    /// The ticket is that of the client's last update, with the next step. Refuses the update if there is a higher one.
+    #[serde(default)]
+    follows: bool,
     /// A view's round. Refuses the update unless it is above the fence of every earlier one.
     #[param(value_type = Option<u64>)]
     fence: Option<FenceNumber>,
@@ -162,7 +165,12 @@ pub(crate) async fn update(
     mut demand: Demand,
     upload: Upload,
 ) -> Result<(Naming, Json<Ack>), Failure> {
-    let UpdateQuery { timeout_ms, ticket, fence, stamp, keep } = query;
+    let UpdateQuery { timeout_ms, mut ticket, follows, fence, stamp, keep } = query;
+    match &mut ticket {
+        Some(ticket) => ticket.follows = follows,
+        None if follows => return Err(Failure::bad_request("`follows` needs a `ticket`")),
+        None => {}
+    }
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
     let limit = demand.wait.time_left(Call::Write, timeout_ms.0)?;
     let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;

@@ -3,6 +3,9 @@
 //! A client takes a ticket after it has begun an update, so whatever it began earlier has a lower
 //! one. Taking a ticket changes nothing, so a late request for one does no harm. A ticket names the
 //! run of the process that issued it, so a request from before a restart is known without a disk.
+//!
+//! An update can also **follow** its client's last one, with that ticket and the next step. If no higher ticket
+//! has been issued by the time that it arrives, that is as good as a new one, and saves a request.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +13,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use axum::http::StatusCode;
 use serde::Deserialize;
-use stillframe_client::wire::Issued;
+use stillframe_client::wire::{CANNOT_FOLLOW, Issued};
 
 use crate::Handle;
 use crate::clock::since_boot;
@@ -33,6 +36,8 @@ pub(crate) struct Ticket {
     position: Position,
     /// It was past [`EARLY_SECONDS`] when it came, or is of an earlier run, so its update can only be superseded.
     pub has_lapsed: bool,
+    /// It was not taken for this update, which follows the step before.
+    pub follows: bool,
 }
 
 /// Where an update stands among those of this process.
@@ -51,7 +56,8 @@ impl TryFrom<String> for Ticket {
             let (number, step) = rest.split_once('.').unwrap_or((rest, "0"));
             let position =
                 Position { run: 0, number: number.parse().ok()?, step: step.parse().ok()? };
-            Some(Self { name: hex::FromHex::from_hex(name).ok()?, position, has_lapsed: false })
+            let name = hex::FromHex::from_hex(name).ok()?;
+            Some(Self { name, position, has_lapsed: false, follows: false })
         };
         let advice = "it must be a `ticket` from POST /v1/ticket, with or without .STEP after it";
         text.split_once('.').and_then(parse).ok_or(advice)
@@ -65,6 +71,8 @@ pub(crate) struct Tickets {
     /// The last run in which a number was issued or checked, and the last number from before that run.
     run: Mutex<(Run, u64)>,
     early: Mutex<Early>,
+    /// The highest number and step that an update has brought.
+    used: Mutex<(u64, u64)>,
 }
 
 /// The tickets that were issued before the node had caught up.
@@ -80,8 +88,8 @@ impl Tickets {
     pub fn new(handle: Handle) -> Self {
         let mut name = Name::default();
         getrandom::fill(&mut name).expect("the operating system has a random source");
-        let (issued, run, early) = Default::default();
-        Self { handle, name, issued, run, early }
+        let (issued, run, early, used) = Default::default();
+        Self { handle, name, issued, run, early, used }
     }
 
     /// The present run, and the last number of the earlier ones. None is issued while this is held.
@@ -115,7 +123,7 @@ impl Tickets {
         if !self.handle.has_rejoined() {
             self.early().by_second.insert(since_boot().as_secs(), number);
         }
-        Issued { ticket: format!("{}.{number}", hex::encode(self.name)) }
+        Issued { ticket: format!("{}.{number}", hex::encode(self.name)), may_follow: true }
     }
 
     /// Call this when the ticket's update arrives. One of an earlier run is refused if the update `is_ranked`
@@ -127,6 +135,18 @@ impl Tickets {
         let first = if is_ranked { last_of_earlier + 1 } else { 1 };
         let valid = first..=self.issued.load(Ordering::SeqCst);
         let is_valid = ticket.name == self.name && valid.contains(&number);
+        let (step, mut used) =
+            (ticket.position.step, self.used.lock().expect("nothing panics under this lock"));
+        // Once one is refused, so is each that follows it. So its client can send it again, and undo none of them.
+        let is_next = used.0 == number && used.1.checked_add(1) == Some(step);
+        let is_newest = is_valid && number == *valid.end() && !ticket.has_lapsed;
+        if ticket.follows && !(is_next && is_newest) {
+            let message = "this update cannot follow the step before it: take a ticket for it";
+            return Err(Failure::new(StatusCode::CONFLICT, CANNOT_FOLLOW, message));
+        }
+        if is_valid {
+            *used = (*used).max((number, step));
+        }
         is_valid.then_some(Position { run, ..ticket.position }).ok_or_else(stale)
     }
 }

@@ -4,22 +4,33 @@
 //! after an update began will do for it. So the first answer serves every earlier update that has
 //! none yet.
 //!
+//! An update that begins while the last is under way asks for none, and **follows** that one: it sends the
+//! same ticket with the next step. The node takes it only straight after that step, and only if it has issued no
+//! higher ticket. Otherwise the update has had no effect, nor has any that follows it. It still counts as
+//! waiting for a ticket, so the one with which it is sent again is below those of all later updates.
+//!
 //! Updates also leave in that order, so that their acknowledgments' seqs do not fall. Only a few large
 //! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
 //! part before it could take the first. A value that finds no room yields to the next, so that the newest
 //! does not run out of time behind ones that it supersedes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt::{self, Display, Formatter};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::future::{Either, select};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::wire::Issued;
 use crate::{Ack, Error};
 
 /// This is far more than a node takes in a round trip.
 const LEAVING_BYTES_MAX: usize = 128 << 10;
+/// Each that follows may have to be sent twice. With more updates under way, the node may be overloaded.
+const FOLLOWING_MAX: usize = 128;
+/// After an update has failed or could not follow, so many take tickets. Another client may be writing too.
+const CAREFUL_STEPS: u64 = 32;
 
 pub(crate) struct Order {
     calls: Mutex<Calls>,
@@ -42,6 +53,14 @@ struct Calls {
     /// For each run of the node, the highest number that has been used. Only an answer that is on
     /// its way can be lower.
     highest: HashMap<String, u64>,
+    /// The steps that are under way.
+    open: BTreeSet<u64>,
+    /// The last step that has left, and its ticket without that, if the next may follow it.
+    left: Option<(u64, String)>,
+    /// Whether the node has said that updates may follow each other.
+    may_follow: bool,
+    /// None up to this step does.
+    careful_through: u64,
     /// Ends once the last update has left or failed.
     last: Option<oneshot::Receiver<()>>,
     /// Offers the last update to wait for the next one's acknowledgment.
@@ -85,6 +104,12 @@ impl Order {
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
+        let follows = matches!(series, Some(Series::Plain))
+            && calls.may_follow
+            && step > calls.careful_through
+            && calls.open.contains(&(step - 1))
+            && calls.open.len() < FOLLOWING_MAX;
+        calls.open.insert(step);
         let (own, left) = oneshot::channel();
         let turn = Turn {
             previous: calls.last.replace(left),
@@ -96,7 +121,7 @@ impl Order {
         if let Some((_, offer)) = last.filter(|last| series.is_some_and(|it| it.follows(last.0))) {
             offer.send(ack).ok();
         }
-        (Place { order: self.clone(), step }, turn, Line { earlier, next })
+        (Place { order: self.clone(), step, follows }, turn, Line { earlier, next })
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
@@ -154,29 +179,64 @@ impl Turn {
 pub(crate) struct Place {
     order: Arc<Order>,
     step: u64,
+    /// It should ask for no ticket before its turn has come.
+    pub follows: bool,
+}
+
+/// A ticket as the node has issued it, and a step.
+pub(crate) struct Ticket(String, u64);
+
+impl Display for Ticket {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{}.{}", self.0, self.1)
+    }
 }
 
 impl Place {
-    /// The update's `ticket`, given one that was asked for after it began.
-    pub fn ticket(self, issued: &str) -> Result<String, Error> {
-        let (run, number) = (issued.split_once('.'))
+    /// The update's ticket, given one that was asked for after it began. Call it only once.
+    pub fn ticket(&self, issued: &Issued) -> Result<Ticket, Error> {
+        let (run, number) = (issued.ticket.split_once('.'))
             .filter(|(run, _)| run.bytes().all(|byte| byte.is_ascii_hexdigit()))
             .and_then(|(run, number)| Some((run, number.parse().ok()?)))
             .ok_or_else(|| Error::garbled("its ticket is malformed"))?;
         let calls = &mut *self.order.calls();
+        calls.may_follow = issued.may_follow;
         let highest = calls.highest.entry(run.into()).or_default();
         *highest = u64::max(*highest, number);
         let later = calls.waiting.split_off(&(self.step + 1));
         for step in std::mem::replace(&mut calls.waiting, later) {
-            calls.served.insert(step, format!("{run}.{highest}.{step}"));
+            calls.served.insert(step, format!("{run}.{highest}"));
         }
-        Ok(calls.served.remove(&self.step).expect("it was waiting or served"))
+        Ok(Ticket(calls.served.remove(&self.step).expect("it was waiting or served"), self.step))
+    }
+
+    /// For an update that leaves now, with a [`Place::ticket`].
+    pub fn note_left(&self, ticket: &Ticket) {
+        let calls = &mut *self.order.calls();
+        if calls.left.as_ref().is_none_or(|(step, _)| *step < self.step) {
+            calls.left = Some((self.step, ticket.0.clone()));
+        }
+    }
+
+    /// The ticket with which the update leaves now, if it can follow the step before.
+    pub fn follow(&self) -> Option<Ticket> {
+        let calls = &mut *self.order.calls();
+        let (step, issued) = calls.left.as_mut().filter(|(step, _)| step + 1 == self.step)?;
+        *step = self.step;
+        Some(Ticket(issued.clone(), self.step))
+    }
+
+    /// The update has failed, or could not follow.
+    pub fn note_trouble(&self) {
+        let calls = &mut *self.order.calls();
+        calls.careful_through = calls.steps + CAREFUL_STEPS;
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         let mut calls = self.order.calls();
+        calls.open.remove(&self.step);
         calls.waiting.remove(&self.step);
         calls.served.remove(&self.step);
         if calls.waiting.is_empty() {
@@ -193,11 +253,16 @@ mod tests {
     fn tickets_rise_with_the_steps_however_the_answers_come() {
         let order = Arc::<Order>::default();
         let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin(None).0);
-        assert_eq!(second.ticket("b.7").unwrap(), "b.7.2");
-        assert_eq!(first.ticket("b.9").unwrap(), "b.7.1");
-        assert_eq!(third.ticket("a.500").unwrap(), "a.500.3");
-        assert_eq!(fourth.ticket("b.6").unwrap(), "b.9.4");
-        assert!(fifth.ticket("b&fence=1.6").is_err());
+        let ticket = |place: Place, issued: &str| {
+            place
+                .ticket(&Issued { ticket: issued.into(), may_follow: true })
+                .map(|it| it.to_string())
+        };
+        assert_eq!(ticket(second, "b.7").unwrap(), "b.7.2");
+        assert_eq!(ticket(first, "b.9").unwrap(), "b.7.1");
+        assert_eq!(ticket(third, "a.500").unwrap(), "a.500.3");
+        assert_eq!(ticket(fourth, "b.6").unwrap(), "b.9.4");
+        assert!(ticket(fifth, "b&fence=1.6").is_err());
         let calls = order.calls();
         assert!(calls.waiting.is_empty() && calls.served.is_empty() && calls.highest.is_empty());
     }

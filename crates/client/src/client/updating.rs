@@ -11,10 +11,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::Client;
-use crate::order::{Place, Room, Series};
+use crate::order::{Line, Place, Room, Series, Ticket, Turn};
 use crate::sink::Sink;
 use crate::transport::Payload;
-use crate::wire::{Issued, JSON};
+use crate::wire::{CANNOT_FOLLOW, Issued, JSON};
 use crate::{Ack, Error};
 
 impl Client {
@@ -22,31 +22,74 @@ impl Client {
     ///
     /// While the connection is full, a value is not sent if the next update can be saved in its place.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
-        let (place, mut turn, mut line) = self.order.begin(self.series());
+        let (place, turn, mut line) = self.order.begin(self.series());
         let (client, value, deadline) = (self.clone(), value.into(), Instant::now() + self.timeout);
         alone(async move {
-            let keys = client.take_ticket(place, deadline).await?;
-            let wait = turn.wait_or_yield(value.len(), &mut line);
-            let ack =
-                match timeout_at(deadline, wait).await.map_err(|_| client.transport.timed_out())? {
-                    Either::Right(newer) => Ack { superseded: true, ..newer },
-                    Either::Left(room) => {
-                        let target = |rest: &Self| {
-                            format!("/v1/slot?timeout_ms={}{keys}", rest.node_timeout_ms())
-                        };
-                        let call = async |rest: Self, body| {
-                            rest.call(Method::PUT, &target(&rest), JSON, body).await
-                        };
-                        let body = client.leave(room, value, deadline, call).await?;
-                        serde_json::from_slice(&body)
-                            .map_err(|it| Error::garbled(it).after_update())?
-                    }
-                };
+            let saved = client.save(&place, turn, &mut line, value, deadline).await;
+            let ack = saved.inspect_err(|_| place.note_trouble())?;
             client.floors.raise_seqs([(ack.slot, ack.seq)]);
             line.acknowledge(ack);
             Ok(ack)
         })
         .await
+    }
+
+    async fn save(
+        &self,
+        place: &Place,
+        mut turn: Turn,
+        line: &mut Line,
+        value: Bytes,
+        deadline: Instant,
+    ) -> Result<Ack, Error> {
+        let timed_out = |_| self.transport.timed_out();
+        let own = if place.follows { None } else { Some(self.take_ticket(place, deadline).await?) };
+        let wait = timeout_at(deadline, turn.wait_or_yield(value.len(), line));
+        let mut room = match wait.await.map_err(timed_out)? {
+            Either::Left(room) => Some(room),
+            Either::Right(newer) => return Ok(Ack { superseded: true, ..newer }),
+        };
+        if let Some(ticket) = place.follows.then(|| place.follow()).flatten()
+            && let Some(room) = room.take()
+        {
+            match self
+                .put(room, value.clone(), &format!("&ticket={ticket}&follows=true"), deadline)
+                .await
+            {
+                // A node that has gone back to 0.5.0 does not know the key.
+                Err(Error::Refused { status, code, .. })
+                    if code == CANNOT_FOLLOW || status == 400 => {}
+                outcome => return outcome,
+            }
+        }
+        let ticket = match own {
+            Some(own) => own,
+            None => {
+                place.note_trouble();
+                self.take_ticket(place, deadline).await?
+            }
+        };
+        let room = match room {
+            Some(room) => room,
+            None => timeout_at(deadline, turn.wait(value.len())).await.map_err(timed_out)?,
+        };
+        place.note_left(&ticket);
+        self.put(room, value, &self.order_keys(&ticket), deadline).await
+    }
+
+    async fn put(
+        &self,
+        room: Room,
+        value: Bytes,
+        keys: &str,
+        deadline: Instant,
+    ) -> Result<Ack, Error> {
+        let call = async |rest: Self, body| {
+            let target = format!("/v1/slot?timeout_ms={}{keys}", rest.node_timeout_ms());
+            rest.call(Method::PUT, &target, JSON, body).await
+        };
+        let body = self.leave(room, value, deadline, call).await?;
+        serde_json::from_slice(&body).map_err(|it| Error::garbled(it).after_update())
     }
 
     /// Takes a ticket, and sends `value` with it. `target` is given a client with the time that is left.
@@ -61,24 +104,24 @@ impl Client {
         let (place, mut turn, _) = self.order.begin(None);
         let (client, deadline) = (self.clone(), Instant::now() + self.timeout);
         alone(async move {
-            let keys = client.take_ticket(place, deadline).await?;
+            let ticket = client.take_ticket(&place, deadline).await?;
             let room = timeout_at(deadline, turn.wait(value.len())).await;
+            let room = room.map_err(|_| client.transport.timed_out())?;
+            place.note_left(&ticket);
+            let keys = client.order_keys(&ticket);
             let call = |rest: Self, body| async move {
                 rest.call_into(method, &(target(&rest) + &keys), accept, body, sink).await
             };
-            client
-                .leave(room.map_err(|_| client.transport.timed_out())?, value, deadline, call)
-                .await
+            client.leave(room, value, deadline, call).await
         })
         .await
     }
 
-    /// The query's keys that order the update.
-    async fn take_ticket(&self, place: Place, deadline: Instant) -> Result<String, Error> {
+    async fn take_ticket(&self, place: &Place, deadline: Instant) -> Result<Ticket, Error> {
         let issued = self.open(Method::POST, "/v1/ticket", JSON, Payload::NONE, deadline);
         let issued = self.read(issued.await?.0, deadline).await?;
         let issued: Issued = serde_json::from_slice(&issued).map_err(Error::garbled)?;
-        Ok(self.order_keys(&place.ticket(&issued.ticket)?))
+        place.ticket(&issued)
     }
 
     /// Makes the `call` that sends `value`, with a client that has the time that is left.
@@ -116,7 +159,8 @@ impl Client {
         }
     }
 
-    fn order_keys(&self, ticket: &str) -> String {
+    /// The query's keys that order the update.
+    fn order_keys(&self, ticket: &Ticket) -> String {
         let fence = self.fence.map(|fence| format!("&fence={fence}"));
         let stamp = self.stamp.map(|(writer, step, keeps)| {
             format!("&stamp={writer}.{step}{}", if keeps { "&keep=true" } else { "" })
