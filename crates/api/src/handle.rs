@@ -242,6 +242,11 @@ impl Inbox {
         !can_wait && !self.letters.is_empty()
     }
 
+    /// How many commands are waiting.
+    pub fn queued(&self) -> usize {
+        self.letters.len()
+    }
+
     /// The next command, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Command> {
         let letter = self.letters.try_recv().ok()?;

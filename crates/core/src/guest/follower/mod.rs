@@ -162,6 +162,12 @@ impl Guest {
         self.follower.is_some()
     }
 
+    /// Whether a further update would only replace one that is not to be signed yet. If so, it need not be handled
+    /// until just before the next message or turn.
+    pub fn can_updates_wait(&self) -> bool {
+        self.is_fed() && self.kernel.has_unsigned_update()
+    }
+
     /// The voter or the follower that feeds it.
     pub fn upstream(&self) -> Option<NodeId> {
         self.follower.as_ref()?.upstream()
