@@ -250,6 +250,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_update_that_could_not_follow_gets_no_ticket_above_a_later_ones() {
+        let order = Arc::<Order>::default();
+        let begin = || order.begin(Some(Series::Plain)).0;
+        let issued = |ticket: &str| Issued { ticket: ticket.into(), may_follow: true };
+        let first = begin();
+        first.note_left(&first.ticket(&issued("a.1")).unwrap());
+        let [second, third] = [begin(), begin()];
+        assert!(third.follows && third.follow().is_none());
+        assert_eq!(
+            [&second, &third].map(|it| it.follow().unwrap().to_string()),
+            ["a.1.2", "a.1.3"]
+        );
+        second.note_trouble();
+        let fourth = begin();
+        assert!(!fourth.follows);
+        assert_eq!(fourth.ticket(&issued("a.2")).unwrap().to_string(), "a.2.4");
+        assert_eq!(third.ticket(&issued("a.3")).unwrap().to_string(), "a.2.3");
+    }
+
+    #[test]
     fn tickets_rise_with_the_steps_however_the_answers_come() {
         let order = Arc::<Order>::default();
         let [first, second, third, fourth, fifth] = [(); 5].map(|()| order.begin(None).0);

@@ -3,6 +3,7 @@
 use futures_util::FutureExt;
 use serde_json::Value;
 use stillframe_api::Command;
+use tokio::task::JoinSet;
 
 use crate::fences::{drive, with_writer_eight};
 use crate::fixture::{Served, ask, healthy};
@@ -89,6 +90,61 @@ async fn updates_leave_in_the_order_in_which_they_were_first_polled() {
     for number in 0..500 {
         assert_eq!(node.next_update().await.1, number.to_string());
     }
+}
+
+async fn assert_cannot_follow(node: &mut Served, ticket: &str, step: u64) {
+    let (_, problem) =
+        put(node, &format!("timeout_ms=100&follows=true&ticket={ticket}.{step}"), "").await;
+    assert_eq!(problem["error"], "cannot_follow", "step {step}");
+    assert!(node.inbox.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn an_update_follows_only_the_step_before_it_on_the_newest_ticket() {
+    let mut node = with_writer_eight().await;
+    let own = ticket(&node).await;
+    assert_cannot_follow(&mut node, &own, 1).await;
+    save(&mut node, &format!("ticket={own}.1"), "1", "1").await;
+    save(&mut node, &format!("ticket={own}.2&follows=true"), "2", "2").await;
+    // Step 4 overtakes step 3. Its client sends it again, so step 5 must not be taken first.
+    assert_cannot_follow(&mut node, &own, 4).await;
+    save(&mut node, &format!("ticket={own}.3&follows=true"), "3", "3").await;
+    assert_cannot_follow(&mut node, &own, 5).await;
+
+    // Step 4 may have begun after this update had ended, so it must not be superseded by it.
+    save(&mut node, "", "another's", "another's").await;
+    assert_cannot_follow(&mut node, &own, 4).await;
+
+    let own = ticket(&node).await;
+    save(&mut node, &format!("ticket={own}.1"), "before", "before").await;
+    node.inbox.displaced(20);
+    assert_cannot_follow(&mut node, &own, 2).await;
+    assert_cannot_follow(&mut node.restarted().await, &own, 2).await;
+}
+
+#[tokio::test]
+async fn overlapping_updates_take_one_ticket_until_another_client_writes() {
+    let mut node = Served::start(4).await;
+    let (client, mut calls) = (node.client.clone(), JoinSet::new());
+    let mut begin = |value: String| {
+        let client = client.clone();
+        calls.spawn(async move { client.update(value).await });
+    };
+    for number in 0..20 {
+        begin(number.to_string());
+        assert_eq!(node.next_update().await.1, number.to_string());
+    }
+    let other = ticket(&node).await;
+    assert!(other.ends_with(".2"), "{other}");
+    save(&mut node, &format!("ticket={other}"), "another's", "another's").await;
+
+    // These are refused together, and sent again. None may give way to the other client's value.
+    (20..30).for_each(|number| begin(number.to_string()));
+    let mut queued = Vec::new();
+    for _ in 20..30 {
+        queued.push(str::from_utf8(&node.next_update().await.1).unwrap().parse::<u32>().unwrap());
+    }
+    assert!(queued.is_sorted() && queued.ends_with(&[29]), "{queued:?}");
 }
 
 #[tokio::test]
