@@ -212,7 +212,7 @@ mod tests {
                 .for_each(|_| fields[rng.next_u32() as usize % 12] = any_field(rng));
             let new = text(&fields);
             let mut packed = pack(&new, &old).expect("only fields differ");
-            assert_eq!(unpack(&packed, &old), Some(new));
+            assert_eq!(unpack(&packed, &old), Some(new.into()));
             let at = rng.next_u32() as usize % packed.len();
             packed[at] ^= 1 << (rng.next_u32() % 8);
             _ = (unpack(&packed, &old), unpack(&packed[..at], &old), unpack(&packed, &old[at..]));
@@ -236,7 +236,7 @@ mod tests {
                 [&u64::from(rng.next_u32() >> 12).to_le_bytes()[..], &text(&fields)].concat()
             });
             let Some(packed) = pack(&new, &old) else { continue };
-            assert_eq!(unpack(&packed, &old), Some(new));
+            assert_eq!(unpack(&packed, &old), Some(new.into()));
             packed_count += 1;
         }
         assert!(packed_count > 9700, "{packed_count}");

@@ -75,7 +75,7 @@ impl Stream {
                     Some(decompress(packed, like).filter(|it| packed.len() < it.len())?)
                 }
                 CellBody::Fields(edits) => {
-                    Some(fields::unpack(edits, like).filter(|it| edits.len() < it.len())?.into())
+                    Some(fields::unpack(edits, like).filter(|it| edits.len() < it.len())?)
                 }
             };
             let is_next = self.cells.last().is_none_or(|last| last.cell < cell);

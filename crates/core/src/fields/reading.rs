@@ -3,6 +3,7 @@
 //! A follower does this for every value of every view, and a mispredicted branch costs as much as a whole edit.
 //! So the markers are listed first, bits are read a word at a time, and a [short](super::short) number takes no loop.
 
+use bytes::Bytes;
 use wide::u8x16;
 
 use super::short::{Shape, first_word, spell};
@@ -89,7 +90,7 @@ fn marker_ends(text: &[u8], marker: u8) -> Vec<u32> {
 }
 
 /// `None` if `packed` does not fit `old`, or makes a longer body than any slot can have.
-pub(crate) fn unpack(packed: &[u8], old: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn unpack(packed: &[u8], old: &[u8]) -> Option<Bytes> {
     let mut bits = Bits { bytes: packed, at: 0 };
     let (marker, edits) = (bits.read(8)? as u8, bits.read(16)?);
     let [markers, bytes] = [bits.read_rice_terms()?, bits.read_rice_terms()?];
@@ -110,7 +111,8 @@ pub(crate) fn unpack(packed: &[u8], old: &[u8]) -> Option<Vec<u8>> {
             Some(at + read_edit(&mut bits, &mut new, &old[at..])?).filter(|it| *it <= old.len())?;
     }
     new.extend_from_slice(&old[used..]);
-    Some(new).filter(|it| it.len() <= BODY_BYTES_MAX)
+    // The copy has no room to spare, which would put a value of 2 KB in a block of 2.5.
+    (new.len() <= BODY_BYTES_MAX).then(|| Bytes::copy_from_slice(&new))
 }
 
 /// Adds the first `length` bytes of `text`. To copy a fixed number and drop the rest needs no branch on the length.
