@@ -64,8 +64,8 @@ pub(crate) struct Gate {
     queued: Mutex<Queued>,
     inherited: Inherited,
     gap_ended: Notify,
-    /// Set once a [barrier](Body::barrier) has been saved.
-    barrier: OnceCell<()>,
+    /// Set once a [sweep](Body::sweep) has been acknowledged.
+    swept: OnceCell<()>,
     /// Told of each update that is saved while the site has claims.
     pub saved_beside_claims: Notify,
 }
@@ -138,7 +138,7 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (fences, stamps, queued, inherited, gap_ended, barrier) = Default::default();
+        let (fences, stamps, queued, inherited, gap_ended, swept) = Default::default();
         let tickets = Tickets::new(handle.clone());
         Self {
             handle,
@@ -148,7 +148,7 @@ impl Gate {
             queued,
             inherited,
             gap_ended,
-            barrier,
+            swept,
             saved_beside_claims: Notify::new(),
         }
     }
@@ -245,17 +245,19 @@ impl Gate {
             if replaces {
                 self.handle.own_round().await?;
             }
-            let lacks_barrier = self.handle.is_guest() && !self.barrier.initialized();
+            // With no takes a sweep is only a barrier, which a voter's catching up makes needless.
+            let can_sweep = self.handle.is_guest() || self.handle.roster().has_takes();
+            let lacks_sweep = can_sweep && !self.swept.initialized();
             // The node may know less than its client, or more than still holds.
             let mut fresh = self.certified_scan().await?;
             self.within(rank, &fresh)?;
-            // An earlier process's last entry may still be on its way to a gateway that knows nothing of
-            // this one. A barrier shuts it out. That stops any running copy, so no stale opening saves one.
+            // A slow or lying voter may still hold an earlier process's last entry. After a sweep it has landed,
+            // or never will. That stops any running copy, so no stale opening makes one.
             let is_current = rank.stamp.is_some_and(|it| it.writer == self.seq_in(&fresh));
-            if replaces && is_current && lacks_barrier {
+            if replaces && is_current && lacks_sweep {
                 let save =
-                    async || self.handle.write(Body::barrier()).await?.answer().await.map(drop);
-                self.barrier.get_or_try_init(save).await?;
+                    async || self.handle.write(Body::sweep()).await?.answer().await.map(drop);
+                self.swept.get_or_try_init(save).await?;
                 fresh = self.certified_scan().await?;
             }
             if let Some((own, reached)) = before {

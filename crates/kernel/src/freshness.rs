@@ -10,6 +10,7 @@ use crate::crypto::Digest;
 use crate::dating::is_timely;
 use crate::lattice::{Height, Round};
 use crate::members::Members;
+use crate::sweep::{Sweep, objection};
 use crate::waiting::Waiting;
 use crate::witness::WitnessState;
 use crate::{Dated, LastVote, NodeId, Nonce, RequestId, Snapshot, Time, Witness};
@@ -55,6 +56,7 @@ struct Poll {
     nonce: Nonce,
     scans: u64,
     sent_at: Time,
+    sweep: Option<Sweep>,
     answers: Answers,
     named: Named,
 }
@@ -130,12 +132,15 @@ impl Freshness {
 
     /// Begins a poll, which serves every scan that waits now.
     pub fn begin_poll(&mut self, now: Time, rng: &mut impl CryptoRng) -> Nonce {
-        let nonce = self.witness.next_nonce(Nonce::draw(rng));
+        let (nonce, sweep) =
+            (self.witness.next_nonce(Nonce::draw(rng)), self.witness.sweeps().own());
+        let nonce = sweep.map_or(nonce, |it| nonce.sweeping(it.round));
         self.polled = self.waiting.last();
         self.polls.push_back(Poll {
             nonce,
             scans: self.polled,
             sent_at: now,
+            sweep,
             answers: Answers::default(),
             named: Named::default(),
         });
@@ -158,23 +163,18 @@ impl Freshness {
         tags: &[u64],
     ) -> Vec<NodeId> {
         let (witness, voted) = (&self.witness, voted.into());
-        let distinct: Members = voters.iter().copied().collect();
-        let poll = self.polls.iter_mut().find(|poll| poll.nonce == nonce);
-        // A voter that is named twice would cancel its own tag.
-        let are_voters =
-            distinct.len() == voters.len() && witness.roster().voters().contains_all(&distinct);
-        let Some(poll) = poll.filter(|_| are_voters) else { return Vec::new() };
-        let said = witness.digest_of(voted);
-        let expected = voters.iter().map(|id| witness.tag(*id, *id, nonce, said));
-        let right: Vec<_> = if tags.len() == voters.len() {
-            let pairs = voters.iter().zip(expected.zip(tags));
-            pairs.filter(|(_, (own, tag))| own == *tag).map(|(id, _)| *id).collect()
-        } else if tags == [expected.fold(0, |sum, tag| sum ^ tag)] {
-            voters.to_vec()
-        } else {
-            Vec::new()
+        let Some(poll) = self.polls.iter_mut().find(|poll| poll.nonce == nonce) else {
+            return Vec::new();
         };
-        for voter in &right {
+        let said = witness.digest_of(voted);
+        let mut right = witness.check_tags(nonce, said, voters, tags);
+        // R25: while a sweep is awaited, neither an objection counts nor a voter that is behind.
+        let awaited = poll.sweep.filter(|it| witness.sweeps().is_awaited(it));
+        if poll.sweep.is_some() && awaited.is_none() {
+            right.extend(witness.check_tags(nonce, objection(said), voters, tags));
+        }
+        for voter in right.iter().filter(|_| awaited.is_none_or(|it| it.heeds(voted.height.round)))
+        {
             poll.answers.insert(*voter, voted.height);
             poll.named.insert(*voter, voted);
         }

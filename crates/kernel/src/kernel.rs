@@ -277,6 +277,7 @@ impl Kernel {
 
     /// Tells the witness. It must run before a vote leaves, and before a closed member's write.
     pub(crate) fn publish(&self) {
+        self.witness.sweeps().floor = self.floor();
         self.witness.publish(WitnessState {
             stated: self.may_answer().then(|| self.last_vote()),
             snapshot: self.snapshot().clone(),

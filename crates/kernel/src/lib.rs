@@ -16,6 +16,7 @@
 //! | `witness` | the keys shared with peers | tags, on any thread |
 //! | `freshness` | nonces and answers | which scans may return which view |
 //! | `confirmation` | the ballots that answers name | views that a scan may return ahead of their certificates |
+//! | `sweep` | the late values that it has renewed | whether an earlier process's value can still land |
 //! | `dating` | when certificates came and polls left | which views clients may see |
 //! | `settling` | when R11 ended | when the member stops counting among the f |
 //! | `recovery` | the steps of a restart | the floor, the right to vote |
@@ -67,6 +68,7 @@ mod salvage;
 mod secrets;
 mod settling;
 mod share;
+mod sweep;
 mod verified;
 mod voucher;
 mod waiting;

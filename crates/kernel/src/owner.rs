@@ -55,6 +55,8 @@ pub(crate) struct Owner {
     waiting_values: BTreeSet<RequestId>,
     /// Those that set claims. A [barrier](Body::barrier) sets neither.
     waiting_claims: BTreeSet<RequestId>,
+    /// Those that are [sweeps](Body::sweep).
+    waiting_sweeps: BTreeSet<RequestId>,
     newest: Draft,
     /// The number of the last update that was a value, and of the last that was not.
     last_value: u64,
@@ -209,7 +211,10 @@ impl Owner {
             self.claims_ahead.get_or_insert(0);
         } else {
             self.last_claims = self.waiting.last();
-            self.waiting_claims.extend((Body::of(&value) != Body::default()).then_some(request));
+            match Body::of(&value) {
+                body if body.is_sweep() => self.waiting_sweeps.insert(request),
+                body => body != Body::default() && self.waiting_claims.insert(request),
+            };
         }
         true
     }
@@ -217,6 +222,7 @@ impl Owner {
     pub fn cancel(&mut self, request: RequestId) {
         self.waiting.cancel(request);
         self.waiting_claims.remove(&request);
+        self.waiting_sweeps.remove(&request);
         self.waiting_values.remove(&request);
         // C1: a value is signed only while a call waits for it. Afterwards, another process with this
         // key may save a newer one, which the old value must not replace.
@@ -227,6 +233,22 @@ impl Owner {
 
     fn drop_values(&mut self) {
         std::mem::take(&mut self.waiting_values).into_iter().for_each(|it| self.cancel(it));
+    }
+
+    /// Whether the entry would acknowledge a sweep.
+    fn serves_sweep(&self, signed: &Signed) -> bool {
+        let is_served = |(update, request): (u64, RequestId)| {
+            update <= signed.update && self.waiting_sweeps.contains(&request)
+        };
+        signed.kind == Kind::Claims
+            && !self.waiting_sweeps.is_empty()
+            && self.served_by(Kind::Claims).any(is_served)
+    }
+
+    /// R25: the round from which polls must sweep, if `snapshot` shows the entry of a sweep that waits.
+    pub fn swept_round(&self, snapshot: &Snapshot) -> Option<Round> {
+        let is_shown = || self.shown_in(snapshot).any(|it| self.serves_sweep(&it));
+        (!self.waiting_sweeps.is_empty() && is_shown()).then(|| snapshot.round())
     }
 
     /// R17: the last overdue entry that `snapshot` shows, if a client waits for it.
@@ -263,7 +285,9 @@ impl Owner {
                 Kind::Take => self.claims_ahead.and(Some(0)),
                 Kind::Value | Kind::Both => (self.last_value > shown.value).then_some(0),
             };
-            if is_timely(shown.at, now) || !self.is_awaiting(&shown) {
+            // R25: a sweep's entry is always overdue, since it needs a poll that begins after it.
+            let is_due = is_timely(shown.at, now) && !self.serves_sweep(&shown);
+            if is_due || !self.is_awaiting(&shown) {
                 self.acknowledge(&mut tenure, shown, snapshot)
             }
         }
@@ -361,7 +385,7 @@ impl Kernel {
 
     /// Forgets an update whose client gave up. It may still take effect.
     pub fn cancel_update(&mut self, request: RequestId) {
-        self.owner.cancel(request);
+        self.owning(|owner, _| owner.cancel(request));
     }
 
     /// The length of the newest update, if a client waits for any and the snapshot does not show it.
@@ -449,5 +473,6 @@ impl Kernel {
     fn owning(&mut self, act: impl FnOnce(&mut Owner, Tenure)) {
         let (roster, slot, floor) = (&*self.roster, self.me, self.floor());
         act(&mut self.owner, Tenure { roster, slot, floor, effects: &mut self.effects });
+        self.witness.sweeps().set_own(self.owner.swept_round(&self.acceptor.snapshot));
     }
 }

@@ -91,6 +91,8 @@ impl Kernel {
             || cut.renewed
             // R5: a key that has equivocated writes no more.
             || has_barred_owner
+            // R25: nor does a process that has lost its slot.
+            || filled.batch().entries().iter().any(|it| self.is_late(it))
             // H1: a second hand-over could hold an entry that was signed after the roster had ended.
             || self.closed_for().is_some()
             // H10: so could a guess at an entry, which its owner may sign at any later time.
@@ -121,6 +123,7 @@ impl Kernel {
         if renewal.round < self.round() || !sealed.is_under(&self.roster) {
             return Err(NoVouch::Never);
         }
+        self.note_renewal(renewal.round, sealed.filled());
         self.sign_cut(&renewal, sealed.filled())
     }
 

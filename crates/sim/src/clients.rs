@@ -202,6 +202,11 @@ impl World {
         self.request(pid, Some((Digest::of(&signed), Body::setting_claims(0, claims))))
     }
 
+    /// Asks a process that has no claims for a sweep (R25).
+    pub fn sweep(&mut self, pid: Pid) -> RequestId {
+        self.request(pid, Some((Digest::of(&Body::barrier()), Body::sweep())))
+    }
+
     pub fn scan(&mut self, pid: Pid) -> RequestId {
         self.request(pid, None)
     }

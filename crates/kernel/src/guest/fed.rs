@@ -24,6 +24,7 @@ impl GuestKernel {
 
     /// Begins a poll beside the open ones. It serves every scan that waits now.
     pub fn add_poll(&mut self, now: Time, rng: &mut impl CryptoRng) -> Nonce {
+        self.note_sweep();
         let nonce = self.freshness.begin_poll(now, rng);
         let (chosen, update) = (self.chosen_by_scans(), self.state.owner.last_update());
         self.state.polls.push_back(Poll { nonce, chosen, overdue: self.overdue(), update });

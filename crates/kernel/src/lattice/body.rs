@@ -31,6 +31,8 @@ const TAIL_MARK_BYTES: usize = 2;
 /// C1: in place of a value's claims, this says that the annex has them. Wire version 8 takes it for a
 /// garbled list, and so counts the site at its full rating.
 const POINTER: &[u8] = b"\xff\xff";
+/// An update with these in place of claims is a sweep. They are too short to name a roster, so it sets none.
+const SWEEP: &[u8] = b"\0";
 /// A take has this many random bytes where claims would be.
 const TAKE_BYTES: usize = 16;
 
@@ -181,6 +183,16 @@ impl<'a> Body<'a> {
     /// one of the slot from then on.
     pub fn barrier() -> Bytes {
         Body::default().encode()
+    }
+
+    /// R25: a barrier that is acknowledged only once no value from before its process's take can land.
+    /// Under wire version 8 it is a plain one.
+    pub fn sweep() -> Bytes {
+        Body { claims: SWEEP, ..Body::default() }.encode()
+    }
+
+    pub(crate) fn is_sweep(&self) -> bool {
+        self.value.is_none() && self.claims == SWEEP
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{Kind, Owner, Signed, Takeover};
 use crate::crypto::{Digest, SecretKeys, Statement};
-use crate::lattice::{Body, Entry, Round, SignedEntry, has_seq, is_annex, seq_of};
+use crate::lattice::{Body, Entry, LIVE_ROUNDS, Round, SignedEntry, has_seq, is_annex, seq_of};
 use crate::{Held, NodeId, Roster, Snapshot, Time, Witness};
 
 pub(crate) struct Signer<'a> {
@@ -18,7 +18,9 @@ pub(crate) struct Signer<'a> {
 impl Owner {
     /// The first round in which it may sign: its floor (R11), or that in which its take has settled.
     pub(super) fn first_round(&self, floor: Option<Round>, snapshot: &Snapshot) -> Option<Round> {
-        floor.map(|floor| self.hold.first_round(&snapshot.view).unwrap_or(floor))
+        // R25: a sweep also waits until a seal from before the take can be live only by a renewal.
+        let wait = if self.waiting_sweeps.is_empty() { 0 } else { LIVE_ROUNDS };
+        floor.map(|floor| self.hold.first_round(&snapshot.view).map_or(floor, |it| it + wait))
     }
 
     /// R1: one entry a round, while the roster has seqs.

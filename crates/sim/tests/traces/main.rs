@@ -19,5 +19,6 @@ mod rosters;
 #[path = "../script/mod.rs"]
 mod script;
 mod seals;
+mod sweeps;
 mod votes;
 mod vouches;
