@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use stillframe_kernel::NodeId;
-use stillframe_kernel::lattice::{Ballot, Body, Certificate, Published, Round, Seq, View};
+use stillframe_kernel::lattice::{
+    Ballot, Body, Certificate, Height, Published, Round, Seq, View, round_of,
+};
 use stillframe_kernel::roster::pools::Terms;
 use stillframe_kernel::roster::{Edit, GuestEdit};
 use stillframe_kernel::{Effect, GuestKernel, Held, Kernel, Nonce, Roster, Storage};
@@ -323,10 +325,40 @@ fn a_light_site_rejoins_only_above_the_round_of_its_first_scan() {
     assert_eq!(has_rejoined, [false, true]);
 }
 
+/// R25. The voters' part is in the simulator's traces.
+#[test]
+fn a_light_sites_sweep_waits_for_the_seals_of_its_takes_round_and_then_for_a_poll() {
+    let roster = &ROSTERS[2].0;
+    let mut state = State { roster: 2, round: roster.first_round() + 1, ..State::new() };
+    state.show(0, true);
+    state.round += 2;
+    let take = state.send(0, Body::sweep());
+    assert!(take.entry().is_take() && !state.land(0, &take));
+    let taken_in = state.round;
+    let barrier = std::iter::repeat_with(|| {
+        state.round += 1;
+        state.show(0, true);
+        state.guest(0).sign_update(NOW)
+    });
+    let barrier = barrier.take(9).flatten().next().unwrap();
+    assert_eq!(round_of(barrier.entry().seq), taken_in + 5);
+    assert!(!state.land(0, &barrier), "a view alone has ended the sweep");
+
+    // A voter that is a round behind could still renew a seal.
+    let behind = Height { round: state.round - 1, weight: 0 };
+    let nonce = state.guest(0).begin_poll(NOW, &mut world::rng());
+    for (id, voter) in QUORUM.into_iter().zip(&ROSTERS[2].1) {
+        let tag = voter.witness().forge_tag(LIGHT, nonce, behind);
+        assert_eq!(state.guest(0).take_tags(behind, &[id], &[tag]), [id]);
+    }
+    assert!(!state.show(0, false), "voters that are behind have ended the sweep");
+    assert!(state.show(0, true));
+}
+
 /// The opener cannot tell this run from one in which the late entry is lost, so it must act alike in both.
 #[test]
 #[should_panic(expected = "an opening has set the value back")]
-fn known_issue_an_opening_replaces_an_entry_that_lands_after_its_barrier() {
+fn under_wire_version_8_an_opening_replaces_an_entry_that_lands_after_its_barrier() {
     let [(opener, values), (calm_opener, _)] = [true, false].map(|lands| {
         let mut state = State::new();
         let value = |state: &State| world::parts(state.view.version(LIGHT).digest)[0];
