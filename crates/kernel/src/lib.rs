@@ -12,6 +12,7 @@
 //! | `owner` | its uncovered entries | signed entries, acknowledgments |
 //! | `voucher` | its shards | vouches |
 //! | `convictions` | proofs against owners | whose entries get no vouch |
+//! | `marks` | the slots of those | tags that tell a guest of them |
 //! | `acceptor` | the snapshot, the seals, the last vote | votes |
 //! | `witness` | the keys shared with peers | tags, on any thread |
 //! | `freshness` | nonces and answers | which scans may return which view |
@@ -54,6 +55,7 @@ pub mod ids;
 mod kernel;
 pub mod lattice;
 mod log;
+mod marks;
 pub mod members;
 mod naming;
 mod opening;
@@ -86,6 +88,7 @@ pub use guest::{Chosen, GuestKernel, Taken};
 pub use kernel::{Effect, Halt, Kernel, RequestId, Storage};
 pub use lattice::{Snapshot, VALUE_BYTES_MAX};
 pub use log::Write;
+pub use marks::MarksPolls;
 pub use opening::{Fate, Listed, RosterProof};
 pub use owner::SlotNote;
 pub use recovery::{Answer, Standing};

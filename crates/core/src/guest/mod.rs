@@ -317,6 +317,19 @@ impl Guest {
         }
     }
 
+    /// [`GuestKernel::marks_polls`].
+    pub fn marks_polls(&self) -> stillframe_kernel::MarksPolls {
+        self.kernel.marks_polls()
+    }
+
+    /// The voters that have answered its open links.
+    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
+        let answered = self.links.ids().filter(|link| self.links.is_answered(*link));
+        answered
+            .flat_map(|link| self.links.voter(link))
+            .filter(|it| self.roster().voters().contains(*it))
+    }
+
     /// Takes in those of its saved proofs that hold under this roster.
     pub fn recall(&mut self, marks: Vec<Equivocation>) {
         marks.into_iter().for_each(|proof| _ = self.kernel.convict(proof));

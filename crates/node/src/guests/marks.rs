@@ -1,8 +1,7 @@
 //! The proofs of equivocation that a guest shows its clients (G8).
 //!
 //! No certificate covers marks, so the gateway of the next start could withhold one. A guest therefore shows a
-//! mark only if it is sure to have it again: it has saved the proof, or a [canvass](super::canvass) has found
-//! that a quorum holds it.
+//! mark only once it has saved the proof, or a [canvass](super::canvass) has found that a quorum holds it.
 
 use std::collections::BTreeMap;
 
@@ -35,10 +34,6 @@ impl Marks {
 
     pub fn shown(&self) -> Vec<Equivocation> {
         self.shown.values().copied().collect()
-    }
-
-    pub fn shown_slots(&self) -> Members {
-        self.shown.keys().copied().collect()
     }
 
     /// Whether there is a proof that only a canvass can let it show.
