@@ -9,6 +9,7 @@ mod scans;
 mod surveys;
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -157,6 +158,7 @@ pub fn channel(
         slot,
         keys,
         secret_keys: OnceLock::new(),
+        data_folder: OnceLock::new(),
         is_guest,
         listed,
         outbox,
@@ -395,6 +397,7 @@ struct Shared {
     slot: NodeId,
     keys: Option<GuestKeys>,
     secret_keys: OnceLock<SecretKeys>,
+    data_folder: OnceLock<PathBuf>,
     is_guest: bool,
     /// The number of the last roster in the file that the node started with.
     listed: u32,
@@ -625,6 +628,15 @@ impl Handle {
 
     pub(crate) fn secret_keys(&self) -> Option<&SecretKeys> {
         self.0.secret_keys.get()
+    }
+
+    /// Lets the server save the ids that the site's list has no room for.
+    pub fn set_data_folder(&self, folder: PathBuf) {
+        self.0.data_folder.get_or_init(|| folder);
+    }
+
+    pub(crate) fn data_folder(&self) -> Option<&PathBuf> {
+        self.0.data_folder.get()
     }
 
     pub(crate) fn slot(&self) -> NodeId {

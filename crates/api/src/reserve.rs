@@ -3,6 +3,7 @@
 mod answer;
 pub(crate) mod bids;
 mod clerk;
+mod departed;
 mod gauges;
 mod patience;
 pub(crate) mod pools;

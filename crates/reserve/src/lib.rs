@@ -48,6 +48,7 @@ mod usage;
 pub use bid::{Bid, Name, Stage};
 pub use call::{Action, CallId, Haste, Outcome, Refusal, Request};
 pub use claims::CLAIMS_A_PERIOD_MAX;
+pub use departed::DEPARTED_MAX;
 pub use desk::{Answer, Desk, Edition};
 pub use holding::{Holding, Remainder, Standing};
 pub use legs::{BID_PERIODS_MAX, Keep, LEGS_MAX, Leg, LegError, Legs, Place};

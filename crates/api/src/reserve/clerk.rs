@@ -15,6 +15,7 @@ use stillframe_reserve::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
+use super::departed::DepartedFile;
 use super::patience::{self, Patience};
 use super::receipts::Receipts;
 use super::visit::now_seconds;
@@ -153,6 +154,7 @@ async fn run(
     mut inbox: mpsc::UnboundedReceiver<Letter>,
 ) -> Result<(), Stopped> {
     let (mut desk, mut highest) = (Desk::open(handle.slot(), &fresh.seen), fresh.snapshot.clone());
+    let mut departed = DepartedFile::open(handle.data_folder().cloned(), &mut desk).await;
     let (mut sight, mut newest) = (Arc::new(fresh), handle.newest());
     let (mut replies, mut letters, mut writes) =
         (HashMap::new(), Vec::new(), VecDeque::<Write>::new());
@@ -219,6 +221,7 @@ async fn run(
         let ground = |name| (name, grounds.remove(&name).unwrap_or_else(|| sight.clone()));
         grounds = desk.marking().map(ground).collect();
         desk.nudge();
+        departed.save(&mut desk).await;
         if let Some((edition, update)) = desk.poll_write() {
             let answer = handle.write(update).await?.answer();
             writes.truncate(WRITES_MAX - 1);

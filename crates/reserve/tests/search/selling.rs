@@ -380,10 +380,25 @@ fn a_full_list_forgets_no_id_that_a_late_call_may_have() {
     assert_eq!(fleet.call(bid(0, 1, &[(0, 50, &[1])])), Granted);
 }
 
+#[test]
+fn a_new_process_that_has_the_folder_forgets_no_id_that_a_full_list_has() {
+    let (mut fleet, late) = (market(), |id| bid(0, id, &[(0, 5, &[1])]));
+    assert_eq!(fleet.call(late(1)), Granted);
+    (1..20).for_each(|id| assert_eq!(fleet.call(cancel(0, id)), Kept(0)));
+    fill(&mut fleet, 0, 100);
+    assert_eq!(fleet.call(cancel(0, 101)), Kept(0));
+    assert!(fleet.world.view.seen().bid(0, Name::of_bid(0, "bid-2")).is_none());
+    for _ in 0..2 {
+        fleet.take(Step::Restart(0));
+        assert_eq!([late(1), late(2)].map(|it| fleet.call(it)), [Refused(GivenBack); 2]);
+    }
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 50, &[1])])), Granted);
+}
+
 /// `journal/bugs/full-list-forgets-ids.md` says why this is expected to fail.
 #[test]
 #[should_panic(expected = "it was forgotten")]
-fn known_issue_a_new_process_grants_a_cancelled_bid_that_a_full_list_has_forgotten() {
+fn known_issue_a_site_with_no_folder_grants_a_cancelled_bid_that_a_full_list_has_forgotten() {
     let mut fleet = market();
     (1..20).for_each(|id| assert_eq!(fleet.call(cancel(0, id)), Kept(0)));
     fill(&mut fleet, 0, 100);

@@ -91,6 +91,8 @@ pub enum Step {
     /// A new process starts, and knows nothing, as after a lost disk. What the last one signed may
     /// still be certified.
     Crash(NodeId),
+    /// The same on the last one's folder.
+    Restart(NodeId),
     /// A new process reserves in the view of the last [`Step::Backup`], whose roster has ended, and
     /// only then meets the fleet.
     Stray(NodeId),
@@ -189,6 +191,8 @@ struct Process {
     draft: Draft,
     /// It opens at the first call.
     desk: Option<Desk>,
+    /// What its folder has of the ids that have left the list.
+    departures: Vec<Vec<u8>>,
     view: Arc<View>,
     now: u64,
     written: Edition,
@@ -200,7 +204,8 @@ struct Process {
 impl Process {
     fn start(view: &Arc<View>) -> Self {
         let (draft, desk, now, written, has_unsigned, signed, certified) = Default::default();
-        Self { draft, desk, view: view.clone(), now, written, has_unsigned, signed, certified }
+        let (departures, view) = (Vec::new(), view.clone());
+        Self { draft, desk, departures, view, now, written, has_unsigned, signed, certified }
     }
 }
 
@@ -323,6 +328,7 @@ impl World {
             Step::Call(Call { site: id, .. })
             | Step::Telemetry(id)
             | Step::Crash(id)
+            | Step::Restart(id)
             | Step::Clock(id, _) => site(id).process.is_some(),
             Step::Look(id) | Step::Cancel(id) | Step::Hurry(id, _) => self.waiting(*id).count() > 0,
             Step::Swap(id) => self.due(*id).is_none() && self.waiting(*id).count() == 0,
@@ -359,7 +365,9 @@ impl World {
                 let desk = process.desk.get_or_insert_with(|| {
                     process.view = fresh;
                     process.certified.iter_mut().for_each(|(_, view)| *view = None);
-                    Desk::open(call.site, &process.view.seen())
+                    let mut desk = Desk::open(call.site, &process.view.seen());
+                    process.departures.iter().for_each(|it| desk.recall_departure(it));
+                    desk
                 });
                 desk.handle_call(number, request);
                 return self.advance(call.site);
@@ -382,6 +390,10 @@ impl World {
                 self.process(id).has_unsigned = true;
             }
             Step::Crash(id) => self.stop(id).process = Some(Process::start(&self.view)),
+            Step::Restart(id) => {
+                let departures = std::mem::take(&mut self.process(id).departures);
+                self.stop(id).process = Some(Process { departures, ..Process::start(&self.view) });
+            }
             Step::Stray(id) => {
                 let desk = Some(Desk::open(id, &self.backup.seen()));
                 self.stop(id).process = Some(Process { desk, ..Process::start(&self.backup) });
@@ -472,6 +484,7 @@ impl World {
         let Some(desk) = &mut process.desk else { return Ok(()) };
         desk.set_time(process.now);
         desk.advance(&process.view.seen());
+        process.departures.extend(desk.poll_departures());
         if let Some((edition, update)) = desk.poll_write() {
             let room = process.view.roster.claims_bytes(id);
             assert!(Body::of(&update).claims.len() <= room, "too large a write");
