@@ -17,8 +17,6 @@ Several entries in [bugs/](bugs/README.md) argue that no fix can work. A model t
 | [Two copies of a light site](bugs/second-copy-erases-grant.md) | Mark a takeover in a third cell. That holds in an abstract model | A new hash of views, wire version and disk format |
 | [An effect without its cause](bugs/restart-hides-known-loss.md) | Store each fragment's digests, so that a void could be checked. Without them, one liar's salvage could void every slot | A disk format, and a void erases the earlier value |
 | [No alert after an ended roster](bugs/ended-roster-rejoins-in-silence.md) | Save each hand-over's view on disk | A disk format |
-| [An opening's late entry](bugs/opening-undoes-late-entry.md) | Voters refuse new vouches below the barrier, and report their earlier ones | New messages and records |
-| [A guest's mark](bugs/guest-takes-mark-back.md) | Wait until a quorum has answered | Such a guest never serves where most voters are behind NAT |
 | [A false floor](bugs/false-floor.md) | A client that holds the roster, and checks certificates itself | Every client needs the roster |
 | [A clock that stands still hides a broker's crash](bugs/mqtt-clock-hides-crash.md) | Save the broker's start at each connection | |
 | [A needless doubt of the bridge](bugs/mqtt-needless-doubt.md) | Trace it first | |
@@ -46,3 +44,6 @@ Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--f
 | [A watch at a node that is cut off](bugs/cut-off-watch-looks-quiet.md) | End it, and connect again | Kept. Open for clients that do not say that they connect again |
 | [A guest's mark](bugs/guest-takes-mark-back.md) | Ask a quorum at each start | Kept, for guests whose folder takes no file |
 | [A false floor](bugs/false-floor.md) | The node checks a certificate | Failed: a liar sends none, as 0.4.0 does |
+| [An opening's late entry](bugs/opening-undoes-late-entry.md#the-sweep) | Voters refuse a value below the take, and object in a poll if they have renewed one | Fixed under one roster of wire version 9 |
+| [A guest's mark](bugs/guest-takes-mark-back.md#one-poll-for-the-marks) | One poll at each start, whose tags cover the marks | Fixed for every proof that a quorum holds |
+| [A full list's ids](bugs/full-list-forgets-ids.md) | A file of them | Fixed while the folder lasts |

@@ -72,7 +72,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [fast-clock-is-drafted](fast-clock-is-drafted.md) | A drafted voter with a very fast clock finished nothing |
 | [first-scans-after-restart-unproven](first-scans-after-restart-unproven.md) | The first scans after a restart failed `verify` |
 | [free-ignores-the-calendar](free-ignores-the-calendar.md) | `free` offered power in periods that were not on sale |
-| [full-list-forgets-ids](full-list-forgets-ids.md) | A full list forgets the ids of claims that hold nothing (partly fixed) |
+| [full-list-forgets-ids](full-list-forgets-ids.md) | A full list forgets the ids of claims that hold nothing (fixed while the folder lasts) |
 | [full-list-refuses-give-back](full-list-refuses-give-back.md) | A full list refused give-backs and cancellations |
 | [give-back-rewrites-the-past](give-back-rewrites-the-past.md) | A give-back lowered periods that were over, and `[]` gave a whole bid back |
 | [given-back-id-is-forgotten](given-back-id-is-forgotten.md) | A reservation that was given back was granted again, 200 periods later |
@@ -500,7 +500,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [dead-public-sites-asked-first](dead-public-sites-asked-first.md) | Values were sought at dead public sites before live hidden ones |
 | [dead-source-is-kept](dead-source-is-kept.md) | A node kept a dead source of values |
 | [dials-stick-on-dead-address](dials-stick-on-dead-address.md) | Dials stuck on a name's dead address |
-| [diskless-guest-needs-public-quorum](diskless-guest-needs-public-quorum.md) | A guest with no disk never serves where the public sites are no quorum (open) |
+| [diskless-guest-needs-public-quorum](diskless-guest-needs-public-quorum.md) | A guest with no disk never serves where the public sites are no quorum |
 | [frozen-disk-stalls-clients](frozen-disk-stalls-clients.md) | A frozen state folder stopped the clients |
 | [gap-outlasts-a-kept-view](gap-outlasts-a-kept-view.md) | The archive named an open gap, and then found a view in it |
 | [gap-taken-back](gap-taken-back.md) | The archive shortened a gap that it had shown, after a brief loss of the quorum |

@@ -6,6 +6,6 @@
 
 **Cause.** It can save no mark, so at each start it must ask a quorum of the voters directly (G8). It cannot dial those behind NAT.
 
-**Fix.** None: this is open. Its status names the cause and the remedy.
+**Fix.** The voters now [tell their marks in a poll](guest-takes-mark-back.md#one-poll-for-the-marks), which reaches those behind NAT. Voters of 0.5.0 must still be dialled.
 
-**Test.** `diskless_guest_needs_a_public_quorum`.
+**Test.** `diskless_guest_needs_a_public_quorum` and `hidden_voters_tell_of_a_mark`.

@@ -8,7 +8,7 @@ In a pool with no calendar, a site that bid for each of 40 days in turn got `dro
 **Cause.** A site's list has 8 KiB, and a light site's 2. To make room it forgets the ids of bids that hold nothing, and then periods that are over.
 With no calendar, selling further and further ahead [looks just like the passing of time](../bids.md#when-is-a-period-over).
 
-**Fix.** The first is [fixed while the node runs](full-list-forgets-ids.md), and the second is open. Nothing is oversold, but power can stay unsold. The second was listed as a limit, and its test had lost that case.
+**Fix.** The first is [fixed while the folder lasts](full-list-forgets-ids.md), and the second is open. Nothing is oversold, but power can stay unsold. The second was listed as a limit, and its test had lost that case.
 With no calendar, a reservation that finds no room also merges those of earlier periods that may be open, which then cannot be given back. That is open too: refusing it would stop a site that reserves each next period many times.
 
 **Tests.** `full_list_forgets_given_back_bid`, `selling_ahead_drops_open_periods`, `known_issue_a_full_list_merges_a_reservation_for_an_open_period`.

@@ -50,4 +50,24 @@ The probe now saves as a proof is saved: `dying_disk_loses_a_mark`.
 ## A folder that is lost
 
 A guest that has lost its folder, or has an old copy, cannot be told from a new one: `guest_loses_a_mark_with_its_folder`. Only the first or the third cure would help it.
-So both cases stay [open](../../docs/limits.md#lost-updates-and-wrong-answers).
+
+## One poll for the marks
+
+**Fix (G8).** The first cure, made cheap. For a nonce with a fixed prefix, a voter's tag covers the set of slots that it marks. So one poll through one gateway tells a guest that a quorum marks just what it does, and no gateway can forge that.
+If the tags fit no set that it knows of, it asks that voter for its proofs and tries their set, and only then further voters. Every guest now does this after each start. It holds back only scans, since every answer with marks follows one.
+
+| Option | Outcome |
+|---|---|
+| Every poll covers the marks | On paper. Each new proof would spoil the sums of all guests' polls, and a light site is sent only the marks of the slots that it scans |
+| Certify a mark in the slot's take cell | On paper. It is a new kind of entry, and so a new wire version |
+| Show only marks that a quorum holds, and save none | On paper. Each conviction would send every guest to canvass at once, and none could show a mark among voters of 0.5.0 |
+| **One such poll after each start, with direct asks where it falls short** | **Chosen** |
+
+**Tests.** `guest_loses_a_mark_it_never_saved` and `guest_loses_a_mark_with_its_folder` now hold. `hidden_voters_tell_of_a_mark` has a liar and two voters behind NAT, and fails on the earlier program both with no disk and with an empty folder.
+
+**Cost.** One more handshake and poll at each start, and a second handshake if there is a mark that the guest lacks. A light site with a disk pays that at its first scan, so homes that only write pay nothing. It was not run with a crowd of homes.
+Where the public voters are no quorum, a guest that starts waits while the voters' sets differ, so hostile homes that equivocate one after another can hold it up.
+
+## What is left
+
+A guest with a disk shows a proof that only its gateway has. If that never reaches a quorum and the folder is lost, nobody may have it. And a voter of 0.5.0 says nothing of marks in a poll, which such a guest takes for none, or it could not start in a roll.
