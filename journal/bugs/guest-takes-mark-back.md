@@ -54,7 +54,7 @@ A guest that has lost its folder, or has an old copy, cannot be told from a new 
 ## One poll for the marks
 
 **Fix (G8).** The first cure, made cheap. For a nonce with a fixed prefix, a voter's tag covers the set of slots that it marks. So one poll through one gateway tells a guest that a quorum marks just what it does, and no gateway can forge that.
-If the tags fit no set that it knows of, it asks that voter for its proofs and tries their set, and only then further voters. Every guest now does this after each start. It holds back only scans, since every answer with marks follows one.
+If the tags fit no set that it knows of, it asks that voter for its proofs and tries their set, and only then further voters. Every guest now does this after each start. It holds back only scans, and updates whose view a client has asked for.
 
 | Option | Outcome |
 |---|---|

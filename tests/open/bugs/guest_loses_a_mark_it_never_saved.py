@@ -1,7 +1,7 @@
 """A guest never takes a mark back, even once it can write to its folder again.
 
-Steps: a light site that can write to no disk shows a mark. It reboots with a folder that takes files, and
-so asks no quorum. Its gateway has meanwhile turned liar.
+Steps: a light site that can write to no disk shows a mark. It reboots with a folder that takes files.
+Its gateway has meanwhile turned liar.
 Got: the slot was shown unmarked. See journal/bugs/guest-takes-mark-back.md.
 Control: the gateway stays correct.
 """

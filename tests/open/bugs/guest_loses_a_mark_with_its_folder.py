@@ -5,8 +5,10 @@ Got: the slot was shown unmarked. See journal/bugs/guest-takes-mark-back.md.
 Control: the gateway stays correct.
 """
 
+from functools import partial
+
 from harness.fleet import on_loopback, start
-from harness.marks import convict, shows_mark, turn_forgetful
+from harness.marks import LIGHT, convict, shows_mark, turn_forgetful
 from harness.steps import CONTROL, Verdict, reach
 
 # The voter that the second light site asks first.
@@ -20,10 +22,14 @@ def case() -> Verdict:
     guest.start()
     reach(lambda: shows_mark(guest), "the guest shows the mark")
     guest.kill()
-    (guest.dir / "evidence").unlink()
     if not CONTROL:
         turn_forgetful(voters[GATEWAY])
         reach(voters[GATEWAY].is_ready, "the liar is ready")
-    guest.start()
-    is_marked = shows_mark(guest)
-    return not is_marked, f"its first scan shows the mark: {is_marked}"
+    shown = []
+    for call in [("GET", "/v1/scan"), ("POST", "/v1/update-then-scan", b"value")]:
+        guest.kill()
+        (guest.dir / "evidence").unlink(missing_ok=True)
+        guest.start()
+        view = reach(partial(guest.ask, *call), "the guest answers")
+        shown.append(bool(view["slots"][LIGHT].get("equivocated")))
+    return not all(shown), f"its first views show the mark: {shown}"
