@@ -6,9 +6,10 @@ Control: the nodes do not restart.
 """
 
 import json
+from itertools import count
 
 from harness.fleet import Site, on_loopback, start
-from harness.steps import CONTROL, Verdict, each, need, reach
+from harness.steps import CONTROL, Verdict, each
 
 FIRST = 2_000_000
 
@@ -20,17 +21,15 @@ def late_bid(site: Site) -> object:
         return {"id": name, "legs": legs}
 
     site.post("/v1/bids/late/give-back")
-    # A light site's list has a quarter of the room.
-    periods = 380 if site.number == 0 else 90
-    for number in range(14):
-        need(site.post("/v1/bids", **bid(f"{number}", periods))["granted"], "it sells")
-        if number > 8:
-            site.post(f"/v1/bids/{number}/give-back")
-    body = json.dumps(bid("too long", periods * 10)).encode()
-    reach(lambda: site.call("POST", "/v1/bids", body)[0] == 409, "the list is full")
+    periods, names = 512, (f"{it}" for it in count())
+    while periods:
+        body = json.dumps(bid(next(names), periods)).encode()
+        if site.call("POST", "/v1/bids?timeout_ms=60000", body)[0] == 409:
+            periods //= 2
     if not CONTROL:
         site.kill()
         start([site])
+    site.post("/v1/bids/0/give-back")
     answer = site.post("/v1/bids", **bid("late", 1))
     return answer["granted"] or answer["reason"]
 
