@@ -160,7 +160,7 @@ impl Asking {
                     let claimed = parts.iter().map(|it| it.voters.len().max(it.tags.len()).max(1));
                     left = left.checked_sub(claimed.sum())?;
                     self.count(nonce, sets, &parts);
-                    heard.as_mut().map(|it| it.extend(parts));
+                    heard.iter_mut().for_each(|it| it.extend_from_slice(&parts));
                 }
                 ToGuest::View { .. } | ToGuest::Slots { .. } if heard.is_none() => {}
                 ToGuest::View { .. } => return Some(()),
