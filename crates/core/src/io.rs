@@ -20,7 +20,7 @@ pub trait Machine {
     /// `from` must be authenticated.
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message);
 
-    /// The part of handling `message` that grows with its bytes. A driver may run that while the machine
+    /// The part of handling `message` that grows with its bytes and signatures. A driver may run that while the machine
     /// does other things, and then call [`Machine::handle_unpacked`] in place of `handle_message`.
     fn plan_unpacking(
         &mut self,

@@ -32,13 +32,25 @@ fn is_its(base: &Base, from: NodeId, voter: NodeId) -> bool {
     if row == base.cx.row() { voter == from } else { grid.row_of(voter) == row }
 }
 
+/// Whether the carried entries in `from`'s bundles have their signatures checked as they come.
+///
+/// G6: every voter checks a guest's signature, and the cut should not have to wait for that.
+/// The cutter takes a relay's word for a sample, as for voters' entries, and checks the rest while its cut travels.
+pub(super) fn checks_at_once(base: &mut Base, from: NodeId) -> bool {
+    base.cutter_at(0).is_some()
+        || base.cx.grid.row_of(from) == base.cx.row()
+        || base.pace.is_troubled(base.cx.now)
+}
+
 /// The work that taking in `bundle` would cost now. So no liar can cause more by having it done ahead.
 pub(crate) fn plan_unpacking(
-    base: &Base,
+    base: &mut Base,
     (pool, wave): (&Pool, &Wave),
     from: NodeId,
     bundle: &[Pushed],
 ) -> Option<Unpacking> {
+    let checks = checks_at_once(base, from);
     let entries = bundle.iter().take(entries_max(base, from));
-    pool.plan_unpacking(base, from, entries.filter(|it| may_push(base, wave, from, it)))
+    let entries = entries.filter(|it| may_push(base, wave, from, it));
+    pool.plan_unpacking(base, from, entries, |slot| checks && is_carried(base, from, slot))
 }

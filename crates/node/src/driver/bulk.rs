@@ -154,7 +154,7 @@ impl<P: Machine> Delivery<'_, P> {
         })
     }
 
-    /// Unpacks and hashes a bundle's values, outside the lock.
+    /// Unpacks and hashes a bundle's values, and checks its followers' signatures, outside the lock.
     fn unpack(&self, from: NodeId, message: &Message) -> Option<Unpacked> {
         let Message::Bundle(_) = message.bare() else { return None };
         Some(self.with(|it| it.core.plan_unpacking(it.clock.now(), from, message))?.run())
