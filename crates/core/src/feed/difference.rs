@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::tray::Offer;
 use crate::crypto::Digest;
 use crate::lattice::{Path, Version, View, ViewTree, slot_of};
 use crate::message::feed::{Cell, CellBody};
-use crate::spread::{Packer, decompress};
+use crate::spread::{Delta, Packer};
 use crate::{NodeId, Snapshot, fields};
 
 /// A feeder packs a whole view for each subscriber that skips, so this is far below an owner's effort.
@@ -70,32 +68,81 @@ impl Differences {
         let cells = Vec::from_iter(changed.map(|(cell, _)| {
             let last = old.map_or(&[][..], |it| it.body(cell));
             let before = std::mem::replace(&mut before, new.body(cell));
-            self.cell(offer, cell, dictionary(last, before), new)
+            let fits = |it: &&Delta| {
+                let is_from = |old: &Snapshot| *old.view.digest(cell) == it.from;
+                old.is_some_and(is_from) && !last.is_empty() && *new.view.digest(cell) == it.to
+            };
+            self.cell(cell, offer.packed.get(&cell).filter(fits), dictionary(last, before), new)
         }));
         self.cached.truncate(CACHED_MAX - 1);
         self.cached.push_front(Arc::new(Difference { from, to, cells, path }));
         self.cached[0].clone()
     }
 
-    fn cell(&mut self, offer: &Offer, cell: NodeId, dictionary: &[u8], new: &Snapshot) -> Cell {
+    /// `by_owner` must lead from `dictionary` to the cell's new body.
+    fn cell(
+        &mut self,
+        cell: NodeId,
+        by_owner: Option<&Delta>,
+        dictionary: &[u8],
+        new: &Snapshot,
+    ) -> Cell {
         let (Version { seq, .. }, body) = (new.view.version(cell), new.body(cell));
         if seq == 0 || new.is_void(cell) {
             return Cell { cell, seq, body: CellBody::None };
         }
-        if let Some(edits) = fields::pack(body, dictionary) {
-            return Cell { cell, seq, body: CellBody::Fields(edits.into()) };
+        // A relay can pad edits, so long ones are made afresh.
+        let edits = by_owner.and_then(|it| it.short_edits(body.len()));
+        if let Some(edits) = edits.or_else(|| fields::pack(body, dictionary).map(Into::into)) {
+            return Cell { cell, seq, body: CellBody::Fields(edits) };
         }
-        // To unpack is ten times as quick as to pack, and the owner has packed harder.
-        let fits = |it: &&Bytes| {
-            it.len() < body.len() && decompress(it, dictionary).as_ref() == Some(body)
-        };
-        let by_owner = offer.packed.get(&cell).filter(fits).cloned();
         let pack = || self.packers.entry(cell).or_default().compress(body, dictionary, ZSTD_LEVEL);
-        let packed = by_owner.or_else(pack);
+        let packed = by_owner.map(|it| it.bytes.clone()).or_else(pack);
         Cell {
             cell,
             seq,
             body: packed.map_or_else(|| CellBody::Whole(body.clone()), CellBody::Packed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use stillframe_kernel::{Contents, Held};
+
+    use super::*;
+    use crate::Roster;
+    use crate::feed::draft_of;
+    use crate::lattice::Published;
+
+    fn view_with(seq: u64, reading: u32) -> Snapshot {
+        let value = format!("{{\"reading\":{reading},\"note\":\"{}\"}}", "-".repeat(200)).into();
+        let held = Held::new(Published { slot: 0, seq, signature: [0; 64], value }).unwrap();
+        draft_of(&Contents::made_of(None, 4, &[held], None).unwrap())
+    }
+
+    /// The edits that a subscriber with the view `old` is fed. They must make `new` of it.
+    fn fed(by_owner: &Delta, old: &Snapshot, new: &Snapshot) -> Bytes {
+        let packed = Arc::new([(0, by_owner.clone())].into());
+        let offer = Offer { packed, ..Offer::empty(Roster::stand_in(4, 1).0.into()) };
+        let difference = Differences::default().between(&offer, Some(old), new, true);
+        let CellBody::Fields(edits) = &difference.cells[0].body else { panic!("no edits") };
+        assert_eq!(fields::unpack(edits, old.body(0)).unwrap()[..], new.body(0)[..]);
+        edits.clone()
+    }
+
+    #[test]
+    fn an_owners_edits_are_passed_on_only_if_they_are_short_and_between_the_same_bodies() {
+        let [older, old, new, newer] =
+            [(8, 7), (10, 1000), (12, 1001), (14, 5)].map(|(seq, it)| view_with(seq, it));
+        let bytes = [&[0][..], &fields::pack(new.body(0), old.body(0)).unwrap()].concat().into();
+        let delta = Delta { from: *old.view.digest(0), to: *new.view.digest(0), bytes };
+        assert_eq!(fed(&delta, &old, &new).as_ptr(), delta.bytes[1..].as_ptr());
+        fed(&delta, &older, &new);
+        fed(&delta, &old, &newer);
+
+        let padded = Delta { bytes: [&delta.bytes[..], &[0; 100]].concat().into(), ..delta };
+        assert!(fed(&padded, &old, &new).len() < 20);
     }
 }

@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 use std::time::Duration;
 
-use bytes::Bytes;
 use stillframe_kernel::{Contents, Held};
 
 use super::difference::Difference;
 use crate::crypto::MultiSignature;
 use crate::gateway::GuestReport;
 use crate::lattice::{Ballot, Certificate};
+use crate::spread::Delta;
 use crate::{NodeId, Roster, Snapshot, Time};
 
 /// A follower that moves is up to three seconds behind on a thin link, and gets all values again if its base has been forgotten. One that is
@@ -31,7 +31,7 @@ pub(crate) struct Offer {
     /// The view that the next certificate will probably be for.
     pub draft: Option<Arc<Snapshot>>,
     /// At a voter: what owners have made of the draft's new values. Each may be from another base.
-    pub packed: Arc<BTreeMap<NodeId, Bytes>>,
+    pub packed: Arc<BTreeMap<NodeId, Delta>>,
     /// At a follower: how the last view came. Its subscribers mostly need the same.
     pub received: Option<Arc<Difference>>,
     /// When the next wave begins, and how far apart waves are.
