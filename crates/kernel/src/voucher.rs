@@ -66,8 +66,11 @@ impl Kernel {
         self.shards.0.get(coding)
     }
 
-    /// Whether it vouches for this entry only once it has checked the signature (G6, H10).
+    /// Whether it vouches for this entry only once it has checked the signature (G6, H10), which it has yet to find good.
     pub fn must_check_signature(&self, held: &Held) -> bool {
+        if held.verdict().is_some() && held.is_signed(&self.roster) {
+            return false;
+        }
         let Entry { slot, seq, digest } = *held.entry();
         // A seal or a snapshot keeps no light site's signature, and its quorum has vouched for the entry.
         let is_sealed = || self.find(slot, seq, Some(digest)).is_some();
