@@ -30,16 +30,14 @@ impl Absentees {
     }
 
     pub fn advance(&mut self, base: &mut Base, stock: &Stock, cuts: &Cuts, voter: &Voter) {
-        let Some(vouched_at) = voter.first_share_at.filter(|_| voter.first_vote_at.is_none())
-        else {
+        if voter.first_share_at.is_none() || voter.first_vote_at.is_some() {
             return;
-        };
+        }
         let batch = cuts.first.and_then(|it| it.filled_batch()).filter(|id| *id != self.done);
         let Some(filled) = batch.and_then(|id| stock.batches.filled(base, id)) else { return };
-        static W: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("AHEAD").map_or(0, |it| it.parse().unwrap()));
-        if *W == 99 || !base.cx.is_due(vouched_at + base.pace.trips.far * *W / 4) {
-            return;
+        // The vouch leaves first.
+        if !base.cx.outputs.is_empty() {
+            return base.cx.go_on_soon();
         }
         let entries = self.usual.iter().flat_map(|slot| filled.item(slot));
         let mut due = entries.filter(|held| held.verdict().is_none());
