@@ -80,6 +80,17 @@ pub enum Down {
     Path(Box<Path>) = 16,
 }
 
+impl Down {
+    /// It follows a pong if the voter has room for polls that the follower also sends to its other voter.
+    ///
+    /// No poll has this nonce, so a follower of an earlier release ignores it.
+    pub const ROOM: Self = Self::Tags {
+        nonce: Nonce([0; 12]),
+        parts: Vec::new(),
+        height: Height { round: 0, weight: 0 },
+    };
+}
+
 /// Both ends of a subscription remember this many of its views. The base is the first.
 pub const VIEWS_KEPT: usize = 3;
 /// A correct upstream sends no more views than this between two certificates.

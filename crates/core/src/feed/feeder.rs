@@ -108,7 +108,7 @@ pub struct Feeder {
     /// What the tray had at the last look.
     offer: Offer,
     /// The last views of the roster before, which followers hold until they have learned of this one.
-    earlier: VecDeque<Arc<Snapshot>>,
+    earlier: Arc<VecDeque<Arc<Snapshot>>>,
     /// Only a voter has one.
     gateway: Option<Gateway>,
     bytes_per_second: u64,
@@ -162,7 +162,7 @@ impl Feeder {
             waker,
             seats: BTreeMap::new(),
             seats_max: usize::MAX,
-            earlier: VecDeque::new(),
+            earlier: Arc::default(),
             differences: Differences::default(),
             referrals: Referrals::default(),
             rations: Rations::default(),
@@ -211,7 +211,7 @@ impl Feeder {
         if self.seats.is_empty() && self.offer.roster.followers() == 0
             || self.offer.recent.front().is_some_and(is_past)
         {
-            self.earlier.clear();
+            Arc::make_mut(&mut self.earlier).clear();
         }
         if old.roster.digest() != self.offer.roster.digest() {
             self.differences = Differences::default();
@@ -278,7 +278,11 @@ impl Feeder {
                     (seat.feed, seat.client, seat.poll, seat.entry) = Default::default();
                 }
                 let height = self.offer.recent.front().map(|it| it.height());
+                let may_double = self.offer.roster.is_follower(seat.guest);
                 self.send(id, Down::Pong(height.unwrap_or_default()));
+                if may_double && self.gateway.as_ref().is_some_and(|it| it.has_room(now)) {
+                    self.send(id, Down::ROOM);
+                }
             }
             Up::Subscribe { number, base, is_whole } => {
                 seat.feed = Feed::Asked { number, base, is_whole }
@@ -310,7 +314,8 @@ impl Feeder {
         let allowed = self.shares.take(now, seat.rank, &gateway.board.admission());
         let reach = allowed.map_err(|at| self.deadline = self.deadline.min(at)).ok()?;
         let poll = seat.poll.take()?;
-        self.outputs.extend(gateway.poll(now, (seat.guest, &mut seat.client), poll, reach));
+        let client = (seat.guest, &mut seat.client);
+        self.outputs.extend(gateway.poll(now, client, (poll, reach), &self.tray));
         Some(())
     }
 
@@ -378,14 +383,16 @@ impl Feeder {
 
     fn answer(&mut self, seats: &mut BTreeMap<SeatId, Seat>) {
         let Some(gateway) = self.gateway.take() else { return };
-        let reports = std::mem::take(&mut self.tray.lock().reports);
-        for (id, seat) in seats {
+        let (reports, newest) = (self.tray.lock().take_reports(), gateway.newest_roster());
+        let marks = gateway.board.desk().marks.clone();
+        for (id, seat) in &mut *seats {
             let known = seat.roster.map(|it| it.max(seat.shown_roster));
-            if let Some((news, newest)) = known.and_then(|it| gateway.news_since(it)) {
+            let behind = known.filter(|it| *it < newest);
+            if let Some((news, newest)) = behind.and_then(|it| gateway.news_since(it)) {
                 seat.shown_roster = newest;
                 news.into_iter().for_each(|it| self.send(*id, it));
             } else if seat.is_served_under(&self.offer) {
-                let answers = gateway.answer(seat.guest, &mut seat.client, &reports);
+                let answers = gateway.answer((seat.guest, &mut seat.client), &reports, &marks);
                 answers.into_iter().for_each(|it| self.send(*id, it));
             } else if let Some(known) = known.filter(|_| !seat.is_voter)
                 && gateway.roster().voters().contains(seat.guest)
@@ -396,6 +403,8 @@ impl Feeder {
                 changes.for_each(|it| self.send(*id, ToGuest::Change(it.clone().into())));
             }
         }
+        let awaited = seats.values().flat_map(|it| it.client.awaited()).collect();
+        self.tray.lock().await_only(&awaited);
         self.gateway = Some(gateway);
     }
 

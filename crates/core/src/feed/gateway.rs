@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
+use super::SharedTray;
 use crate::gateway::{Claims, GuestPoll, GuestReport, Stock};
 use crate::grid::Grid;
-use crate::lattice::{Height, LIVE_ROUNDS, Published, seq_of};
+use crate::lattice::{Equivocation, Height, LIVE_ROUNDS, Published, seq_of};
 use crate::members::Members;
 use crate::message::feed::{Down, Up};
 use crate::message::guest::{MARKS_MAX, ToGuest};
@@ -82,18 +83,28 @@ impl Gateway {
         Some(Self::new(self.board.successor.get()?.clone(), self.tuning.clone()))
     }
 
+    /// Whether a follower may double its polls here. Each of those is one more place in a hub's question. But where the
+    /// gateway is the only hub, it is one more question for all the voters.
+    pub fn has_room(&self, now: Time) -> bool {
+        let notices = self.board.notices();
+        let is_calm = !notices.is_strained(now) && notices.poll_spacing.is_zero();
+        drop(notices);
+        is_calm && !self.grid.is_flat() && self.board.admission().has_room(now)
+    }
+
     /// Has the read path make the `guest`'s poll, and says whom to wake.
     pub fn poll(
         &self,
         now: Time,
         (guest, client): (NodeId, &mut Client),
-        message: Up,
-        reach: Duration,
+        (message, reach): (Up, Duration),
+        tray: &SharedTray,
     ) -> Option<GatewayOutput> {
         let Up::Poll { nonce, effort, singly } = message else { return None };
         let (thorough, guest) = (singly || effort > 0, Some(guest));
         let request = Request { nonce, singly, thorough, idle: false, guest };
         client.begin_poll(request);
+        tray.lock().await_reports(nonce);
         let poll = GuestPoll { request, effort, is_urgent: true };
         self.board.admission().admit(now, poll, reach).then_some(GatewayOutput::WakeReader)
     }
@@ -134,8 +145,12 @@ impl Gateway {
     }
 
     /// What the client is to be sent, now that the hubs have made these `reports`.
-    pub fn answer(&self, guest: NodeId, client: &mut Client, reports: &[GuestReport]) -> Vec<Down> {
-        let marks = self.board.desk().marks.clone();
+    pub fn answer(
+        &self,
+        (guest, client): (NodeId, &mut Client),
+        reports: &[GuestReport],
+        marks: &BTreeMap<NodeId, Equivocation>,
+    ) -> Vec<Down> {
         let mut messages = Vec::new();
         if marks.len() > client.marked.len() {
             let new = marks.iter().filter(|(slot, _)| !client.marked.contains(**slot));
@@ -149,6 +164,9 @@ impl Gateway {
             let is_its = |it: &&GuestReport| {
                 it.report.nonce == nonce && it.guest.is_none_or(|it| it == guest)
             };
+            if !reports.iter().any(|it| is_its(&it)) {
+                continue;
+            }
             for report in reports.iter().filter(is_its) {
                 poll.take_report(&self.grid, self.roster().voters().len(), report);
             }
@@ -159,18 +177,26 @@ impl Gateway {
         messages
     }
 
+    /// The number of the newest roster that it can show.
+    pub fn newest_roster(&self) -> u32 {
+        self.board.desk().later.as_ref().map_or(self.roster(), |it| &it.0).number()
+    }
+
     /// G4: what brings a guest from the roster with that number to the newest, and that one's number.
     pub fn news_since(&self, number: u32) -> Option<(Vec<ToGuest>, u32)> {
-        let later = self.board.desk().later.clone();
-        let newest = later.as_ref().map_or(self.roster(), |it| &it.0).number();
-        (number < newest).then_some(())?;
         let mut stock = Stock::after(None, &self.board.witness, Arc::default());
-        stock.later = later;
+        stock.later = self.board.desk().later.clone();
+        let newest = stock.later.as_ref().map_or(self.roster(), |it| &it.0).number();
         stock.is_certified().then(|| (stock.news_since(number), newest))
     }
 }
 
 impl Client {
+    /// The polls for which it has a use for more reports.
+    pub fn awaited(&self) -> impl Iterator<Item = Nonce> {
+        self.polls.iter().filter(|it| !it.is_served).map(|it| it.nonce)
+    }
+
     /// A poll that is made again keeps what the hubs have said, unless that has been sent on.
     /// It was then lost or too little, and must not count as had.
     fn begin_poll(&mut self, Request { nonce, singly, .. }: Request) {

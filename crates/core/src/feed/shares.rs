@@ -14,7 +14,7 @@ use crate::read::{Admission, FURTHER_REACH, SPARE_REACH};
 use crate::timing::CHECK_EVERY;
 use crate::{NodeId, Time};
 
-const SHARE_COSTS: Duration = Duration::from_millis(125);
+pub(crate) const SHARE_COSTS: Duration = Duration::from_millis(125);
 const SHARE_SAVED: Duration = Duration::from_millis(1250);
 /// Any share reaches beyond others' further hubs. The rest of its reach is halved at this place in its guest's order.
 const HALF_REACH_AT: u32 = 4;

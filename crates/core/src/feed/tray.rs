@@ -1,11 +1,11 @@
 //! What a node or a follower and its feeder leave for each other. No answer rests on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 use std::time::Duration;
 
-use stillframe_kernel::{Contents, Held};
+use stillframe_kernel::{Contents, Held, Nonce};
 
 use super::difference::Difference;
 use crate::crypto::MultiSignature;
@@ -27,7 +27,7 @@ const REPORTS_MAX: usize = 1024;
 pub(crate) struct Offer {
     pub roster: Arc<Roster>,
     /// The last few certified views, newest first. There is none until this roster has a certificate.
-    pub recent: VecDeque<Arc<Snapshot>>,
+    pub recent: Arc<VecDeque<Arc<Snapshot>>>,
     /// The view that the next certificate will probably be for.
     pub draft: Option<Arc<Snapshot>>,
     /// At a voter: what owners have made of the draft's new values. Each may be from another base.
@@ -45,7 +45,9 @@ pub(crate) struct Tray {
     /// The same, even with no seat. A feeder that slept through a change would keep every later roster in memory.
     pub on_change: Option<Waker>,
     /// From the read path: hubs' reports on guests' polls.
-    pub(super) reports: Vec<GuestReport>,
+    reports: Vec<GuestReport>,
+    /// The polls that the feeder has a use for reports on, and how many answers those have had, counting repeats.
+    awaited: BTreeMap<Nonce, usize>,
     /// For the node: each follower's newest entry, whose signature has been checked.
     pub entries: BTreeMap<NodeId, Arc<Held>>,
     recent_max: usize,
@@ -71,9 +73,9 @@ impl SharedTray {
     }
 
     fn new(roster: Arc<Roster>, recent_max: usize) -> Self {
-        let (waker, on_change, reports, entries) = Default::default();
-        let tray =
-            Tray { offer: Offer::empty(roster), waker, on_change, reports, entries, recent_max };
+        let (waker, on_change, reports, awaited, entries) = Default::default();
+        let offer = Offer::empty(roster);
+        let tray = Tray { offer, waker, on_change, reports, awaited, entries, recent_max };
         Self(Arc::new(tray.into()))
     }
 
@@ -113,6 +115,7 @@ impl Tray {
         let Offer { roster, recent, draft, .. } = &mut self.offer;
         if snapshot.round() > roster.first_round() {
             let bytes = snapshot.values.bytes().max(1);
+            let recent = Arc::make_mut(recent);
             recent.truncate((self.recent_max - 1).min(RECENT_BYTES_MAX / bytes));
             recent.push_front(snapshot);
             (*draft, self.offer.beat) = (None, beat);
@@ -125,11 +128,27 @@ impl Tray {
         self.ring();
     }
 
-    pub fn add_report(&mut self, report: &GuestReport) {
-        if self.is_wanted() && self.reports.len() < REPORTS_MAX {
-            self.reports.push(report.clone());
+    /// It wakes the feeder only once the poll may have a quorum, since fewer answers are of no use.
+    pub fn add_report(&mut self, it: &GuestReport) {
+        let Some(answers) = self.awaited.get_mut(&it.report.nonce) else { return };
+        *answers += it.report.parts.iter().map(|part| part.voters.len()).sum::<usize>();
+        self.reports.extend((self.reports.len() < REPORTS_MAX).then(|| it.clone()));
+        if *answers >= self.offer.roster.quorum() || self.reports.len() >= REPORTS_MAX / 2 {
             self.ring();
         }
+    }
+
+    pub(super) fn await_reports(&mut self, nonce: Nonce) {
+        self.awaited.entry(nonce).or_default();
+    }
+
+    pub(super) fn take_reports(&mut self) -> Vec<GuestReport> {
+        std::mem::take(&mut self.reports)
+    }
+
+    /// Further reports on any other poll are dropped.
+    pub(super) fn await_only(&mut self, polls: &BTreeSet<Nonce>) {
+        self.awaited.retain(|nonce, _| polls.contains(nonce));
     }
 }
 

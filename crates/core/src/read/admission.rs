@@ -19,12 +19,16 @@ pub(crate) const SPARE_REACH: Duration = Duration::from_millis(100);
 const SPARE_COSTS: u32 = 3;
 /// That of the further hubs of a poll whose own is the whole of the savings. Others' is less in proportion.
 pub(crate) const FURTHER_REACH: Duration = Duration::from_millis(400);
+/// The budget has room while polls take under three quarters of it, but for a burst of this much.
+const ROOMY_BURST: Duration = Duration::from_millis(300);
 /// The read path empties the list in each turn, so this is reached only if its thread hangs.
 const WAITING_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Admission {
     budget: Budget,
+    /// The same at a third more of each cost, so that it runs out well before any poll has to wait.
+    room: Budget,
     /// What it takes of the budget to send one poll to one hub of each block.
     cost: Duration,
     /// For the read path, each with its reach.
@@ -49,9 +53,20 @@ impl Admission {
         self.budget.ready_at(reach)
     }
 
+    /// Whether there is room for polls that a guest could do without.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.room.ready_at(ROOMY_BURST) <= now
+    }
+
+    fn spend(&mut self, now: Time, cost: Duration) {
+        self.budget.spend(now, cost);
+        self.room.spend(now, cost * 4 / 3);
+        self.room.forgive_beyond(now + Budget::SAVED);
+    }
+
     /// Pays for the poll, and says whether the read path must be woken. One with no reach is never repeated.
     pub fn admit(&mut self, now: Time, poll: GuestPoll, reach: Duration) -> bool {
-        self.budget.spend(now, self.cost * if reach == SPARE_REACH { SPARE_COSTS } else { 1 });
+        self.spend(now, self.cost * if reach == SPARE_REACH { SPARE_COSTS } else { 1 });
         self.budget.forgive_beyond(now + Budget::SAVED + self.cost);
         self.admitted.extend((self.admitted.len() < WAITING_MAX).then_some((poll, reach)));
         self.admitted.len() == 1
@@ -60,6 +75,8 @@ impl Admission {
     /// Pays `times` the cost for further hubs, if their poll's `reach` allows.
     pub fn try_further(&mut self, now: Time, times: f64, reach: Duration) -> bool {
         let reach = FURTHER_REACH.mul_f64(reach.div_duration_f64(Budget::SAVED));
-        !reach.is_zero() && self.budget.try_spend(now, self.cost.mul_f64(times), reach)
+        let is_allowed = !reach.is_zero() && self.ready_at(reach) <= now;
+        is_allowed.then(|| self.spend(now, self.cost.mul_f64(times)));
+        is_allowed
     }
 }

@@ -1,11 +1,14 @@
-//! Keeps links to two voters, and replaces one that falls silent, keeps failing the follower, or is far off.
+//! Keeps links to two voters, and replaces one that falls silent, keeps failing the follower, is slow or is far off.
 //!
 //! One that still answers is closed only once its successor has, so a wrong guess costs a handshake and no wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stillframe_kernel::Nonce;
+
 use super::gauge::Echo;
+use super::heats::Heats;
 use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
@@ -73,6 +76,9 @@ struct Gateway {
     /// How many more of its entries were passed over than taken. Answers to polls do not make up for those.
     passed_over: u32,
     polls: Samples<5>,
+    /// Its last pong came with [`Down::ROOM`](crate::message::feed::Down::ROOM).
+    has_room: bool,
+    heats: Heats,
 }
 
 #[derive(Default)]
@@ -111,11 +117,60 @@ impl Gateways {
         &self.ready
     }
 
-    /// The link for polls and entries: if possible, one that has not failed, is near, and carries no views.
+    /// The link for polls and entries: if possible, one that has not failed, is near and quick, and carries no views.
     pub fn choose(&self, cx: &Context, upstreams: &Upstreams) -> Option<LinkId> {
         self.ready.iter().copied().min_by_key(|it| {
-            (self.has_failed(*it), !cx.links.is_near(*it), upstreams.is_feeding(*it))
+            (
+                self.has_failed(*it),
+                !cx.links.is_near(*it),
+                self.is_slow(*it),
+                upstreams.is_feeding(*it),
+            )
         })
+    }
+
+    /// The other voter, if that and the follower's own processor have room for a poll that goes to `gateway`.
+    pub fn second(&self, gateway: LinkId) -> Option<LinkId> {
+        let is_free =
+            |it: &&Gateway| it.has_room && it.link != gateway && self.ready.contains(&it.link);
+        self.all.iter().find(is_free).filter(|_| self.lateness.mean().is_zero()).map(|it| it.link)
+    }
+
+    pub fn note_room(&mut self, link: LinkId) {
+        self.find(link).into_iter().for_each(|it| it.has_room = true);
+    }
+
+    pub fn begin_heat(&mut self, nonce: Nonce, links: [LinkId; 2]) {
+        let runners = self.all.iter_mut().filter(|it| links.contains(&it.link));
+        runners.for_each(|it| it.heats.begin(nonce));
+    }
+
+    /// `link` has answered that poll, which may have ended already.
+    pub fn note_heat(&mut self, now: Time, link: LinkId, nonce: Nonce) {
+        let slack = self.slack() / 2;
+        self.find(link).into_iter().for_each(|it| it.heats.note_answer(now, nonce, slack));
+    }
+
+    pub fn note_won(&mut self, now: Time, nonce: Nonce) {
+        self.all.iter_mut().for_each(|it| it.heats.note_won(now, nonce));
+    }
+
+    /// A voter that is this far behind the other would have lost to a hedge too.
+    fn judge_heats(&mut self, now: Time) {
+        let wait = self.longest / 2 + self.slack() * 2;
+        for Gateway { heats, strikes, .. } in &mut self.all {
+            let new = (STRIKES_MAX - 1) * u32::from(heats.take_missed(now, wait));
+            *strikes = (*strikes + new).min(STRIKES_MAX);
+        }
+    }
+
+    fn is_slow(&self, link: LinkId) -> bool {
+        self.all.iter().any(|it| it.link == link && it.heats.is_slow())
+    }
+
+    /// Whether another near voter would probably serve it better.
+    fn is_poor(&self, cx: &Context, link: LinkId) -> bool {
+        !cx.links.is_near(link) || self.is_slow(link)
     }
 
     /// The usual round trip to a gateway.
@@ -191,7 +246,7 @@ impl Gateways {
     pub fn handle_pong(&mut self, now: Time, link: LinkId, lead: Round) {
         let clear_trip = self.clear_trip();
         let Some(gateway) = self.find(link).filter(|it| it.awaits_pong) else { return };
-        gateway.lead = Some(lead);
+        (gateway.lead, gateway.has_room) = (Some(lead), false);
         let trip = gateway.has_answered.then(|| now - gateway.pinged_at);
         (gateway.awaits_pong, gateway.has_answered) = (false, true);
         trip.inspect(|_| gateway.echo.note_pong(now, gateway.pinged_at, clear_trip));
@@ -251,6 +306,7 @@ impl Gateways {
     }
 
     pub fn advance(&mut self, cx: &mut Context, upstreams: &Upstreams) {
+        self.judge_heats(cx.now);
         self.is_link_full = upstreams.is_skipping() || !cx.kernel.link_delay().is_zero();
         if self.is_link_clear(cx.now) && !upstreams.is_receiving() {
             (self.excused_at, self.witnesses) = Default::default();
@@ -294,14 +350,14 @@ impl Gateways {
         self.ready.iter().copied().filter(has_failed).find(|it| !upstreams.is_feeding(*it))
     }
 
-    /// A third voter has answered. It replaces one that has failed, or one that is further off.
+    /// A third voter has answered. It replaces one that has failed, or one that is slow or further off.
     fn close_surplus(&mut self, cx: &mut Context, upstreams: &Upstreams) {
         let &[first, second, new] = &self.ready[..] else { return };
-        let is_further = |it: &LinkId| {
-            cx.links.is_near(new) && !cx.links.is_near(*it) && !upstreams.is_arriving(*it)
+        let is_worse = |it: &LinkId| {
+            cx.links.is_near(new) && self.is_poor(cx, *it) && !upstreams.is_arriving(*it)
         };
         let surplus =
-            self.failed(upstreams).or([first, second].into_iter().find(is_further)).unwrap_or(new);
+            self.failed(upstreams).or([first, second].into_iter().find(is_worse)).unwrap_or(new);
         if std::mem::take(&mut self.are_mute) {
             self.left_mute = self.left_mute.map(|count| count + 1);
             [first, second].into_iter().for_each(|link| self.strike(link, STRIKES_MAX));
@@ -341,7 +397,7 @@ impl Gateways {
         cx.is_due(self.dial_at);
     }
 
-    /// It has the links that it needs, but an outage or a liar may have left it with a far one.
+    /// It has the links that it needs, but an outage or a liar may have left it with a far one, or one may be slow.
     fn go_home(&mut self, cx: &mut Context) {
         (self.dial_at, self.dials) = Default::default();
         let handshake = self.handshake() * 2;
@@ -352,7 +408,7 @@ impl Gateways {
         Vec::from_iter(cx.links.ids().filter(is_needless))
             .into_iter()
             .for_each(|it| cx.links.close(it));
-        let is_away = cx.links.has_near() && self.ready.iter().any(|it| !cx.links.is_near(*it));
+        let is_away = cx.links.has_near() && self.ready.iter().any(|it| self.is_poor(cx, *it));
         let gap = |homings| doubled(HOMING_AFTER, homings / 2, HOMING_GAP_MAX);
         if !is_away && cx.now > dialled_at + LEFT_FOR {
             self.homings = 0;

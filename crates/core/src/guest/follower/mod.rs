@@ -2,7 +2,8 @@
 //!
 //! It keeps links to two voters. One is its **gateway**, which polls for it and takes its entries. Its **upstream**
 //! pushes it views, and is the other voter or another follower. So no answer to a poll queues behind a view,
-//! and each link is ready to do the work of the other.
+//! and each link is ready to do the work of the other. While the other voter has room it polls too, so that no scan
+//! waits for one paused machine.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -12,12 +13,14 @@
 //! | `gauge` | whether a late upstream leaves a long link idle |
 //! | `scope` | which slots it is fed |
 //! | `standard` | how long it expects either to take |
-//! | `polls` | when it polls, and when it asks again |
+//! | `polls` | when it polls, through which voters, and when it asks again |
+//! | `heats` | which of its two voters keeps answering late |
 //! | `entries` | when it signs, and when it sends again |
 
 mod entries;
 mod gateways;
 mod gauge;
+mod heats;
 mod host;
 mod polls;
 mod scope;
@@ -285,6 +288,7 @@ impl Follower {
                 cx.links.note_listed();
                 self.upstreams.note_height(cx, link, height, None);
             }
+            room if room == Down::ROOM => self.gateways.note_room(link),
             Down::Tags { nonce, parts, height } => {
                 self.polls.handle_tags(cx, &mut self.gateways, link, nonce, &parts);
                 self.upstreams.note_height(cx, link, height, Some(nonce));

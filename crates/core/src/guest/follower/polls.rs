@@ -2,6 +2,9 @@
 //!
 //! Polls overlap, so that no scan waits for an earlier one's round trip. A gateway repeats a lost poll by itself, so it
 //! is asked again only once it has answered, or has given the poll up.
+//!
+//! A far follower sends each poll to both voters, since its link loses packets. A near one does so while the other
+//! voter says that it has room, since any machine can pause.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +16,7 @@ use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, Host, LinkId};
 use crate::Time;
 use crate::context::{Budget, doubled};
+use crate::feed::SHARE_COSTS;
 use crate::guest::TAGS_PER_VOTER_MAX;
 use crate::guest::pace::WAIT_MAX;
 use crate::message::Tags;
@@ -23,6 +27,9 @@ use crate::timing::{CALL_TIMEOUT, SUSPECT_FOR};
 /// Scans that come faster than this share polls, as do those of a quarter of a poll's usual time.
 const POLL_COSTS: Duration = Duration::from_millis(20);
 const POLLS_SAVED: u32 = 2;
+/// Polls that come faster than this go to one voter, so those to the other stay within the follower's share there.
+const HEAT_COSTS: Duration = SHARE_COSTS;
+const HEATS_SAVED: u32 = 4;
 /// On a thin link, answers wait behind a view. Polls must go on meanwhile, or their scans would miss the next.
 const UNANSWERED_MAX: usize = 8;
 /// An answered poll stays open until its view has come, which takes a second on a thin link.
@@ -43,6 +50,8 @@ struct Poll {
     link: LinkId,
     asked_at: Time,
     is_doubled: bool,
+    /// The other voter, if a near follower's went there too. The two are then timed as one.
+    second: Option<LinkId>,
     singly: bool,
     /// The gateways that are at work on it, and since when.
     out_at: BTreeMap<LinkId, Time>,
@@ -63,6 +72,7 @@ pub(super) struct Polls {
     is_wanted: bool,
     singly_until: Time,
     hedges: Budget,
+    heats: Budget,
     newest_link: LinkId,
     to_answer: Samples<9>,
     /// From then to the view, for the polls that had to wait for one.
@@ -91,6 +101,7 @@ impl Polls {
         nonce: Nonce,
         parts: &[Tags],
     ) {
+        gateways.note_heat(cx.now, link, nonce);
         let is_open = |it: &&mut Poll| it.nonce == nonce && cx.kernel.is_open(nonce);
         let Some(poll) = self.open.iter_mut().find(is_open) else { return };
         let (mut left, mut is_spoilt) =
@@ -108,6 +119,8 @@ impl Polls {
             }
         }
         if !poll.is_answered && cx.kernel.fresh_from(nonce).is_some() {
+            gateways.note_won(cx.now, nonce);
+            let link = if poll.second == Some(link) { poll.link } else { link };
             // A rival's win times only the rival, or a gateway could teach the follower to wait.
             let asked_at = match link == poll.link {
                 true => poll.asked_at,
@@ -154,12 +167,19 @@ impl Polls {
         {
             self.budget.spend(cx.now, POLL_COSTS.max(self.to_answer.usual() / 4));
             let (nonce, singly) = (cx.kernel.add_poll(cx.now), cx.now < self.singly_until);
+            let is_doubled = gateways.is_far() && cx.kernel.link_delay().is_zero();
+            let second = gateways.second(gateway).filter(|_| {
+                !gateways.is_far()
+                    && self.heats.try_spend(cx.now, HEAT_COSTS, HEAT_COSTS * HEATS_SAVED)
+            });
+            second.inspect(|second| gateways.begin_heat(nonce, [gateway, *second]));
             let mut poll = Poll {
                 nonce,
                 began_at: cx.now,
                 link: gateway,
                 asked_at: cx.now,
-                is_doubled: gateways.is_far() && cx.kernel.link_delay().is_zero(),
+                is_doubled,
+                second,
                 singly,
                 out_at: BTreeMap::new(),
                 since: cx.now,
@@ -168,9 +188,8 @@ impl Polls {
                 is_answered: false,
                 answered_at: Time::ZERO,
             };
-            let is_doubled = poll.is_doubled;
             let links = gateways.links().iter().filter(|link| is_doubled || **link == gateway);
-            links.for_each(|link| poll.ask(cx, *link, 0));
+            links.chain(&second).for_each(|link| poll.ask(cx, *link, 0));
             self.open.push_back(poll);
             self.is_wanted = false;
         }
@@ -189,7 +208,7 @@ impl Polls {
         let is_lost = |it: &&mut Poll| !cx.links.is_open(it.link) || is_new && it.repeats > 0;
         let mut lost = if unanswered.iter().any(is_lost) { unanswered } else { Vec::new() };
         for poll in &mut lost {
-            (poll.link, poll.asked_at, poll.since) = (gateway, cx.now, cx.now);
+            (poll.link, poll.second, poll.asked_at, poll.since) = (gateway, None, cx.now, cx.now);
             poll.earlier_repeats += std::mem::take(&mut poll.repeats);
         }
         if let Some(effort) = lost.last().map(|oldest| oldest.earlier_repeats) {
