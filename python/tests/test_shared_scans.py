@@ -94,13 +94,31 @@ def test_scans_end_again_once_the_node_has_forgotten_what_the_client_holds() -> 
             self.sharers += 1
             while lacks > 0 and left > 0:
                 await asyncio.sleep(0.1)
-                note_progress()
+                note_progress(40 << 10)
                 lacks, left = lacks - 0.1 / self.sharers, left - 0.1
             self.sharers -= 1
             self.is_held = bool(takes) and (self.is_held or lacks <= 0)
             return lacks <= 0
 
     assert are_within(5, Link().run([(it / 5, 5, 3) for it in range(100)])[30:])
+
+
+def test_scans_wait_for_no_place_if_only_the_nodes_own_link_is_long() -> None:
+    def are_prompt(least: float, part_takes: float) -> bool:
+        class Parts(Bench):
+            async def _take(self, left: float, takes: float) -> bool:
+                await asyncio.sleep(takes - 4 * part_takes)
+                for _ in range(4):
+                    await asyncio.sleep(part_takes)
+                    note_progress(48 << 10)
+                return left >= takes
+
+        calls = [(0, 5, least), *((1 + it / 5, 5.0, 1.0) for it in range(50))]
+        return are_within(1.01, Parts().run(calls, is_new=True))
+
+    assert are_prompt(0.2, 0.001)
+    assert not are_prompt(0.04, 0.001), "this node has been quick, so it is overloaded"
+    assert not are_prompt(0.2, 0.04), "this client's own link is thin"
 
 
 def test_scans_that_take_most_of_their_timeout_can_overlap() -> None:

@@ -190,7 +190,7 @@ impl Client {
     /// A view that shows every update acknowledged before the call began.
     ///
     /// While two scans of a large view are at the node, further calls wait a little, and share the view
-    /// of one that is sent after they began.
+    /// of one that is sent after they began. A node on a long link may have up to eight.
     pub async fn scan(&self) -> Result<View, Error> {
         self.scan_shared(|client| async move {
             if client.takes_values_ahead() {
@@ -482,8 +482,9 @@ impl Client {
         sink.expect(body.size_hint().lower());
         let timed_out = |_| self.transport.timed_out();
         while let Some(frame) = timeout_at(deadline(), body.frame()).await.map_err(timed_out)? {
-            crate::sharing::note_progress();
-            sink.take(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
+            let bytes = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
+            crate::sharing::note_progress(bytes.len());
+            sink.take(bytes);
         }
         Ok(sink)
     }

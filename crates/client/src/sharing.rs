@@ -5,6 +5,10 @@
 //! is fresh enough for that call, and carries its floors. So when a place is free, the newest call that
 //! waits takes it, and the earlier ones share its view. python/src/stillframe/_lanes.py does the same.
 //!
+//! A node on a long link needs many scans out even so, and they spend their time waiting for it, not in bringing values.
+//! So, like TCP's window, the places follow the least time that a scan has lately taken, which no overload raises. That
+//! holds only while answers come at the speed of a local network, since scans that share a thin link all end late.
+//!
 //! The scans that have the places may be slow, stuck or too hasty to succeed. So no call waits for long
 //! unless a later one, with at least its time, is out, or one with as long a timeout is arriving.
 
@@ -18,7 +22,15 @@ use tokio::time::{Instant, timeout_at};
 use crate::{Error, View};
 
 /// With only one, each call that overlaps another would have to wait for it.
-const SCANS_MAX: usize = 2;
+const PLACES_MIN: usize = 2;
+const PLACES_MAX: usize = 8;
+/// There is a place for each of these in the least time of a scan. A sample of that counts for [`LEAST_KEPT_FOR`].
+const LEAST_PER_PLACE: Duration = Duration::from_millis(20);
+const LEAST_KEPT_FOR: Duration = Duration::from_secs(60);
+/// The link to the node counts as wide for so long after a part of this size has come at 100 Mbit/s.
+const WIDE_FOR: Duration = Duration::from_secs(5);
+const TIMED_BYTES_MIN: usize = 16 << 10;
+const WIDE_PER_KIB: Duration = Duration::from_micros(82);
 /// A node sends a smaller view whole, so it costs no more when it is late.
 const VIEW_BYTES_MIN: usize = 48 << 10;
 /// A call waits for a place for this part of its timeout, or for [`PATIENCE_MAX`].
@@ -28,15 +40,26 @@ const PATIENCE_MAX: Duration = Duration::from_secs(1);
 const QUESTIONS_MAX: usize = 64;
 
 tokio::task_local! {
-    /// When a part of the answer last came, for the scan that this task has sent.
-    static MOVED_AT: MovedAt;
+    /// That of the scan that this task has sent.
+    static PROGRESS: Arc<Mutex<Progress>>;
 }
 
-type MovedAt = Arc<Mutex<Option<Instant>>>;
+#[derive(Default)]
+struct Progress {
+    /// When a part of the answer last came, and whether any has shown the link to be wide.
+    moved_at: Option<Instant>,
+    is_wide: bool,
+}
 
 /// Call this for each part of an answer. It counts only within [`Sharing::run`].
-pub(crate) fn note_progress() {
-    MOVED_AT.try_with(|it| *lock(it) = Some(Instant::now())).ok();
+pub(crate) fn note_progress(bytes: usize) {
+    let note = |it: &Arc<Mutex<Progress>>| {
+        let (mut progress, now) = (lock(it), Instant::now());
+        let is_quick = |at: Instant| now - at <= WIDE_PER_KIB * (bytes >> 10) as u32;
+        let last = progress.moved_at.replace(now);
+        progress.is_wide |= bytes >= TIMED_BYTES_MIN && last.is_some_and(is_quick);
+    };
+    PROGRESS.try_with(note).ok();
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -55,6 +78,9 @@ struct Calls {
     /// How many scans may be out, for each question whose last scan succeeded. Any other has one place,
     /// since its scan may need the whole view, and all of the link for that.
     places: HashMap<String, usize>,
+    /// The least time that a scan has lately taken, and when that ended.
+    least: Option<(Duration, Instant)>,
+    wide_at: Option<Instant>,
 }
 
 /// Calls of which a later one can answer for an earlier one, by their rising numbers.
@@ -76,7 +102,7 @@ struct Waiting {
 struct Terms {
     deadline: Instant,
     timeout: Duration,
-    moved_at: MovedAt,
+    progress: Arc<Mutex<Progress>>,
 }
 
 impl Group {
@@ -101,7 +127,8 @@ impl Group {
     fn insist(&mut self, number: u64, since: Instant) {
         let Some(own) = self.waiting.get(&number).map(|it| it.terms.clone()) else { return };
         let lasts = |it: &Terms| it.deadline >= own.deadline;
-        let arrives = |it: &Terms| it.timeout >= own.timeout && *lock(&it.moved_at) >= Some(since);
+        let arrives =
+            |it: &Terms| it.timeout >= own.timeout && lock(&it.progress).moved_at >= Some(since);
         if !self.sent.iter().any(|(other, it)| *other > number && lasts(it) || arrives(it)) {
             let newest = self.waiting.last_key_value().filter(|(_, it)| lasts(&it.terms));
             self.send(newest.map_or(number, |(newest, _)| *newest));
@@ -165,6 +192,19 @@ impl Drop for Call<'_> {
 }
 
 impl Calls {
+    /// A scan has succeeded, so long after it was sent.
+    fn note_time(&mut self, took: Duration, is_wide: bool) {
+        let now = Instant::now();
+        let least = self.least.filter(|(least, at)| *least < took && now < *at + LEAST_KEPT_FOR);
+        self.least = least.or(Some((took, now)));
+        self.wide_at = is_wide.then_some(now).or(self.wide_at).filter(|at| now < *at + WIDE_FOR);
+    }
+
+    fn places_for_large_views(&self) -> usize {
+        let least = self.wide_at.and(self.least).map_or(Duration::ZERO, |it| it.0);
+        (least.div_duration_f64(LEAST_PER_PLACE) as usize).clamp(PLACES_MIN, PLACES_MAX)
+    }
+
     fn note_size(&mut self, question: &str, view: Option<&View>) {
         self.places.remove(question);
         let Some(view) = view else { return };
@@ -172,7 +212,8 @@ impl Calls {
             self.places.clear();
         }
         let bytes: usize = view.slots.iter().flat_map(|slot| &slot.value).map(|it| it.len()).sum();
-        let places = if bytes < VIEW_BYTES_MIN { usize::MAX } else { SCANS_MAX };
+        let places =
+            if bytes < VIEW_BYTES_MIN { usize::MAX } else { self.places_for_large_views() };
         self.places.insert(question.into(), places);
     }
 }
@@ -192,13 +233,14 @@ impl Sharing {
         timeout: Duration,
         scan: impl FnOnce(Duration) -> F,
     ) -> Option<Result<View, Error>> {
-        let ((sender, mut turn), moved_at) = (oneshot::channel(), MovedAt::default());
+        let ((sender, mut turn), progress) =
+            (oneshot::channel(), Arc::<Mutex<Progress>>::default());
         let call = {
-            let Calls { next_number, groups, places } = &mut *self.calls();
+            let Calls { next_number, groups, places, .. } = &mut *self.calls();
             let (number, began) = (*next_number, Instant::now());
             *next_number += 1;
             let group = groups.entry(question.clone()).or_default();
-            let terms = Terms { deadline: began + timeout, timeout, moved_at: moved_at.clone() };
+            let terms = Terms { deadline: began + timeout, timeout, progress: progress.clone() };
             group.waiting.insert(number, Waiting { turn: sender, terms });
             group.admit(places.get(&question));
             Call { sharing: self, question, number, began }
@@ -214,10 +256,13 @@ impl Sharing {
             };
         };
         let left = if has_waited { deadline - Instant::now() } else { timeout };
-        Some(match shared {
-            Some(view) => Ok(Arc::unwrap_or_clone(view)),
-            None => call.end(MOVED_AT.scope(moved_at, scan(left)).await),
-        })
+        if let Some(view) = shared {
+            return Some(Ok(Arc::unwrap_or_clone(view)));
+        }
+        let sent_at = Instant::now();
+        let outcome = PROGRESS.scope(progress.clone(), scan(left)).await;
+        outcome.is_ok().then(|| self.calls().note_time(sent_at.elapsed(), lock(&progress).is_wide));
+        Some(call.end(outcome))
     }
 }
 

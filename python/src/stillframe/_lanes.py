@@ -19,9 +19,18 @@ T = TypeVar("T")
 CALLS_MAX = 100
 """Each holds a connection, of which a node takes 1,024."""
 
-LARGE_CALLS_MAX = 2
+LARGE_PLACES_MIN, LARGE_PLACES_MAX = 2, 8
 """With the same key. Each scan that is out is sent every value that has changed since the last one
-ended, so scans of large views that piled up after a pause would cost ever more, and stay late."""
+ended, so scans of large views that piled up after a pause would cost ever more, and stay late.
+
+A node on a long link needs more, so they follow the least time that a scan has lately taken. That
+holds only while answers come at 100 Mbit/s, since scans that share a thin link all end late."""
+
+_LEAST_SECONDS_PER_PLACE = 0.02
+_LEAST_KEPT_SECONDS = 60.0
+_WIDE_SECONDS = 5.0
+_WIDE_BYTES_PER_SECOND = 12.5e6
+_TIMED_BYTES_MIN = 16 << 10
 
 # Those may be slow, stuck or too hasty to succeed, so a call waits only so long for one of them.
 _PATIENCE_SHARE = 0.2
@@ -38,15 +47,18 @@ class _Call:
     seconds: float
     moved_at: float = -math.inf
     """When a part of its own answer last came."""
+    is_wide: bool = False
+    """Whether any part has shown the link to be wide."""
 
 
 _SENT: ContextVar[_Call | None] = ContextVar("sent", default=None)
 
 
-def note_progress() -> None:
+def note_progress(size: int) -> None:
     """Call this for each part of an answer. It counts only within `Lane.run`."""
     if call := _SENT.get():
-        call.moved_at = _now()
+        gap, call.moved_at = _now() - call.moved_at, _now()
+        call.is_wide |= size >= max(_TIMED_BYTES_MIN, gap * _WIDE_BYTES_PER_SECOND)
 
 
 @dataclass
@@ -67,6 +79,7 @@ class Lane:
         self._is_large = is_large
         # For the keys whose last call succeeded.
         self._limits: dict[Hashable, int] = {}
+        self._least, self._least_at, self._wide_at = math.inf, -math.inf, -math.inf
 
     async def run(
         self,
@@ -88,6 +101,7 @@ class Lane:
             await self._wait(key, group, number, own, seconds)
             if own.turn.result() is not None:
                 return shared(own.turn.result())
+            sent_at = _now()
             try:
                 answer = await call()
             except Unavailable as error:
@@ -96,6 +110,7 @@ class Lane:
                 if error.code != "no_answer":
                     group.failure = Unavailable(error.code, error.message)
                 raise
+            self._note_time(_now() - sent_at, own.is_wide)
             self._note_size(key, answer)
             for earlier in list(itertools.takewhile(number.__gt__, group.waiting)):
                 group.waiting.pop(earlier).turn.set_result(answer)
@@ -140,12 +155,22 @@ class Lane:
         """How many may be out. A first scan, or one after a failure, may need all of the link."""
         return CALLS_MAX if self._is_large is None else self._limits.get(key, 1)
 
+    def _note_time(self, took: float, is_wide: bool) -> None:
+        if took <= self._least or _now() >= self._least_at + _LEAST_KEPT_SECONDS:
+            self._least, self._least_at = took, _now()
+        if is_wide:
+            self._wide_at = _now()
+
+    def _large_places(self) -> int:
+        least = self._least if _now() < self._wide_at + _WIDE_SECONDS else 0
+        return min(max(int(least / _LEAST_SECONDS_PER_PLACE), LARGE_PLACES_MIN), LARGE_PLACES_MAX)
+
     def _note_size(self, key: Hashable, answer: object) -> None:
         if self._is_large is None:
             return
         if key not in self._limits and len(self._limits) >= _KEYS_MAX:
             self._limits.clear()
-        self._limits[key] = LARGE_CALLS_MAX if self._is_large(answer) else CALLS_MAX
+        self._limits[key] = self._large_places() if self._is_large(answer) else CALLS_MAX
 
     def _leave(self, key: Hashable, group: _Group, number: int) -> None:
         group.waiting.pop(number, None)

@@ -51,7 +51,7 @@ class Scans:
         items, intake, end = Views(), Intake(stock), None
         # The connection can serve again only if the answer is read to its last byte.
         async for chunk, _ in response.content.iter_chunks():
-            note_progress()
+            note_progress(len(chunk))
             for item in items.feed(chunk):
                 if "status" in item:
                     problem = msgspec.convert(item, Belated)

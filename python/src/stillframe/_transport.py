@@ -189,7 +189,7 @@ async def read_as(answer: type[T], response: aiohttp.ClientResponse) -> T:
         return msgspec.json.decode(await response.read(), type=answer)
     views, whole = Views(), []
     async for chunk, _ in response.content.iter_chunks():
-        note_progress()
+        note_progress(len(chunk))
         whole += views.feed(chunk)
     if len(whole) != 1 or views.is_within_view():
         raise msgspec.DecodeError("it is not one whole view")

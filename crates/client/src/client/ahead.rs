@@ -55,8 +55,9 @@ impl Client {
     ) -> Result<Option<(View, Arc<Stock>)>, Error> {
         let mut items = Items::default();
         while let Some(frame) = body.frame().await {
-            crate::sharing::note_progress();
-            items.push(frame.map_err(Error::broken)?.into_data().unwrap_or_default());
+            let bytes = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
+            crate::sharing::note_progress(bytes.len());
+            items.push(bytes);
             let mut take = |item: Item, bytes: &Bytes| match item {
                 Item { status: Some(_), .. } => Err(self.failure_in(bytes)?),
                 Item { round: Some(_), .. } => intake.finish(item, bytes).map(Break),

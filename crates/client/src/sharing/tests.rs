@@ -131,7 +131,7 @@ async fn scans_end_again_once_the_node_has_forgotten_what_the_client_holds() {
         sharers.update(|it| it + 1);
         while lacks > 0.0 && Instant::now() < deadline {
             sleep(100 * MS).await;
-            note_progress();
+            note_progress(40 << 10);
             lacks -= 1.0 / f64::from(sharers.get());
         }
         sharers.update(|it| it - 1);
@@ -143,4 +143,36 @@ async fn scans_end_again_once_the_node_has_forgotten_what_the_client_holds() {
         bench.sharing.run(String::new(), 5000 * MS, scan).await.is_some_and(|it| it.is_ok())
     };
     assert!(join_all((0..100).map(call)).await[30..].iter().all(|it| *it));
+}
+
+/// The longest of five calls a second, after scans that have taken `least` and then take a second.
+async fn longest_call(least: u32, part_takes: Duration) -> Duration {
+    let sharing = Sharing::default();
+    let scan = async |takes: Duration| {
+        sleep(takes - 4 * part_takes).await;
+        for _ in 0..4 {
+            sleep(part_takes).await;
+            note_progress(VIEW_BYTES_MIN);
+        }
+        let slot = Slot { value: Some(vec![0; VIEW_BYTES_MIN].into()), ..Slot::default() };
+        Ok(View { slots: vec![slot], ..View::default() })
+    };
+    let call = async |at: u32, takes: u32| {
+        sleep(at * MS).await;
+        let began = Instant::now();
+        sharing.run(String::new(), 5000 * MS, |_| scan(takes * MS)).await.unwrap().unwrap();
+        began.elapsed()
+    };
+    call(0, least).await;
+    join_all((0..50).map(|it| call(200 * it, 1000))).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_wait_for_no_place_if_only_the_nodes_own_link_is_long() {
+    assert_eq!(longest_call(200, MS).await, 1000 * MS);
+    assert!(
+        longest_call(40, MS).await > 1500 * MS,
+        "this node has been quick, so it is overloaded"
+    );
+    assert!(longest_call(200, 40 * MS).await > 1500 * MS, "this client's own link is thin");
 }
