@@ -118,6 +118,40 @@ fn a_scan_takes_one_poll_and_an_update_no_more_rounds_than_a_voters() {
     assert!(medians[0] < medians[1] + ms(20), "{medians:?}");
 }
 
+/// Has each of `voters` in turn stand still for 60 ms in every 200.
+fn pause_in_turn(world: &mut World, voters: impl Iterator<Item = usize>) {
+    for voter in voters {
+        for (is_paused, span) in [(true, 60), (false, 140)] {
+            world.set_paused(voter, is_paused);
+            world.run_for(ms(span)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_scan_waits_for_one_paused_voter() {
+    let only_scans = Load { updates_per_second: 0.0, ..MAIN_JOB };
+    let mut world = fleet(28, Crowd { followers_load: only_scans, ..crowd(56) }, u64::MAX);
+    world.clients.loads.fill(only_scans);
+    warm_up(&mut world);
+    let since = world.now();
+    pause_in_turn(&mut world, 0..28);
+    let scans = waits(&guests(&world).visitors, Wish::Scan, since);
+    assert!(scans.len() > 1000 && scans.last() < Some(&ms(45)), "{:?}", scans.last());
+}
+
+#[test]
+fn followers_leave_a_voter_that_keeps_pausing() {
+    let mut world = fleet(28, crowd(56), u64::MAX);
+    warm_up(&mut world);
+    let (voter, fed) = subscribers(&world).into_iter().max_by_key(|it| it.1).unwrap();
+    let dials = |world: &World| guests(world).visitors.iter().map(|it| it.dials).sum::<usize>();
+    let before = dials(&world);
+    pause_in_turn(&mut world, std::iter::repeat_n(voter as usize, 50));
+    assert!(fed > 2 && !subscribers(&world).contains_key(&voter));
+    assert!(dials(&world) - before < 20, "{} dials", dials(&world) - before);
+}
+
 #[test]
 fn far_down_the_feeds_a_scan_does_not_wait_for_the_certificate() {
     let mut world = fleet(16, crowd(96), 0);

@@ -80,3 +80,16 @@ impl Admission {
         is_allowed
     }
 }
+
+#[test]
+fn room_runs_out_while_no_poll_has_to_wait_yet() {
+    let ms = Duration::from_millis;
+    let has_room_at = |gap: u64| {
+        let mut admission = Admission { cost: ms(10), ..Admission::default() };
+        for now in (0..1000).map(|poll| ms(poll * gap)) {
+            assert!(admission.try_further(now, 1.0, SPARE_REACH));
+        }
+        admission.has_room(ms(1000 * gap))
+    };
+    assert_eq!([14, 12].map(has_room_at), [true, false]);
+}
