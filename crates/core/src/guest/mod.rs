@@ -22,7 +22,9 @@ use stillframe_kernel::{Chosen, DATE_HOLDS_FOR, Effect, Filled, GuestKernel, Hel
 
 use self::coming::Ended;
 pub(crate) use self::coming::{add_shown, can_hold};
+use self::follower::Loan;
 pub(crate) use self::follower::{Context as FollowerContext, Follower, Host};
+pub use self::follower::{UnpackedView, ViewUnpacking};
 use self::job::Job;
 pub(crate) use self::links::{BUSY_EVERY, Links, distance, order_of};
 pub use self::links::{DIAL_EVERY, DIALLED_MAX, LinkId, UNLISTED_PAUSE_MAX};
@@ -97,6 +99,7 @@ pub struct Guest {
     links: Links,
     /// One that is fed has this in place of jobs.
     follower: Option<Box<Follower>>,
+    loan: Loan,
     jobs: [Option<Job>; Errand::LANES],
     paces: [Pace; Errand::LANES],
     /// The last entry that it has seen certified in each slot, which no gateway need send again.
@@ -138,6 +141,7 @@ impl Guest {
         Self {
             links: Links::new(&roster, me),
             follower: Follower::of_guest(&roster, me),
+            loan: Loan::default(),
             kernel: GuestKernel::new(roster, me, keys, Nonce::draw(&mut rng)),
             me,
             jobs: Default::default(),

@@ -24,6 +24,7 @@ mod roster_saver;
 mod routes;
 mod signpost;
 mod start;
+mod unpacker;
 
 pub use self::admission::await_admission;
 pub use crowd::{Answer, LightSite, start_crowd};

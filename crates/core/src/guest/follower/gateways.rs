@@ -89,6 +89,8 @@ pub(super) struct Gateways {
     ready: Vec<LinkId>,
     trips: Samples<5>,
     pub lateness: Lateness,
+    /// The same for the thread that unpacks views. That has a low priority, so a full processor shows there first.
+    pub unpacking_lateness: Lateness,
     dial_at: Time,
     dials: u32,
     replacements: Budget,
@@ -133,7 +135,7 @@ impl Gateways {
     pub fn second(&self, gateway: LinkId) -> Option<LinkId> {
         let is_free =
             |it: &&Gateway| it.has_room && it.link != gateway && self.ready.contains(&it.link);
-        self.all.iter().find(is_free).filter(|_| self.lateness.mean().is_zero()).map(|it| it.link)
+        self.all.iter().find(is_free).filter(|_| self.late_by().is_zero()).map(|it| it.link)
     }
 
     pub fn note_room(&mut self, link: LinkId) {
@@ -218,7 +220,11 @@ impl Gateways {
     /// What an answer may be late by. A follower on a full processor cannot tell whose fault that is, and
     /// every hedge, race and handshake would fill it further. No peer can stretch this.
     pub fn slack(&self) -> Duration {
-        SLACK + (self.lateness.mean() * TURNS_AN_ANSWER).min(WAIT_MAX / 2)
+        SLACK + (self.late_by() * TURNS_AN_ANSWER).min(WAIT_MAX / 2)
+    }
+
+    fn late_by(&self) -> Duration {
+        self.lateness.mean().max(self.unpacking_lateness.mean())
     }
 
     fn find(&mut self, link: LinkId) -> Option<&mut Gateway> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use stillframe_kernel::{Contents, Filled, Held, LastVote, Nonce, Taken};
 
+use super::ViewUnpacking;
 use crate::guest::{Guest, GuestOutput};
 use crate::lattice::{Certificate, Equivocation, Height, Seq};
 use crate::members::Members;
@@ -34,6 +35,16 @@ pub(crate) trait Host {
 
     /// Whether every message arrives, unless its link ends. Some of a voter's are datagrams.
     fn has_reliable_links(&self) -> bool {
+        false
+    }
+
+    /// Has another thread do the work, or else returns it.
+    fn lend(&mut self, work: ViewUnpacking) -> Option<ViewUnpacking> {
+        Some(work)
+    }
+
+    /// Whether such work has yet to come back.
+    fn has_lent(&self) -> bool {
         false
     }
 
@@ -93,6 +104,14 @@ impl Host for Guest {
 
     fn has_reliable_links(&self) -> bool {
         true
+    }
+
+    fn lend(&mut self, work: ViewUnpacking) -> Option<ViewUnpacking> {
+        self.loan.begin(work)
+    }
+
+    fn has_lent(&self) -> bool {
+        self.loan.is_open
     }
 
     fn expect(&mut self, values: Filled) {

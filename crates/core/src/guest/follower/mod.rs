@@ -10,6 +10,7 @@
 //! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
 //! | `upstreams` | whom it takes views from, and when it moves |
+//! | `unpacking` | the work on a view that another thread can do |
 //! | `gauge` | whether a late upstream leaves a long link idle |
 //! | `scope` | which slots it is fed |
 //! | `standard` | how long it expects either to take |
@@ -25,6 +26,7 @@ mod host;
 mod polls;
 mod scope;
 mod standard;
+mod unpacking;
 mod upstreams;
 
 use std::sync::Arc;
@@ -39,6 +41,8 @@ use self::gateways::Gateways;
 pub(crate) use self::host::Host;
 use self::polls::Polls;
 use self::scope::Scope;
+pub(super) use self::unpacking::Loan;
+pub use self::unpacking::{UnpackedView, ViewUnpacking};
 use self::upstreams::Upstreams;
 use super::links::Links;
 use super::{Guest, GuestOutput, IDLE_POLL_EVERY, LinkId};
@@ -250,8 +254,27 @@ impl Follower {
     /// A link that has lied is closed.
     pub fn handle_message(&mut self, cx: &mut Context, link: LinkId, message: Down) {
         if self.take(cx, link, message).is_none() {
-            self.upstreams.leave(cx, link);
-            cx.links.close(link);
+            self.leave_liar(cx, link);
+        }
+    }
+
+    fn leave_liar(&mut self, cx: &mut Context, link: LinkId) {
+        self.upstreams.leave(cx, link);
+        cx.links.close(link);
+    }
+
+    fn take_unpacked(&mut self, cx: &mut Context, unpacked: UnpackedView) {
+        let (link, _) = unpacked.source;
+        let Some(view) = self.upstreams.take_unpacked(unpacked) else {
+            return self.leave_liar(cx, link);
+        };
+        let Some(Received { contents, difference, values }) = view else { return };
+        cx.kernel.expect(values);
+        self.serve_scans(cx);
+        let mut tray = self.tray.lock();
+        if tray.is_wanted() {
+            tray.offer.received = Some(difference.into());
+            tray.offer_draft(draft_of(&contents));
         }
     }
 
@@ -266,15 +289,9 @@ impl Follower {
             }
             Down::Cells { cells, receipt } => {
                 receipt.inspect(|receipt| cx.send(link, Up::Received(*receipt)));
-                let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
-                if let Some(Received { contents, difference, values }) = view {
-                    cx.kernel.expect(values);
-                    self.serve_scans(cx);
-                    let mut tray = self.tray.lock();
-                    if tray.is_wanted() {
-                        tray.offer.received = Some(difference.into());
-                        tray.offer_draft(draft_of(&contents));
-                    }
+                let work = self.upstreams.add(cx, link, cells, receipt.is_some());
+                if let Some(work) = work.and_then(|it| cx.kernel.lend(it)) {
+                    self.take_unpacked(cx, work.run());
                 }
             }
             Down::Certified(certificate, beat) => {
@@ -343,7 +360,7 @@ impl Follower {
         self.wants_poll |= wants_poll;
         cx.now.checked_sub(self.due_at).into_iter().for_each(|it| gateways.lateness.note_timer(it));
         gateways.advance(cx, upstreams);
-        upstreams.advance(cx, gateways, std::mem::take(closed));
+        upstreams.advance(cx, gateways, std::mem::take(closed), cx.kernel.has_lent());
         if let Some(gateway) = gateways.choose(cx, upstreams) {
             self.wants_poll |= may_write && entries.advance(cx, gateways, gateway);
             // Only a poll shows whether the upstream withholds the view that has its entry.

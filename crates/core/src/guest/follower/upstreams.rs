@@ -15,6 +15,7 @@ use stillframe_kernel::{Chosen, Contents};
 use super::gateways::Gateways;
 use super::gauge::Gauge;
 use super::standard::Standard;
+use super::unpacking::{UnpackedView, ViewUnpacking};
 use super::{Context, GuestOutput, LinkId, Links};
 use crate::context::{Budget, doubled};
 use crate::feed::{Received, Stream, bytes_of};
@@ -40,6 +41,9 @@ const BAD_FOLLOWER_COSTS: Duration = Duration::from_secs(60);
 /// One that never began may be behind NAT, and has cost no wait.
 const VAIN_DIAL_COSTS: Duration = Duration::from_secs(5);
 
+/// A view is unpacked once it has all come, which takes one hand-over between threads, or after this many pieces.
+const PIECES_MAX: usize = 8;
+
 /// A view takes more work than an answer does.
 fn lag_slack(gateways: &Gateways) -> Duration {
     gateways.slack() * 5 / 2
@@ -53,6 +57,9 @@ struct Upstream {
     /// What it has said that it holds, until the upstream has begun.
     base: Option<Arc<Contents>>,
     stream: Option<Stream>,
+    /// The pieces of a view that have yet to be unpacked, and the stream's views while an [`ViewUnpacking`] has that.
+    pieces: Vec<Vec<Cell>>,
+    lent: Vec<Arc<Contents>>,
     has_delivered: bool,
     /// That of the last certificate that it has shown ahead of its view.
     ahead: Height,
@@ -196,7 +203,7 @@ impl Upstreams {
     }
 
     pub fn views(&self) -> impl Iterator<Item = &Arc<Contents>> {
-        self.all().flat_map(|it| &it.stream).flat_map(Stream::views)
+        self.all().flat_map(|it| it.stream.iter().flat_map(Stream::views).chain(&it.lent))
     }
 
     /// `None` if the upstream has lied.
@@ -209,30 +216,46 @@ impl Upstreams {
         Some(())
     }
 
-    /// Returns the view that the cells end, if they do. `None` if the upstream has lied.
+    /// Returns the work of unpacking these cells and those before them, once that is due.
     pub fn add(
         &mut self,
         cx: &Context,
         link: LinkId,
         cells: Vec<Cell>,
         is_last: bool,
-    ) -> Option<Option<Received>> {
+    ) -> Option<ViewUnpacking> {
         // Nothing proves a view until it has all come. Each upstream that needs more room leaves the next twice as much.
-        let light = cx.kernel.roster().light_wave_bytes() * usize::from(self.chosen.is_none());
+        let roster = cx.kernel.roster();
+        let light = roster.light_wave_bytes() * usize::from(self.chosen.is_none());
         let room = self.base_bytes * 2 + light + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
         if self.current.as_ref().is_some_and(|it| it.link == link) {
             self.gauge.note_piece(cx.now, cells.iter().map(Cell::bytes).sum(), is_last);
         }
-        let Some(Upstream { stream: Some(stream), arriving, .. }) = self.find(link) else {
-            return Some(None);
-        };
+        let Upstream { stream, pieces, lent, arriving, number, .. } = self.find(link)?;
+        let stream = stream.as_mut()?;
         *arriving =
             (arriving.0 + cx.now - arriving.1.unwrap_or(cx.now), (!is_last).then_some(cx.now));
-        if stream.add(cx.kernel.roster(), cells, room).is_none() {
-            self.overflows += u32::from(stream.bytes() > room);
-            return None;
-        }
-        if is_last { stream.end_view(cx.kernel.roster()).map(Some) } else { Some(None) }
+        pieces.push(cells);
+        (is_last || pieces.len() == PIECES_MAX).then_some(())?;
+        *lent = stream.views().cloned().collect();
+        let (stream, cells) = (std::mem::take(stream), pieces.drain(..).flatten().collect());
+        Some(ViewUnpacking {
+            source: (link, *number),
+            roster: roster.clone(),
+            stream,
+            cells,
+            room,
+            is_last,
+        })
+    }
+
+    /// Returns the view that the cells have ended, if they have. `None` if the upstream has lied.
+    pub fn take_unpacked(&mut self, unpacked: UnpackedView) -> Option<Option<Received>> {
+        let UnpackedView { source: (link, number), stream, view, needs_more_room } = unpacked;
+        let Some(it) = self.find(link).filter(|it| it.number == number) else { return Some(None) };
+        (it.stream, it.lent) = (Some(stream), Vec::new());
+        self.overflows += u32::from(needs_more_room && view.is_none());
+        view
     }
 
     /// The voter at `link` says that its snapshot is of this height, and may have answered a poll.
@@ -338,6 +361,8 @@ impl Upstreams {
             number,
             base,
             stream: None,
+            pieces: Vec::new(),
+            lent: Vec::new(),
             has_delivered: false,
             ahead: Height::default(),
             arriving: Default::default(),
@@ -380,7 +405,13 @@ impl Upstreams {
     }
 
     /// `closed` are the links that have ended since the last call.
-    pub fn advance(&mut self, cx: &mut Context, gateways: &mut Gateways, closed: Vec<LinkId>) {
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        gateways: &mut Gateways,
+        closed: Vec<LinkId>,
+        is_unpacking: bool,
+    ) {
         let gone = self.all().filter(|it| it.is_voter && !cx.links.is_open(it.link));
         let gone = Vec::from_iter(gone.map(|it| it.link).chain(closed));
         gone.into_iter().for_each(|link| self.leave(cx, link));
@@ -391,7 +422,10 @@ impl Upstreams {
             self.give_up(cx, rival);
             return cx.go_on_soon();
         }
-        self.leave_if_idle(cx, gateways);
+        // The view that it is behind by may be the one that it has yet to unpack.
+        if !is_unpacking {
+            self.leave_if_idle(cx, gateways);
+        }
         if self.current.is_none() {
             self.gauge.note_move(false);
             let spare =
@@ -404,7 +438,7 @@ impl Upstreams {
         }
         // A search for further voters must not end the upstream's slow handshake.
         cx.links.keep(cx.now, self.current.as_ref().map(|it| it.link));
-        self.race(cx, gateways);
+        (!is_unpacking).then(|| self.race(cx, gateways));
     }
 
     /// Whether it is behind on a very long link. A voter gauges its own.
