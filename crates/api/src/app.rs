@@ -130,7 +130,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
     floor::describe(&mut description);
     let description = Bytes::from(description.to_json().expect("a description is JSON"));
     let app = Arc::new(App {
-        cluster: crate::floor::name_of(&handle),
+        cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         challenges,
         exports,
         gate: Gate::new(handle.clone()),

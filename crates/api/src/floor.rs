@@ -24,19 +24,6 @@ use crate::line::Turn;
 /// The header of an answer that names its cluster and its round.
 pub(crate) type Naming = [(&'static str, String); 1];
 
-/// The name under which clients keep this node's floors. A site that has a new key takes a new name, which the thief of
-/// the last could not foresee. So the remedy for a liar also ends its false floors.
-pub(crate) fn name_of(handle: &crate::Handle) -> u128 {
-    let (roster, slot) = (handle.roster(), handle.slot());
-    let key_in = |roster: &stillframe_core::Roster| roster.contact(slot).map(|it| it.signing);
-    let first = (0..roster.number()).find_map(|number| key_in(&roster.earlier(number)?));
-    let mut name = roster.listing().cluster;
-    if let Some(key) = key_in(&roster).filter(|key| first.is_some_and(|it| it != *key)) {
-        name.iter_mut().zip(key).for_each(|(byte, other)| *byte ^= other);
-    }
-    u128::from_be_bytes(name)
-}
-
 /// Adds the header to the routes that take a [`Demand`].
 pub(crate) fn describe(api: &mut OpenApi) {
     let one = ObjectBuilder::new().schema_type(Type::String);
