@@ -47,3 +47,4 @@ Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--f
 | [An opening's late entry](bugs/opening-undoes-late-entry.md#the-sweep) | Voters refuse a value below the take, and object in a poll if they have renewed one | Fixed under one roster of wire version 9 |
 | [A guest's mark](bugs/guest-takes-mark-back.md#one-poll-for-the-marks) | One poll at each start, whose tags cover the marks | Fixed for every proof that a quorum holds |
 | [A full list's ids](bugs/full-list-forgets-ids.md) | A file of them | Fixed while the folder lasts |
+| [A false floor](bugs/false-floor.md) | A new key gives the floors a new name | Failed: clients then miss a set-back too |

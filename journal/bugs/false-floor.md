@@ -21,6 +21,16 @@ The commit "Try to have a node check the certificate that came with a floor" sen
 
 So a liar loses nothing, and it was reverted. A client that holds the roster was not built, and would do no better against the second lie: an acknowledgment of 0.4.0 has no certificate either, and its floor must hold, or a restored fleet could lose that update unnoticed. The last lie needs a proof of every slot in every answer.
 
+The commit "Try to end a liar's false floors with its key" needed no proof and no new client. A liar is mended by a new key, which it cannot foresee, so a site with a new key gave its floors a new name.
+On real processes, one client had round 10¹⁸ from a site. Another had seen an update there. The four voters were put back on disk images from before that update, and the site got a new key:
+
+| Program | The client with the false floor | The client that had seen the lost update |
+|---|---|---|
+| Before | `behind` | Refused the view: slot 1 had fallen from seq 34 to 20 |
+| With the new name | Served | **Was served the old value** |
+
+Keys are replaced in just such disasters, so this turned a refusal into a silent wrong answer. It was reverted.
+
 **Test.** `test_a_node_that_once_gave_a_false_round_can_be_used_again` is expected to fail.
 
 **Cost.** None.

@@ -1,8 +1,10 @@
 //! R5: what a member does with a proof that an owner has signed two values for one seq.
 
-use stillframe_kernel::lattice::{Equivocation, seq_of};
-use stillframe_kernel::{Entrance, NoVouch, NodeId};
+use stillframe_kernel::lattice::{Equivocation, Published, seq_of};
+use stillframe_kernel::members::Members;
+use stillframe_kernel::{Entrance, Kernel, NoVouch, NodeId, Nonce};
 
+use crate::hosts;
 use crate::member::Member;
 use crate::refusals::{ballot_for, liars_seal};
 use crate::world::{self, FORGED, LIAR, OWNER, entry};
@@ -43,4 +45,23 @@ fn only_two_signed_values_for_one_seq_convict() {
         assert_eq!(kernel.convict(Equivocation(*first.signed(), *second.signed())), convicts);
         assert_eq!(kernel.equivocations().len(), usize::from(convicts));
     }
+}
+
+/// G8.
+#[test]
+fn a_tag_tells_a_guest_just_the_marks_of_its_voter_and_only_if_the_nonce_asks() {
+    let (mut voter, polls) =
+        (hosts::Hosts::new().kernels.remove(1), hosts::start_guest(0).marks_polls());
+    let sets = [None, Some(Members::default()), Some(Members::from_iter([LIAR]))];
+    let fits = |voter: &Kernel, nonce| {
+        let (voted, tags) = voter.witness().answer(&[(hosts::LIGHT, nonce)]).unwrap();
+        sets.each_ref().map(|it| polls.check(nonce, it.as_ref(), (voted, &[1], &tags)) == [1])
+    };
+    assert_eq!(fits(&voter, polls.next_nonce()), [false, true, false]);
+    let sign = |value: u8| {
+        Published::sign(&hosts::ROSTER, world::keys(LIAR, 0), LIAR, 8, vec![value].into())
+    };
+    assert!(voter.convict(Equivocation(sign(1).signed_entry(), sign(2).signed_entry())));
+    assert_eq!(fits(&voter, polls.next_nonce()), [false, false, true]);
+    assert_eq!(fits(&voter, Nonce::default()), [true, false, false]);
 }
