@@ -216,9 +216,6 @@ impl Kernel {
         let is_valid = certificate.is_valid(&self.roster);
         is_valid.then(|| {
             self.check_disk_against(certificate);
-            if self.floor().is_some_and(|floor| certificate.ballot.round >= floor) {
-                self.moved_on.extend(certificate.votes.signers.iter());
-            }
             self.acceptor.checked_round = certificate.ballot.round.max(self.acceptor.checked_round);
             let seen_at = self.dating.sight(now, &certificate.ballot);
             Certified { certificate: certificate.clone(), roster: self.roster.digest(), seen_at }

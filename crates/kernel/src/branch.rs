@@ -20,7 +20,6 @@ impl Kernel {
             recovery: self.recovery.clone(),
             dating: self.dating.clone(),
             settled_at: self.settled_at,
-            moved_on: self.moved_on.clone(),
             header: self.header.clone(),
             choosing: self.choosing.clone(),
             doubt: self.doubt.clone(),

@@ -92,8 +92,6 @@ pub struct Kernel {
     pub(crate) dating: Dating,
     /// R17: when the member stops counting among the f, once that is known.
     pub(crate) settled_at: Option<Time>,
-    /// The voters that have signed a certificate since R11 ended, and so await none from before it.
-    pub(crate) moved_on: Members,
     pub(crate) header: Header,
     pub(crate) choosing: Choosing,
     pub(crate) doubt: Option<Doubt>,
@@ -166,7 +164,6 @@ impl Kernel {
             recovery: Recovery::new(stored.sound, stored.rebuild, stored.best, nonce),
             dating: Dating::default(),
             settled_at: None,
-            moved_on: Members::default(),
             header: Header::default(),
             choosing: Choosing::default(),
             doubt: None,

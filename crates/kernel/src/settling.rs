@@ -39,9 +39,6 @@ impl Kernel {
 
     /// Whether no owner or scan can still take a vote that this member has forgotten for good.
     pub fn has_settled(&self, now: Time) -> bool {
-        // No clock shows that a paused owner has stopped waiting for its certificate. Only its own word does.
-        let has_moved_on = |id| id == self.me || self.moved_on.contains(id);
         self.settled_at.is_some_and(|at| now >= at)
-            && (self.roster.faults() == 0 || self.roster.voters().iter().all(has_moved_on))
     }
 }

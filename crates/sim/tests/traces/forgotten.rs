@@ -295,19 +295,3 @@ fn a_node_that_starts_during_a_change_asks_for_the_bid() {
     script.start(x);
     script.until("X votes", |world| is(world, x, Standing::Voting));
 }
-
-/// Rounds go on, so that every voter which runs can be in a certificate.
-#[test]
-fn a_restarted_voter_is_ready_whether_or_not_another_is_down() {
-    let are_ready = [false, true].map(|is_one_down| {
-        let (mut script, [b, x, y, z]) = cluster();
-        is_one_down.then(|| script.crash_keeping(b, 0));
-        script.restart(x);
-        for _ in 0..60 {
-            [x, y, z].into_iter().for_each(|pid| _ = script.update(pid));
-            script.wait(ms(1000));
-        }
-        script.status(x).unwrap().ready
-    });
-    assert_eq!(are_ready, [true; 2]);
-}
