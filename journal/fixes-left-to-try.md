@@ -48,3 +48,4 @@ Checks for [placeholders](bugs/totals-row-becomes-members.md), [too early a `--f
 | [A guest's mark](bugs/guest-takes-mark-back.md#one-poll-for-the-marks) | One poll at each start, whose tags cover the marks | Fixed for every proof that a quorum holds |
 | [A full list's ids](bugs/full-list-forgets-ids.md) | A file of them | Fixed while the folder lasts |
 | [A false floor](bugs/false-floor.md) | A new key gives the floors a new name | Failed: clients then miss a set-back too |
+| [A pause that no clock counts](bugs/forgotten-vote.md#a-pause-that-no-clock-counts) | A restarted voter waits for every other's word | Failed: it is never ready while one is down |

@@ -1,6 +1,6 @@
 # A second reading of the open losses and wrong answers
 
-A model that wrote none of these arguments checked each against the code. **Nothing here was built.** Where the table names a way, the bug has a fix left to try.
+A model that wrote none of these arguments checked each against the code. **Nothing here was built.** Where the table names a way, the bug has a fix left to try. [Another page](fixes-left-to-try.md#fixes-that-have-been-built) lists those that have been built since.
 
 | Bug | Does the argument hold? | What is left to try |
 |---|---|---|

@@ -56,3 +56,7 @@ Dating a view by a later one that covers it, which was the fourth corner.
 This stays open (`known_issue_a_pause_that_no_clock_counts_dates_a_forgotten_vote`). The owner sees the messages and the times of a quick, faultless round, in which it must acknowledge.
 A poll after every certificate would close it for updates, and was built and reverted. That test then held, but 6 of the 17 in `crates/sim/tests/thin_voters.rs` failed, some with waits of 5.2 to 8 s and no fault but a thin link or a bad sponsor.
 In `stillframe-sim measure -n 100 --real-work`, acknowledgments went from 91 to 116 ms at the median. A scan would need a poll after its view's certificate too, which a busy fleet overtakes each time. That was not built.
+
+The other end was tried too, in the commit "Try to settle a restarted voter by the others' word, and not by a clock". A restarted voter stayed among the f until every other had signed a certificate from its floor on, which a paused owner cannot do.
+But a paused voter looks like a dead one. With one of four down, the restarted one was still not ready after a simulated minute of rounds, so `/readyz` would fail and every rolling restart would stop. It would not have covered guests either, which sign no certificate. It was reverted.
+The expected failure did not judge it, since that test's certificates name the paused owner.
