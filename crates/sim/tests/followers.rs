@@ -19,6 +19,7 @@ const MAIN_JOB: Load = Load {
     values: ValueKind::Telemetry,
     impatience: 0.0,
 };
+const ONLY_SCANS: Load = Load { updates_per_second: 0.0, ..MAIN_JOB };
 /// By then every member has started.
 const WARM_UP: Duration = ms(3000);
 
@@ -130,9 +131,8 @@ fn pause_in_turn(world: &mut World, voters: impl Iterator<Item = usize>) {
 
 #[test]
 fn no_scan_waits_for_one_paused_voter() {
-    let only_scans = Load { updates_per_second: 0.0, ..MAIN_JOB };
-    let mut world = fleet(28, Crowd { followers_load: only_scans, ..crowd(56) }, u64::MAX);
-    world.clients.loads.fill(only_scans);
+    let mut world = fleet(28, Crowd { followers_load: ONLY_SCANS, ..crowd(56) }, u64::MAX);
+    world.clients.loads.fill(ONLY_SCANS);
     warm_up(&mut world);
     let since = world.now();
     pause_in_turn(&mut world, 0..28);
@@ -142,7 +142,9 @@ fn no_scan_waits_for_one_paused_voter() {
 
 #[test]
 fn followers_leave_a_voter_that_keeps_pausing() {
-    let mut world = fleet(28, crowd(56), u64::MAX);
+    let mut world = fleet(28, Crowd { followers_load: ONLY_SCANS, ..crowd(56) }, u64::MAX);
+    world.clients.loads.fill(ONLY_SCANS);
+    world.clients.loads[0] = MAIN_JOB;
     warm_up(&mut world);
     let (voter, fed) = subscribers(&world).into_iter().max_by_key(|it| it.1).unwrap();
     let dials = |world: &World| guests(world).visitors.iter().map(|it| it.dials).sum::<usize>();
