@@ -11,9 +11,6 @@ use crate::samples::Samples;
 
 /// A view needs a few round trips to fill a link, for the last one's receipt and TCP's slow start.
 const IDLE_TRIPS: u32 = 5;
-/// A lost receipt, or TCP's own probing, now and then holds a view up for some more. So an upstream gets these too,
-/// unless the one before it has been left.
-const TRUSTED_TRIPS: u32 = 3;
 /// Pongs must have been prompt for the last so many of those.
 const PROMPT_TRIPS: u32 = 3;
 /// What a busy machine or a further region adds to a prompt pong.
@@ -90,8 +87,7 @@ impl Gauge {
     pub fn idle_from(&mut self, now: Time, is_behind: bool, trip: Duration) -> Option<Time> {
         self.wait = is_behind.then(|| self.wait.unwrap_or((now, 0)));
         let (since, bytes) = self.wait?;
-        let trips = IDLE_TRIPS + TRUSTED_TRIPS * u32::from(self.left == 0);
-        let to_begin = doubled(trip * trips, self.left / LEFT_PER_DOUBLING, Duration::MAX);
+        let to_begin = doubled(trip * IDLE_TRIPS, self.left / LEFT_PER_DOUBLING, Duration::MAX);
         // The quickest view may have had a shared line to itself.
         let busy = self.per_kib.usual() * (bytes >> 10) as u32;
         // A piece counts only once it has all come.
@@ -101,7 +97,7 @@ impl Gauge {
 }
 
 #[test]
-fn neither_a_hitch_nor_slow_start_makes_an_upstream_seem_idle() {
+fn a_view_that_begins_late_and_comes_at_the_usual_rate_is_not_idle() {
     let (mut gauge, ms) = (Gauge::default(), Duration::from_millis);
     let is_idle_at = |gauge: &mut Gauge, at| gauge.idle_from(ms(at), true, ms(150)) <= Some(ms(at));
     // 16 KiB take 40 ms, or 10 while the line is not shared.
@@ -109,7 +105,7 @@ fn neither_a_hitch_nor_slow_start_makes_an_upstream_seem_idle() {
         gauge.note_piece(ms(view * 100), 0, false);
         gauge.note_piece(ms(view * 100 + took), TIMED_BYTES_MIN, true);
     }
-    assert_eq!([1000, 2100, 2400].map(|at| is_idle_at(&mut gauge, at)), [false, false, true]);
+    assert_eq!([1000, 1700, 1750].map(|at| is_idle_at(&mut gauge, at)), [false, false, true]);
     gauge.note_move(true);
     assert!(!is_idle_at(&mut gauge, 3000));
     for (at, pieces) in [(3300, 1), (3450, 1), (3600, 3), (3750, 4), (3900, 3)] {
