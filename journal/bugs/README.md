@@ -697,3 +697,4 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [stall-after-one-pause](stall-after-one-pause.md) | Operations stalled for up to 30 s after one pause, and it has not been seen again |
 | [recovered-voter-stays-away](recovered-voter-stays-away.md) | A voter whose link had recovered stayed out of the rounds |
 | [slow-readers-hold-up-a-neighbour](slow-readers-hold-up-a-neighbour.md) | Slow readers failed the scans of a quick client at the same address |
+| [thin-followers-tails-grew](thin-followers-tails-grew.md) | Thin sites' slowest scans waited for a place in the client, and for needless moves |
