@@ -19,6 +19,11 @@ from .sites import Site, must
 READY_SECONDS = 120  # As long as deploy/upgrade waits.
 
 
+def has_version_9(site: Site) -> bool:
+    status, answer = call(site, "GET /v1/status")
+    return status == 200 and answer["wire_version"] >= 9
+
+
 class Rolling(Changes):
     def storms(self) -> None:
         for site in self.live():
@@ -42,7 +47,7 @@ class Rolling(Changes):
         self.roll([site for site in others if site not in first], is_next=True)
         self.insist("version", old + 1)
         self.close_the_way_back(old, kept)
-        kept.may_sell.value = True
+        self.expect_sales()
         self.wait(JUDGED_SECONDS)
         for site in list(self.ready_since):
             self.end_calm(site)
@@ -81,7 +86,15 @@ class Rolling(Changes):
         self.insist("version", version)
         self.wait(JUDGED_SECONDS)
         self.restart_on(site, is_next=True)
+        self.expect_sales()
         self.wait(JUDGED_SECONDS)
+
+    def expect_sales(self) -> None:
+        """Each light site must sell from when it shows wire version 9, and until the operator begins to go back."""
+        for site in self.live():
+            if site.role == "light":
+                site.may_sell.value = self.until(partial(has_version_9, site), READY_SECONDS)
+                expect(site, "way-back", site.may_sell.value, "it never showed the new version")
 
     def go_back_only_with(self, seller: Site, old: int) -> None:
         bid = {"id": "sold", "legs": [{"pool": "line", "from": period() + 100, "amounts": [1]}]}
@@ -90,6 +103,8 @@ class Rolling(Changes):
         assert call(seller, "POST /v1/bids/sold/give-back?timeout_ms=20000", {})[0] == 200
         self.end_calm(seller)
         seller.kill()
+        for site in self.fleet.sites:
+            site.may_sell.value = False
         self.note("roster version")
         done = self.roster("version", old)
         expect(seller, "way-back", done.returncode and "has not gone back" in done.stderr, done)
