@@ -6,7 +6,7 @@ use crate::wire::Answer;
 use crate::{Error, Slot, View};
 
 /// A value is a slice of the answer that brought it. After so many views it is copied out, or each idle
-/// slot could keep a whole answer in memory.
+/// slot could keep a whole answer in memory. A view that comes again brings no values, and does not count.
 const SLICED_VIEWS_MAX: u8 = 4;
 
 /// A value that has lasted so many `views`, after one more.
@@ -30,7 +30,7 @@ impl Held {
         if let Some(since) = since {
             let base = base.filter(|base| base.id == since);
             let base = base.ok_or_else(|| Error::garbled("it builds on an unknown view"))?;
-            (view.slots, ages) = base.with(view.slots)?;
+            (view.slots, ages) = base.with(view.slots, view.id != base.id)?;
         }
         let held = Held { id: view.id.clone(), slots: view.slots.clone(), ages };
         Ok((view, held))
@@ -41,12 +41,16 @@ impl Held {
     }
 
     /// Every slot after `changes`, and its age.
-    fn with(&self, changes: Vec<Slot>) -> Result<(Vec<Slot>, Vec<u8>), Error> {
+    fn with(&self, changes: Vec<Slot>, is_new: bool) -> Result<(Vec<Slot>, Vec<u8>), Error> {
         let mut changes = changes.into_iter().peekable();
         let next = |(old, age): (&Slot, &u8)| match changes.next_if(|new| new.slot == old.slot) {
             Some(new) => (new, 0),
             None => {
-                let (value, age) = old.value.as_ref().map(|value| aged(value, *age)).unzip();
+                let (value, age) = old
+                    .value
+                    .as_ref()
+                    .map(|value| if is_new { aged(value, *age) } else { (value.clone(), *age) })
+                    .unzip();
                 // A node always lists a slot that it marks, and does not know what marks we hold.
                 (Slot { value, equivocated: false, ..*old }, age.unwrap_or(0))
             }
@@ -57,4 +61,20 @@ impl Held {
             Some(stray) => Err(Error::garbled(format_args!("slot {} is out of place", stray.slot))),
         }
     }
+}
+
+#[test]
+fn a_value_is_copied_out_of_its_answer_only_as_other_views_come() {
+    let value = Bytes::from(vec![1; 100]);
+    let view = |id: u8, slots| View { id: id.to_string(), slots, ..View::default() };
+    let first = view(0, vec![Slot { value: Some(value.clone()), ..Slot::default() }]);
+    let mut held =
+        Held::complete(None, Answer { view: first, since: None, update: None }).unwrap().1;
+    for id in [0; 10].into_iter().chain(1..=SLICED_VIEWS_MAX) {
+        assert!(!value.is_unique());
+        let answer =
+            Answer { view: view(id, Vec::new()), since: Some(held.id.clone()), update: None };
+        held = Held::complete(Some(&held), answer).unwrap().1;
+    }
+    assert!(value.is_unique());
 }
