@@ -172,7 +172,7 @@ impl Guest {
     /// Whether a further update would only replace one that is not to be signed yet. If so, it need not be handled
     /// until just before the next message or turn.
     pub fn can_updates_wait(&self) -> bool {
-        self.is_fed() && self.kernel.has_unsigned_update()
+        self.is_fed() && self.kernel.has_updates() && self.kernel.has_unsigned_update()
     }
 
     /// The voter or the follower that feeds it.
