@@ -91,7 +91,6 @@ impl Differences {
         if seq == 0 || new.is_void(cell) {
             return Cell { cell, seq, body: CellBody::None };
         }
-        // A relay can pad edits, so long ones are made afresh.
         let edits = by_owner.and_then(|it| it.short_edits(body.len()));
         if let Some(edits) = edits.or_else(|| fields::pack(body, dictionary).map(Into::into)) {
             return Cell { cell, seq, body: CellBody::Fields(edits) };
