@@ -89,6 +89,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | **Node and clients** | | |
 | [running-the-manual](running-the-manual.md) | Which commands of the manual have been run, and how | Stands |
 | [runtime](runtime.md) | One plain event loop drives the core | Partly replaced by [threads-and-cost](threads-and-cost.md) |
+| [a-voters-computing](a-voters-computing.md) | Where a voter's processor time goes among 600 sites, and which signature libraries were tried | In use |
 | [threads-and-cost](threads-and-cost.md) | Rounds and TCP have a thread each, and where a round's processor time goes | Stands |
 | [huge-pages](huge-pages.md) | Why resident memory kept rising | Stands |
 | [interfaces](interfaces.md) | The cost of curl, the commands and each client | Stands |
