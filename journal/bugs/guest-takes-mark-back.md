@@ -67,6 +67,7 @@ If the tags fit no set that it knows of, it asks that voter for its proofs and t
 
 **Cost.** One more handshake and poll at each start, and a second handshake if there is a mark that the guest lacks. A light site with a disk pays that at its first scan, so homes that only write pay nothing. It was not run with a crowd of homes.
 On loopback, with seven voters that restarted in turn, a guest's first scan went from 20 ms to 40 or 50 at the median. Over 190 starts with no file of proofs all showed the mark, in each of three fleets: with no voter of 0.5.0, with three, and with seven. No gateway lied in those.
+Among 31 voters, of which seven withheld proofs and three were down, 40 new guests started at once. 33 first scans had the mark before, and 40 after. They took 0.4 s and 0.7 at the median, in one run each on a crowded machine.
 Where the public voters are no quorum, a guest that starts waits while the voters' sets differ, so hostile homes that equivocate one after another can hold it up.
 
 ## What is left

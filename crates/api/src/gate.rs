@@ -18,7 +18,7 @@ use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Body, Round, Seq, has_seq};
 use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Handle;
 use crate::chosen::{self, Chosen};
@@ -33,6 +33,8 @@ use crate::ticket::{Position, Ticket, Tickets, stale};
 const OPENING_GAP: Duration = Duration::from_secs(2);
 /// The gap doubles each time that a client has come again too late, up to so many times its length.
 const GAPS_MAX: u32 = 16;
+/// An opening's first sweep gets this long, and each further one twice as long. They keep the take and the rounds after it.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where an update says that it stands among the others.
 #[derive(Clone, Copy)]
@@ -255,9 +257,7 @@ impl Gate {
             // or never will. That stops any running copy, so no stale opening makes one.
             let is_current = rank.stamp.is_some_and(|it| it.writer == self.seq_in(&fresh));
             if replaces && is_current && lacks_sweep {
-                let save =
-                    async || self.handle.write(Body::sweep()).await?.answer().await.map(drop);
-                self.swept.get_or_try_init(save).await?;
+                self.swept.get_or_try_init(|| self.sweep()).await?;
                 fresh = self.certified_scan().await?;
             }
             if let Some((own, reached)) = before {
@@ -275,6 +275,18 @@ impl Gate {
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
+    }
+
+    /// R25: a voter's objection to one sweep stands for good, so one that takes long gives way to another, in a later round.
+    async fn sweep(&self) -> Result<(), Stopped> {
+        let mut patience = SWEEP_PATIENCE;
+        loop {
+            let pending = self.handle.write(Body::sweep()).await?;
+            if let Ok(saved) = timeout(patience, pending.answer()).await {
+                return saved.map(drop);
+            }
+            patience *= 2;
+        }
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,
