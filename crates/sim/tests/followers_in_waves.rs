@@ -1,8 +1,11 @@
 //! Followers' entries reach the cut of the wave that they were signed for.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use stillframe_core::io::Status;
 use stillframe_core::{Message, NodeId};
-use stillframe_sim::guests::Crowd;
+use stillframe_sim::guests::{Crowd, Visitor, Wish};
 use stillframe_sim::load::{Load, ValueKind};
 use stillframe_sim::network::Geography;
 use stillframe_sim::{Setup, Verdict, World, ms};
@@ -19,11 +22,15 @@ fn fleet(hidden: impl Iterator<Item = NodeId>) -> World {
     let (followers, hidden) = (FOLLOWERS, hidden.collect());
     let crowd = Crowd { followers, followers_load: load, hidden, ..Crowd::default() };
     world.admit_guests(Crowd { per_second: 1.0, adjacent: Some(1), ..crowd });
-    world.guests.iter_mut().flat_map(|it| &mut it.visitors).for_each(|it| it.one_way = ms(1));
+    visitors(&mut world).for_each(|it| it.one_way = ms(1));
     world.clients.loads.fill(load);
     world.start_all();
     world.run_for(ms(3000)).unwrap();
     world
+}
+
+fn visitors(world: &mut World) -> impl Iterator<Item = &mut Visitor> {
+    world.guests.iter_mut().flat_map(|it| &mut it.visitors)
 }
 
 /// Runs until the round has ended, and returns how many followers' slots it has raised.
@@ -51,4 +58,27 @@ fn a_cutter_whose_source_is_late_gets_that_rows_followers_from_a_row_mate() {
     let late_row = (cutter / 4 + 1) % 4;
     lose_bundles(&mut world, move |from, to| to == cutter && from / 4 == late_row);
     assert_eq!(end_round(&mut world), FOLLOWERS as usize);
+}
+
+#[test]
+fn a_gateway_passes_on_any_number_of_entries_that_come_one_by_one_after_the_wave() {
+    const LATE: usize = 6;
+    let mut world = fleet(1..VOTERS);
+    visitors(&mut world).for_each(|it| it.load = Some(Load::default()));
+    world.run_for(ms(10_000)).unwrap();
+    end_round(&mut world);
+    // The cutter waits a little for this voter.
+    let silent = if world.status(0).unwrap().lead == 5 { 6 } else { 5 };
+    let has_begun = Rc::new(Cell::new(false));
+    let seen = has_begun.clone();
+    lose_bundles(&mut world, move |from, _| {
+        seen.set(seen.get() || from == 0);
+        from == silent
+    });
+    assert!(world.run_until(ms(1000), |_| has_begun.get()).unwrap());
+    for at in 0..LATE {
+        visitors(&mut world).nth(at).unwrap().wishes.push(Wish::Update);
+        world.run_for(ms(2)).unwrap();
+    }
+    assert_eq!(end_round(&mut world), LATE);
 }
