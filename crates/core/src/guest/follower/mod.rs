@@ -16,8 +16,10 @@
 //! | `standard` | how long it expects either to take |
 //! | `polls` | when it polls, through which voters, and when it asks again |
 //! | `heats` | which of its two voters keeps answering late |
-//! | `entries` | when it signs, and when it sends again |
+//! | `aim` | when it signs |
+//! | `entries` | sends its entries, and repeats those that are left out |
 
+mod aim;
 mod entries;
 mod gateways;
 mod gauge;
