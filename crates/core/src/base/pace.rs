@@ -14,12 +14,10 @@ use crate::context::Context;
 use crate::lateness::Lateness;
 use crate::read::{LOOK_EVERY, RoundTrips};
 use crate::samples::Samples;
-use crate::timing::{RETRY_GAP_MAX, SAMPLE_MAX, SUSPECT_FOR};
+use crate::timing::{RETRY_GAP_MAX, SAMPLE_MAX};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
-/// After one cut whose entries had not spread, they do so for this long. A paused machine can cause that too.
-const DOUBTFUL_FOR: Duration = Duration::from_secs(1);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
 /// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most
@@ -58,8 +56,6 @@ pub(crate) struct Pace {
     /// The voters and followers.
     sites: usize,
     troubled_until: Time,
-    /// When it last lacked the entries of a cut for long.
-    unspread_at: Option<Time>,
 }
 
 impl Pace {
@@ -85,7 +81,6 @@ impl Pace {
             patience_min: cx.tuning.patience_min,
             sites: cx.roster.voters().len() + cx.roster.followers(),
             troubled_until: Time::ZERO,
-            unspread_at: None,
         }
     }
 
@@ -232,14 +227,6 @@ impl Pace {
         self.troubled_until = now + TROUBLED_FOR;
     }
 
-    /// The round's cut has entries that cannot be had. That is a sign of liars if an earlier round's had some too.
-    pub fn note_unspread(&mut self, now: Time) {
-        let last = self.unspread_at.replace(now);
-        let is_again = last.is_some_and(|at| at < self.round_at && now < at + SUSPECT_FOR);
-        let until = now + if is_again { TROUBLED_FOR } else { DOUBTFUL_FOR };
-        self.troubled_until = self.troubled_until.max(until);
-    }
-
     pub fn is_troubled(&self, now: Time) -> bool {
         now < self.troubled_until
     }
@@ -270,17 +257,5 @@ mod tests {
         let mut pace = Pace::new(&Context::new(roster, 0, Tuning::default(), [0; 32], Time::ZERO));
         pace.note_waiting(100_000);
         assert_eq!(pace.quorum(), Duration::from_millis(240));
-    }
-
-    #[test]
-    fn only_a_second_cut_that_had_not_spread_is_a_sign_of_liars() {
-        let roster = Roster::stand_in(31, 1).0.into();
-        let mut pace = Pace::new(&Context::new(roster, 0, Tuning::default(), [0; 32], Time::ZERO));
-        let troubled_for = [10, 40, 200].map(|second| {
-            pace.round_at = Time::from_secs(second);
-            (0..2).for_each(|_| pace.note_unspread(pace.round_at));
-            pace.troubled_until - pace.round_at
-        });
-        assert_eq!(troubled_for, [DOUBTFUL_FOR, TROUBLED_FOR, DOUBTFUL_FOR]);
     }
 }
