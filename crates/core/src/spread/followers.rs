@@ -63,7 +63,8 @@ impl Followers {
         let latest = ready_at + base.pace.patience();
         // Each send costs a message to every row mate, and one more bundle from each. So late entries gather for
         // longer and longer.
-        let gathered_at = (self.sent_at + base.pace.linger() * sent / 2).max(wave.starts_at);
+        let gap = base.pace.linger() * sent.saturating_sub(1) / 2;
+        let gathered_at = (self.sent_at + gap).max(wave.starts_at);
         if !base.cx.is_due(if has_missed && ready_in == round { latest } else { gathered_at }) {
             return;
         }
