@@ -1,11 +1,13 @@
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import WITH_POOL, Cluster
 
 import stillframe
+from stillframe._cbor import Views
 
 
 @pytest.fixture(autouse=True)
@@ -39,3 +41,16 @@ def node(cluster: Cluster) -> Iterator[stillframe.Client]:
     """A client of node 0."""
     with cluster.client(0) as client:
         yield client
+
+
+@pytest.fixture
+def received(monkeypatch: pytest.MonkeyPatch) -> list[int]:
+    """The length of each part of a view that any client has read."""
+    lengths, feed = [], Views.feed
+
+    def counted(views: Views, chunk: bytes) -> list[dict[str, Any]]:
+        lengths.append(len(chunk))
+        return feed(views, chunk)
+
+    monkeypatch.setattr(Views, "feed", counted)
+    return lengths

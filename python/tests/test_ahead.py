@@ -12,22 +12,8 @@ from harness import PATIENCE, Cluster, reply, scripted, wait_until_ready
 
 import stillframe
 from stillframe import VALUE_BYTES_MAX, Slot, Unavailable
-from stillframe._cbor import Views
 
 Item = dict[str, Any]
-
-
-@pytest.fixture
-def received(monkeypatch: pytest.MonkeyPatch) -> list[int]:
-    """The length of each part of a view that any client has read."""
-    lengths, feed = [], Views.feed
-
-    def counted(views: Views, chunk: bytes) -> list[Item]:
-        lengths.append(len(chunk))
-        return feed(views, chunk)
-
-    monkeypatch.setattr(Views, "feed", counted)
-    return lengths
 
 
 @pytest.fixture

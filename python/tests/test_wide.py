@@ -29,3 +29,22 @@ def test_every_call_takes_and_gives_a_wide_slot(tmp_path: Path) -> None:
         assert [it.slot for it in node.free("line", 8).sites] == [WIDE_SLOT]
         for saved in deal, node.scan(proof=True, slots=[WIDE_SLOT]):
             assert verify(fleet, saved.to_json())[0] == 0
+
+
+def test_a_scan_of_many_small_slots_fetches_only_the_changes(
+    tmp_path: Path, received: list[int]
+) -> None:
+    with wide_fleet(tmp_path / "fleet") as fleet, fleet.client(4) as home, fleet.client(0) as node:
+        node.scan()
+        assert sum(received) > WIDE_SLOT
+        for value in b"a", b"b", b"a", b"":
+            home.update(value)
+            received.clear()
+            view = node.scan()
+            assert sum(received) < 1000
+            assert view.slot(WIDE_SLOT).value == value
+            with fleet.client(0) as fresh:
+                assert view.slots == fresh.scan().slots
+        assert [it.slot for it in node.scan(slots=[1, WIDE_SLOT]).slots] == [1, WIDE_SLOT]
+        assert verify(fleet, node.scan(proof=True).to_json())[0] == 0
+        assert verify(fleet, node.scan(proof=True).to_json())[0] == 0

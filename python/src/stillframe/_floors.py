@@ -65,10 +65,10 @@ class Floors:
 
     def raise_seqs(self, shown: Iterable[Slot | Ack]) -> None:
         cluster, seqs = self.seqs
-        if cluster:
-            risen = {it.slot: it.seq for it in shown if it.seq > seqs.get(it.slot, 0)}
+        risen = {it.slot: it.seq for it in shown if it.seq > seqs.get(it.slot, 0)}
+        if cluster and risen:
             self.seqs = cluster, {**seqs, **risen}
-            if risen and self._folder:
+            if self._folder:
                 self._saver.save()
 
     async def flush(self) -> None:
@@ -87,7 +87,7 @@ class Floors:
                 with suppress(OSError):
                     _save(self._folder, (cluster, round_), before)
         earlier = seqs_before[1] if seqs_before[0] == seqs[0] else {}
-        if risen := dict(seqs[1].items() - earlier.items()):
+        if risen := {slot: seq for slot, seq in seqs[1].items() if seq != earlier.get(slot)}:
             with suppress(OSError):
                 _save_seqs(self._folder, seqs[0], risen)
 

@@ -46,8 +46,9 @@ class Scans:
         self, stock: Stock, floors: Mapping[str, int], response: aiohttp.ClientResponse
     ) -> View | None:
         if response.headers.get("Content-Type") != _CBOR_SEQUENCE:
-            self._stock = Stock()
-            return (await read_as(Answer, response)).whole(stock.view)
+            whole = (await read_as(Answer, response)).whole(stock.view)
+            self._stock = Stock.of(whole)
+            return whole
         items, intake, end = Views(), Intake(stock), None
         # The connection can serve again only if the answer is read to its last byte.
         async for chunk, _ in response.content.iter_chunks():

@@ -20,6 +20,8 @@ _KEPT_BYTES_MAX = 64 << 20
 _PER_SLOT_MAX = 8
 # A node sends a smaller view whole.
 _VIEW_BYTES_MIN = 48 << 10
+# Among fewer slots, a list of changes saves less than the answer that a node prepares for all clients.
+_KEPT_SLOTS_MIN = 1000
 
 _UNEVEN = "its lists differ in length"
 _Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
@@ -75,6 +77,12 @@ class Stock(msgspec.Struct, frozen=True):
     view: View | None = None
     """What the last scan returned. The next end lists only the slots that differ from it."""
 
+    @classmethod
+    def of(cls, view: View) -> "Stock":
+        """What to hold after a scan whose values were too small to be handed over."""
+        is_kept = len(view.slots) >= _KEPT_SLOTS_MIN and _view_size(view) <= _KEPT_BYTES_MAX
+        return cls(view=view if is_kept else None)
+
     def headers(self) -> dict[str, str]:
         return {"stillframe-held": self.token}
 
@@ -109,7 +117,7 @@ class Intake:
         view = msgspec.structs.replace(end, slots=slots).whole(self._base)
         seqs = {slot.slot: slot.seq for slot in view.slots}
         later = [above for handed in self._handed if (above := handed.above(seqs))]
-        size = _size([it.value for it in view.slots]) + sum(_size(it.values) for it in later)
+        size = _view_size(view) + sum(_size(it.values) for it in later)
         if not end.held or size > _KEPT_BYTES_MAX:
             return view, Stock()
         kept = dict(zip(names.digests, values, strict=True))
@@ -120,7 +128,11 @@ class Intake:
 
 def is_large(view: View) -> bool:
     """Whether a node is likely to hand over the values of such a view."""
-    return _size([slot.value for slot in view.slots]) >= _VIEW_BYTES_MIN
+    return _view_size(view) >= _VIEW_BYTES_MIN
+
+
+def _view_size(view: View) -> int:
+    return _size([slot.value for slot in view.slots])
 
 
 def _size(values: Iterable[bytes | None]) -> int:

@@ -1,6 +1,7 @@
 """What a node answers."""
 
 from bisect import bisect_left
+from operator import attrgetter
 from typing import Annotated
 
 import msgspec
@@ -58,8 +59,7 @@ class View(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def slot(self, number: int) -> Slot:
         """The slot with that number. Raises `KeyError` if it is not listed."""
-        place = bisect_left(self.slots, number, key=lambda slot: slot.slot)
-        if place == len(self.slots) or self.slots[place].slot != number:
+        if (place := _place_of(number, self.slots)) is None:
             raise KeyError(number)
         return self.slots[place]
 
@@ -124,12 +124,20 @@ class Answer(View, frozen=True):
 def _merged(held: tuple[Slot, ...], changes: tuple[Slot, ...]) -> tuple[Slot, ...]:
     if len(changes) == len(held) and [it.slot for it in changes] == [it.slot for it in held]:
         return changes
-    slots = {it.slot: _unmarked(it) if it.equivocated else it for it in held}
-    changed = {it.slot: it for it in changes}
-    if strays := [number for number in changed if number not in slots]:
-        raise msgspec.ValidationError(f"slot {min(strays)} is out of place")
-    slots |= changed
-    return tuple(slots.values())
+    slots = [_unmarked(it) if it.equivocated else it for it in held]
+    for change in changes:
+        if (place := _place_of(change.slot, held)) is None:
+            raise msgspec.ValidationError(f"slot {change.slot} is out of place")
+        slots[place] = change
+    return tuple(slots)
+
+
+def _place_of(number: int, slots: tuple[Slot, ...]) -> int | None:
+    # That is its place unless some were chosen.
+    if 0 <= number < len(slots) and slots[number].slot == number:
+        return number
+    place = bisect_left(slots, number, key=attrgetter("slot"))
+    return place if place < len(slots) and slots[place].slot == number else None
 
 
 def _unmarked(slot: Slot) -> Slot:
