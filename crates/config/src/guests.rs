@@ -83,8 +83,16 @@ pub(crate) struct LimitsTable {
 }
 
 /// The signing key, and then the exchange key.
-#[derive(Deserialize)]
-pub(crate) struct Key(#[serde(with = "hex")] [u8; 64]);
+pub(crate) struct Key([u8; 64]);
+
+/// Every command that reads a roster waits for all of them.
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = hex_simd::decode_to_vec(String::deserialize(deserializer)?).ok();
+        let key = bytes.and_then(|it| it.try_into().ok()).map(Self);
+        key.ok_or_else(|| serde::de::Error::custom("a guest's key is 128 hex digits"))
+    }
+}
 
 /// A vote under a new roster waits while all of them are written.
 impl Serialize for Key {

@@ -24,7 +24,9 @@ impl Default for Member {
 impl Member {
     /// Whether the slot has never had a voter. [`Roster::guest`](super::Roster::guest) has a guest's keys.
     pub fn is_vacant(&self) -> bool {
-        *self == *VACANT
+        // Comparing two empty strings can take 200 ns, since `memcmp` loads from their dangling pointers.
+        let Self { keys, address, region } = self;
+        address.is_empty() && region.is_empty() && *keys == VACANT.keys
     }
 }
 
