@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::OnceLock;
 
 use axum::response::Response;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,11 +21,11 @@ use stillframe_core::roster::{
 };
 use stillframe_core::{Roster, Snapshot};
 
-use crate::Handle;
 use crate::account::Account;
 use crate::body::endless;
 use crate::clock::since_boot;
 use crate::follower::{Follower, Item};
+use crate::{Handle, parallel};
 
 /// Archives store this encoding.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,18 +54,34 @@ pub fn changes(old: Option<&View>, new: &Snapshot) -> Vec<Cell> {
     new.view.changes_from(old.unwrap_or(&View::empty(0))).map(cell).collect()
 }
 
+/// A cell, and its body's digest once a view has needed that.
+struct Hashed(Cell, OnceLock<Digest>);
+
+impl Hashed {
+    fn digest(&self) -> Digest {
+        *self.1.get_or_init(|| self.0.body.as_deref().map_or(Digest::VOID, Digest::of))
+    }
+}
+
 /// The written cells of one view.
 #[derive(Default)]
 pub struct Cells {
-    cells: BTreeMap<u32, Cell>,
+    cells: BTreeMap<u32, Hashed>,
+    /// The one slot that its views show.
+    only: Option<u32>,
     /// The last view that was asked for, so that the next costs only the cells that have `changed`.
     built: Option<(View, Values)>,
     changed: BTreeSet<u32>,
 }
 
 impl Cells {
+    /// With `only`, the other slots look unwritten in its views, so their bodies are never hashed.
+    pub fn showing(only: Option<u32>) -> Self {
+        Self { only, ..Self::default() }
+    }
+
     pub fn get(&self, number: u32) -> Option<&Cell> {
-        self.cells.get(&number)
+        self.cells.get(&number).map(|it| &it.0)
     }
 
     pub fn set(&mut self, cell: Cell) {
@@ -73,8 +90,17 @@ impl Cells {
         }
         match cell.seq {
             0 => self.cells.remove(&cell.number),
-            _ => self.cells.insert(cell.number, cell),
+            _ => self.cells.insert(cell.number, Hashed(cell, OnceLock::new())),
         };
+    }
+
+    /// Does the hashing that the next view needs, on several cores.
+    pub fn hash_in_parallel(&self) {
+        let cells = match self.built {
+            Some(_) => Vec::from_iter(self.changed.iter().filter_map(|it| self.cells.get(it))),
+            None => self.cells.values().collect(),
+        };
+        parallel::map(&cells, |it| it.0.body.as_ref().map_or(0, Bytes::len), |it| it.digest());
     }
 
     /// `None` unless they make up the view that `certificate` names. Its votes are not checked.
@@ -96,13 +122,14 @@ impl Cells {
                 self.changed = self.cells.keys().copied().collect();
                 (View::empty(slots), Values::empty(slots))
             });
-        for number in std::mem::take(&mut self.changed) {
+        let is_shown = |number: &u32| self.only.is_none_or(|slot| slot == slot_of(*number));
+        for number in std::mem::take(&mut self.changed).into_iter().filter(is_shown) {
             if view.lists(number) {
                 view.set(number, Version::default());
                 values.set(number, None);
             }
-            let Some(Cell { seq, body, .. }) = self.cells.get(&number) else { continue };
-            let digest = body.as_deref().map_or(Digest::VOID, Digest::of);
+            let Some(hashed) = self.cells.get(&number) else { continue };
+            let (Cell { seq, body, .. }, digest) = (&hashed.0, hashed.digest());
             let entry = Entry { slot: number, seq: *seq, digest };
             if view.join(&entry) {
                 (view.version(number) == Version { seq: *seq, digest }).then_some(())?;

@@ -35,6 +35,7 @@ mod monitor;
 mod operations;
 mod outflow;
 mod page;
+pub mod parallel;
 mod pass;
 mod prepared;
 mod probe;

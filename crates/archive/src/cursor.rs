@@ -8,7 +8,6 @@ use stillframe_api::cells::Cells;
 use stillframe_core::NodeId;
 use stillframe_core::Snapshot;
 use stillframe_core::lattice::Equivocation;
-use zstd_safe::DCtx;
 
 use crate::index::Place;
 use crate::segment::{Head, Segment, page_of};
@@ -24,10 +23,9 @@ pub struct Kept {
 /// Moving forwards to a near view costs only the records in between.
 #[derive(Default)]
 pub struct Cursor {
-    /// The one page that it reads.
-    only: Option<u32>,
+    /// The one slot that it reads.
+    only: Option<NodeId>,
     position: Option<Position>,
-    zstd: DCtx<'static>,
 }
 
 struct Position {
@@ -38,9 +36,9 @@ struct Position {
 }
 
 impl Cursor {
-    /// Its views have only this slot and some near it, so only checksums vouch for them.
+    /// Its views have only this slot, so only checksums vouch for them.
     pub fn for_slot(slot: NodeId) -> Self {
-        Self { only: Some(page_of(slot)), ..Self::default() }
+        Self { only: Some(slot), ..Self::default() }
     }
 
     pub fn read(&mut self, store: &Store, place: Place) -> Result<Kept> {
@@ -59,13 +57,13 @@ impl Cursor {
             None => Position {
                 place: Place { end: place.key, ..place },
                 segment: store.segment(place.segment)?,
-                cells: Cells::default(),
+                cells: Cells::showing(self.only),
                 evidence: Vec::new(),
             },
         };
         let head = loop {
             let mut record = at.segment.record(at.place.end)?;
-            at.segment.apply(&record, self.only, &mut at.cells, &mut self.zstd)?;
+            at.segment.apply(&record, self.only.map(page_of), &mut at.cells)?;
             at.evidence = record.head.evidence.take().unwrap_or(at.evidence);
             at.place.end = record.end;
             if record.end >= place.end {
@@ -73,7 +71,10 @@ impl Cursor {
             }
         };
         let snapshot = match self.only {
-            None => at.cells.snapshot(head.certificate.clone(), head.slots),
+            None => {
+                at.cells.hash_in_parallel();
+                at.cells.snapshot(head.certificate.clone(), head.slots)
+            }
             Some(_) => at.cells.unchecked(head.certificate.clone(), head.slots),
         };
         let is_wanted = (head.time, head.certificate.height()) == (place.time, place.height);

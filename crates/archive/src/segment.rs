@@ -5,6 +5,7 @@
 //! So one slot's history can be read without the others. A **key** record builds on nothing, and each
 //! segment begins with one.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -12,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use stillframe_api::cells::{Cell, Cells};
+use stillframe_api::parallel;
 use stillframe_core::crypto::{Digest, encode};
 use stillframe_core::lattice::{Certificate, Equivocation};
 use zstd_safe::{CCtx, DCtx};
@@ -23,6 +25,8 @@ const LEVEL_THOROUGH: i32 = 14;
 const LEVEL_QUICK: i32 = 3;
 /// The thorough one takes about a third of a core for so many bytes a millisecond.
 const THOROUGH_BYTES_A_MS: u64 = 2000;
+
+thread_local!(static ZSTD: RefCell<DCtx<'static>> = RefCell::default());
 
 type Checksum = [u8; 8];
 const FRAME_BYTES: usize = size_of::<u32>() + size_of::<Checksum>();
@@ -132,6 +136,15 @@ pub struct Record {
     pub end: u64,
 }
 
+impl Record {
+    /// Each with its offset.
+    fn pages(&self) -> impl Iterator<Item = (&Page, u64)> {
+        self.pages.iter().scan(self.first_page, |next, page| {
+            Some((page, std::mem::replace(next, *next + u64::from(page.stored_bytes))))
+        })
+    }
+}
+
 pub struct Segment {
     file: File,
     length: u64,
@@ -171,41 +184,32 @@ impl Segment {
         Ok(Record { head, pages, first_page, end })
     }
 
-    /// The record's pages as they are stored, each checked. With `only`, the others are left out.
-    fn pages<'a>(
-        &'a self,
-        record: &'a Record,
-        only: Option<u32>,
-    ) -> impl Iterator<Item = io::Result<(&'a Page, Vec<u8>)>> {
-        let placed = record.pages.iter().scan(record.first_page, |next, page| {
-            Some((page, std::mem::replace(next, *next + u64::from(page.stored_bytes))))
-        });
-        placed.filter(move |(page, _)| only.is_none_or(|it| it == page.number)).map(|(page, at)| {
-            let bytes = self.read(at, page.stored_bytes)?;
-            (checksum(&bytes) == page.checksum).then_some((page, bytes)).ok_or_else(mismatch)
-        })
+    /// A page as it is stored at `offset`, if it passes its check.
+    fn page(&self, page: &Page, offset: u64) -> io::Result<Vec<u8>> {
+        let bytes = self.read(offset, page.stored_bytes)?;
+        (checksum(&bytes) == page.checksum).then_some(bytes).ok_or_else(mismatch)
     }
 
     pub fn check(&self, record: &Record) -> io::Result<()> {
-        self.pages(record, None).try_for_each(|page| page.map(drop))
+        record.pages().try_for_each(|(page, offset)| self.page(page, offset).map(drop))
     }
 
-    /// Turns `cells`, which are those of the record before, into this record's.
-    pub fn apply(
-        &self,
-        record: &Record,
-        only: Option<u32>,
-        cells: &mut Cells,
-        zstd: &mut DCtx,
-    ) -> io::Result<()> {
-        for page in self.pages(record, only) {
-            let (page, stored) = page?;
+    /// Turns `cells`, which are those of the record before, into this record's. With `only`, the other
+    /// pages are left out.
+    pub fn apply(&self, record: &Record, only: Option<u32>, cells: &mut Cells) -> io::Result<()> {
+        let is_wanted = |(page, _): &(&Page, u64)| only.is_none_or(|it| it == page.number);
+        let pages = Vec::from_iter(record.pages().filter(is_wanted));
+        let unpack = |&(page, offset): &(&Page, u64)| {
+            let stored = self.page(page, offset)?;
             let mut packed = &stored[..];
-            let numbers = Vec::<u32>::deserialize(&mut packed)?;
+            let earlier = dictionary(&Vec::<u32>::deserialize(&mut packed)?, cells);
             let mut plain = Vec::with_capacity(page.plain_bytes as usize);
-            zstd.decompress_using_dict(&mut plain, packed, &dictionary(&numbers, cells))
+            ZSTD.with_borrow_mut(|zstd| zstd.decompress_using_dict(&mut plain, packed, &earlier))
                 .map_err(|code| io::Error::other(zstd_safe::get_error_name(code)))?;
-            borsh::from_slice::<Vec<Cell>>(&plain)?.into_iter().for_each(|cell| cells.set(cell));
+            borsh::from_slice::<Vec<Cell>>(&plain)
+        };
+        for page in parallel::map(&pages, |(page, _)| page.plain_bytes as usize, unpack) {
+            page?.into_iter().for_each(|cell| cells.set(cell));
         }
         Ok(())
     }

@@ -11,4 +11,4 @@ mod tally;
 pub use decimal::Decimal;
 pub use pointer::Pointer;
 pub use sum::{Exclusion, Sum, Totals};
-pub use tally::{Formula, SLOTS_MAX, Slot, Tally};
+pub use tally::{Formula, Parsed, SLOTS_MAX, Slot, Tally};

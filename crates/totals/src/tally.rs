@@ -37,7 +37,7 @@ pub struct Slot {
 
 /// A slot's number at one version, or the reason why it is not added.
 #[derive(Clone, Copy)]
-struct Parsed {
+pub struct Parsed {
     version: (u64, u64),
     term: Result<Decimal, Exclusion>,
 }
@@ -89,19 +89,14 @@ impl Tally {
         let is_grouped = self.formula.by.is_some();
         let (mut all, mut sums) =
             (Sum::default(), vec![Sum::default(); 1 + self.group_names.len()]);
-        for Slot { slot, version, excluded } in slots {
+        for shown @ Slot { slot, .. } in slots {
             let at = slot as usize;
             assert!(at < SLOTS_MAX, "no roster has slot {slot}");
-            let term = match (excluded, self.parsed.get(at)) {
-                (Some(reason), _) => Err(reason),
-                (None, Some(Some(known))) if known.version == version => known.term,
-                (None, _) => {
-                    let term = self.term(at, value(slot));
-                    self.parsed.resize(self.parsed.len().max(at + 1), None);
-                    self.parsed[at] = Some(Parsed { version, term });
-                    term
-                }
-            };
+            let term = self.known_term(&shown).unwrap_or_else(|| {
+                let parsed = self.parse(&shown, value(slot));
+                self.remember(slot, parsed);
+                parsed.term
+            });
             all.take(slot, term);
             if is_grouped {
                 sums[self.groups.get(at).map_or(0, |it| *it as usize)].take(slot, term);
@@ -112,6 +107,31 @@ impl Tally {
         let groups = self.group_names.iter().zip(sums).flat_map(|(name, sum)| Some((name, sum?)));
         let groups = is_grouped.then(|| groups.map(|(name, sum)| (name.clone(), sum)).collect());
         Totals { round, all, groups, ungrouped }
+    }
+
+    /// Whether [`Tally::add_up`] would read the slot's value. Other threads can [`Tally::parse`] it first.
+    pub fn would_read(&self, slot: &Slot) -> bool {
+        self.known_term(slot).is_none()
+    }
+
+    pub fn parse(&self, slot: &Slot, value: Option<&[u8]>) -> Parsed {
+        Parsed { version: slot.version, term: self.term(slot.slot as usize, value) }
+    }
+
+    /// The labels must not have been set since it was `parsed`.
+    pub fn remember(&mut self, slot: u32, parsed: Parsed) {
+        let at = slot as usize;
+        self.parsed.resize(self.parsed.len().max(at + 1), None);
+        self.parsed[at] = Some(parsed);
+    }
+
+    #[inline]
+    fn known_term(&self, slot: &Slot) -> Option<Result<Decimal, Exclusion>> {
+        match (slot.excluded, self.parsed.get(slot.slot as usize)) {
+            (Some(reason), _) => Some(Err(reason)),
+            (None, Some(Some(known))) if known.version == slot.version => Some(known.term),
+            (None, _) => None,
+        }
     }
 
     fn term(&self, slot: usize, value: Option<&[u8]>) -> Result<Decimal, Exclusion> {

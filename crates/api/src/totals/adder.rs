@@ -19,6 +19,7 @@ use crate::chosen::Chosen;
 use crate::clock::since_boot;
 use crate::failure::Failure;
 use crate::handle::{Handle, Newest};
+use crate::parallel;
 use crate::shown::{Row, Shown};
 
 const _: () = assert!(stillframe_core::roster::SLOTS_MAX <= stillframe_totals::SLOTS_MAX);
@@ -57,6 +58,8 @@ pub(super) struct Adder {
     tallies: VecDeque<(Formula, Digest, Tally)>,
     sites: Option<Arc<Sites>>,
     pub dates: Dates,
+    /// Whether several cores parse the values. A node leaves its cores to the protocol.
+    pub is_parallel: bool,
 }
 
 /// What one roster says of whose values count. To work it out takes a pass over its whole history.
@@ -125,8 +128,17 @@ impl Adder {
             let digest = u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"));
             Slot { slot, version: (seq, digest), excluded }
         };
-        let totals =
-            tally.add_up(round, shown.slots().map(slot), |it| shown.slot(it as NodeId).value);
+        let (slots, value) = (shown.slots().map(slot), |it| shown.slot(it as NodeId).value);
+        let totals = if self.is_parallel {
+            let slots = Vec::from_iter(slots);
+            let unread = Vec::from_iter(slots.iter().filter(|it| tally.would_read(it)));
+            let bytes = |it: &&Slot| value(it.slot).map_or(0, <[u8]>::len);
+            let parsed = parallel::map(&unread, bytes, |it| tally.parse(it, value(it.slot)));
+            unread.iter().zip(parsed).for_each(|(it, parsed)| tally.remember(it.slot, parsed));
+            tally.add_up(round, slots, value)
+        } else {
+            tally.add_up(round, slots, value)
+        };
         self.tallies.push_front((question.formula.clone(), roster.digest(), tally));
         self.tallies.truncate((TALLIED_SLOTS_MAX / roster.slots()).clamp(1, TALLIES_MAX));
         match totals.groups.as_ref().map_or(0, |groups| groups.len()) {

@@ -34,6 +34,7 @@ impl PastTotals {
         let empty = Arc::new(Snapshot::genesis(newest));
         chosen::check_in(&empty, &chosen)?;
         let mut totals = Self { question, chosen, adder: Adder::default() };
+        totals.adder.is_parallel = true;
         totals.add_up(empty, newest, &[]).map(|_| totals)
     }
 

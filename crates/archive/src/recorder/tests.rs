@@ -1,5 +1,6 @@
 //! The recorder and all beneath it, with made-up views and times.
 
+mod large;
 mod remaking;
 mod trust;
 
@@ -234,6 +235,7 @@ fn every_view_comes_back_as_it_was_in_any_order() {
         );
         let kept = part.read(store, places[at]).unwrap().snapshot;
         assert_eq!((kept.value(17), kept.value(1)), (shown.snapshot.value(17), None));
+        assert_eq!(kept.value(18), None, "a neighbour in its page was hashed");
     }
 }
 
