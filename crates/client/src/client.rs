@@ -222,11 +222,10 @@ impl Client {
         move |view| self.floors.accept_seqs(&demand, &view).map(|()| view)
     }
 
-    /// The same, for an answer as the node encoded it.
-    fn encoded_check(&self) -> impl FnOnce(&Bytes) -> Result<(), Error> {
+    /// The same, for an answer that is passed on as the node encoded it.
+    fn encoded_check(&self) -> impl FnOnce(Answer) -> Result<(), Error> {
         let check = self.seq_check();
-        move |bytes| {
-            let answer = Answer::decode(self.format, bytes)?;
+        move |answer| {
             self.floors.raise_seqs(answer.update.map(|ack| (ack.slot, ack.seq)));
             check(answer.view).map(drop)
         }
@@ -236,7 +235,7 @@ impl Client {
     pub async fn scan_encoded(&self) -> Result<Bytes, Error> {
         let (target, check) = (self.scan_target("/v1/scan", None), self.encoded_check());
         let body = self.call(Method::GET, &target, self.format.media_type(), Payload::NONE).await?;
-        check(&body).map(|()| body)
+        check(Answer::decode(self.format, &body)?).map(|()| body)
     }
 
     /// Like [`scan_encoded`](Self::scan_encoded), but passes each part on as it arrives. After an
@@ -244,7 +243,7 @@ impl Client {
     pub async fn scan_into(&self, parts: impl FnMut(Bytes) + Send + 'static) -> Result<(), Error> {
         let (target, accept) = (self.scan_target("/v1/scan", None), self.format.media_type());
         let check = self.encoded_check();
-        self.call_into(Method::GET, &target, accept, Payload::NONE, Relay::to(parts))
+        self.call_into(Method::GET, &target, accept, Payload::NONE, Relay::to(parts, self.format))
             .await?
             .end(check)
     }
@@ -258,8 +257,9 @@ impl Client {
         let target = |rest: &Self| rest.scan_target("/v1/update-then-scan", None);
         let accept = self.format.media_type();
         let check = self.encoded_check();
-        let relay =
-            self.send_update(Method::POST, target, accept, value.into(), Relay::to(parts)).await?;
+        let relay = self
+            .send_update(Method::POST, target, accept, value.into(), Relay::to(parts, self.format))
+            .await?;
         relay.end(check).map_err(Error::after_update)
     }
 

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::Error;
+use crate::outline::Outline;
+use crate::wire::Answer;
+use crate::{Error, Format};
 
 /// A stated length is believed only this far before the bytes arrive.
 const PREALLOCATED_BYTES_MAX: u64 = 64 << 20;
@@ -29,26 +31,22 @@ pub(crate) struct Relay<F> {
     pass: F,
     /// The last part that is more than a line end, and those after it.
     last: Vec<Bytes>,
-    whole: Vec<u8>,
+    outline: Outline,
 }
 
 impl<F: FnMut(Bytes)> Relay<F> {
-    pub fn to(pass: F) -> Self {
-        Self { pass, last: Vec::new(), whole: Vec::new() }
+    pub fn to(pass: F, format: Format) -> Self {
+        Self { pass, last: Vec::new(), outline: Outline::new(format) }
     }
 
-    pub fn end(self, check: impl FnOnce(&Bytes) -> Result<(), Error>) -> Result<(), Error> {
-        check(&self.whole.into()).map(|()| self.last.into_iter().for_each(self.pass))
+    pub fn end(self, check: impl FnOnce(Answer) -> Result<(), Error>) -> Result<(), Error> {
+        check(self.outline.finish()?).map(|()| self.last.into_iter().for_each(self.pass))
     }
 }
 
 impl<F: FnMut(Bytes) + Send + 'static> Sink for Relay<F> {
-    fn expect(&mut self, bytes: u64) {
-        self.whole.expect(bytes);
-    }
-
     fn take(&mut self, part: Bytes) {
-        self.whole.extend_from_slice(&part);
+        self.outline.add(&part);
         if !part.trim_ascii().is_empty() {
             self.last.drain(..).for_each(&mut self.pass);
         }
