@@ -60,7 +60,9 @@ fn roster(slots: usize) -> Arc<Roster> {
     let first = Arc::new(Roster::stand_in_with(slots.min(VOTERS_MAX), 1, guests).0);
     let feeder = |slot| [("feeder".into(), format!("feeder-{}", slot % FEEDERS))].into();
     let labels = (0..slots).map(|slot| Edit::Label(slot as NodeId, feeder(slot)));
-    let change = first.propose(labels.chain([Terms::new(POOL, 1 << 30, 1 << 30).into()]).collect());
+    let rest = [Terms::new(POOL, 1 << 30, 1 << 30).into()];
+    // Over 16,384 slots need that version.
+    let change = first.propose([Edit::Version(9)].into_iter().chain(labels).chain(rest).collect());
     Arc::new(first.follow(&[change.sign(&SecretKeys::from_seed(&[0; 32]))]).unwrap())
 }
 
