@@ -11,6 +11,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use rayon::prelude::*;
 use stillframe_api::cells::{Cell, Cells};
 use stillframe_api::parallel;
@@ -88,6 +89,16 @@ struct Page {
     checksum: Checksum,
 }
 
+impl Page {
+    fn check(&self, stored: &[u8]) -> io::Result<()> {
+        (checksum(stored) == self.checksum).then_some(()).ok_or_else(mismatch)
+    }
+}
+
+fn stored_bytes(pages: &[Page]) -> u64 {
+    pages.iter().map(|it| u64::from(it.stored_bytes)).sum()
+}
+
 /// What the cells held before. The first byte keeps zstd from taking a value for a dictionary's header.
 fn dictionary(numbers: &[u32], before: &Cells) -> Vec<u8> {
     let bodies = numbers.iter().filter_map(|it| before.get(*it)?.body.as_deref());
@@ -136,15 +147,6 @@ pub struct Record {
     pub end: u64,
 }
 
-impl Record {
-    /// Each with its offset.
-    fn pages(&self) -> impl Iterator<Item = (&Page, u64)> {
-        self.pages.iter().scan(self.first_page, |next, page| {
-            Some((page, std::mem::replace(next, *next + u64::from(page.stored_bytes))))
-        })
-    }
-}
-
 pub struct Segment {
     file: File,
     length: u64,
@@ -164,9 +166,9 @@ impl Segment {
         end <= self.length
     }
 
-    fn read(&self, offset: u64, count: u32) -> io::Result<Vec<u8>> {
+    fn read(&self, offset: u64, count: u64) -> io::Result<Vec<u8>> {
         // A damaged length must not be allocated.
-        if !self.reaches(offset + u64::from(count)) {
+        if !self.reaches(offset + count) {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it is cut short"));
         }
         let mut bytes = vec![0; count as usize];
@@ -175,32 +177,39 @@ impl Segment {
 
     pub fn record(&self, offset: u64) -> io::Result<Record> {
         let (length, sum): (u32, Checksum) =
-            borsh::from_slice(&self.read(offset, FRAME_BYTES as u32)?)?;
-        let bytes = self.read(offset + FRAME_BYTES as u64, length)?;
+            borsh::from_slice(&self.read(offset, FRAME_BYTES as u64)?)?;
+        let bytes = self.read(offset + FRAME_BYTES as u64, length.into())?;
         (checksum(&bytes) == sum).then_some(()).ok_or_else(mismatch)?;
         let (head, pages): (Head, Vec<Page>) = borsh::from_slice(&bytes)?;
         let first_page = offset + (FRAME_BYTES + bytes.len()) as u64;
-        let end = first_page + pages.iter().map(|it| u64::from(it.stored_bytes)).sum::<u64>();
+        let end = first_page + stored_bytes(&pages);
         Ok(Record { head, pages, first_page, end })
     }
 
-    /// A page as it is stored at `offset`, if it passes its check.
-    fn page(&self, page: &Page, offset: u64) -> io::Result<Vec<u8>> {
-        let bytes = self.read(offset, page.stored_bytes)?;
-        (checksum(&bytes) == page.checksum).then_some(bytes).ok_or_else(mismatch)
+    /// The record's pages as they are stored, in one read. With `only`, the others are left out.
+    fn pages<'a>(
+        &self,
+        record: &'a Record,
+        only: Option<u32>,
+    ) -> io::Result<Vec<(&'a Page, Bytes)>> {
+        let is_left_out = |page: &Page| only.is_some_and(|it| it != page.number);
+        let (before, rest) =
+            record.pages.split_at(record.pages.iter().take_while(|it| is_left_out(it)).count());
+        let wanted = &rest[..rest.iter().take_while(|it| !is_left_out(it)).count()];
+        let mut bytes =
+            Bytes::from(self.read(record.first_page + stored_bytes(before), stored_bytes(wanted))?);
+        Ok(wanted.iter().map(|page| (page, bytes.split_to(page.stored_bytes as usize))).collect())
     }
 
     pub fn check(&self, record: &Record) -> io::Result<()> {
-        record.pages().try_for_each(|(page, offset)| self.page(page, offset).map(drop))
+        self.pages(record, None)?.iter().try_for_each(|(page, stored)| page.check(stored))
     }
 
-    /// Turns `cells`, which are those of the record before, into this record's. With `only`, the other
-    /// pages are left out.
+    /// Turns `cells`, which are those of the record before, into this record's.
     pub fn apply(&self, record: &Record, only: Option<u32>, cells: &mut Cells) -> io::Result<()> {
-        let is_wanted = |(page, _): &(&Page, u64)| only.is_none_or(|it| it == page.number);
-        let pages = Vec::from_iter(record.pages().filter(is_wanted));
-        let unpack = |&(page, offset): &(&Page, u64)| {
-            let stored = self.page(page, offset)?;
+        let pages = self.pages(record, only)?;
+        let unpack = |(page, stored): &(&Page, Bytes)| {
+            page.check(stored)?;
             let mut packed = &stored[..];
             let earlier = dictionary(&Vec::<u32>::deserialize(&mut packed)?, cells);
             let mut plain = Vec::with_capacity(page.plain_bytes as usize);
