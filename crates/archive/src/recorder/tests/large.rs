@@ -8,7 +8,7 @@ use super::*;
 /// Records six views, in which each slot has a number among 12 KB. Gives each view with its numbers' sum.
 fn large_views(rig: &mut Rig) -> Vec<(Kept, i64)> {
     let (mut random, mut numbers) = (fastrand::Rng::with_seed(1), [0; SLOTS as usize]);
-    let next = |second| {
+    let next = |second: u64| {
         let slots = (0..SLOTS).filter(|slot| second == 1 || u64::from(slot % 3) != second % 3);
         rig.write(slots.map(|slot| {
             let log = String::from_iter((0..12_000).map(|_| random.alphanumeric()));
