@@ -20,7 +20,7 @@ _KEPT_BYTES_MAX = 64 << 20
 _PER_SLOT_MAX = 8
 # A node sends a smaller view whole.
 _VIEW_BYTES_MIN = 48 << 10
-# Among fewer slots, a list of changes saves less than the answer that a node prepares for all clients.
+# With fewer slots, changes save less than the whole answer that a node prepares for all clients.
 _KEPT_SLOTS_MIN = 1000
 
 _UNEVEN = "its lists differ in length"
