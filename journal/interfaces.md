@@ -215,3 +215,62 @@ These are the medians, for curl, the commands, Rust and Python. The first two in
 | A scan of 40,000 slots takes Python 7 times as long as Rust, and the command twice as long as curl | Python makes an object for each slot. The command's was not profiled |
 | In the smallest fleet, both clients' reservations take twice as long as curl's | Not traced. Each follows another interface's reservation at once, so it may wait for the round that marks that one as granted |
 | `verify` takes 0.15 s among 40,000 slots, whatever it checks | It reads the whole roster |
+
+## A fifth pass: after the bug fixes
+
+The fixes since 0.5.0 had never been timed through the interfaces. Both scripts ran at new sizes, with 0.5.0 and this pass's code in turn on an idle 32-core EPYC, without link-time optimisation.
+The figures are the ranges of three runs' medians in ms. The archive's benchmark ran beside the smallest fleet and beside `scripts/bench/interfaces`.
+
+| Fleet | Flags, besides `--count 7` |
+|---|---|
+| 7 sites | `--sites 7 --bytes 700 --periods 12 --seconds 2` |
+| 90 sites | `--sites 90 --bytes 3000 --pools 2 --periods 200 --seconds 6` |
+| 33,000 idle slots | `--homes 33000 --periods 48 --seconds 2` |
+
+### What the fixes had cost
+
+| Call | 0.5.0 | Now | Cause |
+|---|---|---|---|
+| A bid from Rust, among 7 sites | 9.8 to 12 | 19 to 23 | A grant is [saved as granted](marking-first.md#cost) before its answer, which takes one more round. That stays |
+| Among 90 | 21 to 23 | 32 to 33 | The same |
+| Among 33,000 slots | 19 to 21 | 30 to 32 | The same |
+| A reservation from Rust among those | 19 to 22 | 30 to 38 | The same |
+| Among 7 sites | 35 to 40 | 20 to 23 | Probably it had waited for the last one's mark |
+| A ledger's rows among 90 sites, from Rust | 35 to 39 | 53 to 58 | Not traced |
+
+Updates, scans, watches and totals were no slower, within the spread of the runs. So sharing scans and taking turns cost a lone caller nothing that we could see.
+
+### What was changed
+
+| Change | Case | 0.5.0 | Now |
+|---|---|---|---|
+| Python keeps its last view of 1,000 slots or more, asks only for changes, and merges them by position | A scan of 33,000 idle slots | 22 to 28 | 7.5 to 11 |
+| | Of 16,000 slots of 90 bytes, of which one in 50 changes | 29 to 40 | 15 |
+| | A watch of those, which gains only by the merging and by a cheaper saving of seqs | 18 to 23 | 9.9 to 12 |
+| The Rust client reads JSON without serde's `flatten`, and checks a relayed scan as it arrives | `scan --json` of 33,000 idle slots | 27 to 28 | 16 to 18 |
+| | Of 600 slots of 2 KB | 8.7 to 10 | 6.4 to 6.7 |
+| | Of 57 slots of 30 KB | 10 to 13 | 6.9 to 7.6 |
+| An archive unpacks, hashes and parses a view on up to 8 cores | Totals of 3,600 views of 600 slots | 20,900 to 21,600 | 8,900 to 9,500 |
+| | One such view with its proof | 26 to 28 | 16 |
+| A roster's keys are decoded with SIMD, and a vacant seat is told without comparing strings | `verify` of a scan of 33,000 slots | 100 to 114 | 81 to 110 |
+| A slot's history hashes only that slot, and not its page of 16 | Among 90 sites, from Rust | 4.4 to 5.5 | 3.2 to 5.0 |
+| | In 3,600 views, none of them in the page cache | 1,140 to 1,270 | 1,150 to 1,190 |
+
+Only its own row's changes can touch a case, except that `verify` reads JSON too. Its gain is within the spread here. In an earlier set of three runs it went from 135 to 144 to 79 to 107, and on a busy machine from 134 to 167 ms of processor time to 94 to 102.
+
+That earlier set had `flatten` removed, but still held a relayed answer whole. `scan --json` of 600 slots then went from 11 to 14 ms to 9.6 to 10, and that of 57 large ones gained nothing. So the check on arrival gave most of those two gains.
+Since the commands began to guard seqs, they had kept the whole answer and decoded every value, which undid the first pass. A scan of 33,000 small values now has 1,800 page faults, where it had 4,800.
+
+**The archive's threads** are a pool of their own, which all questions share, and which small views skip. The recorder uses neither it nor its queue. Eight threads give only 2.3 times the speed, since each view has three parallel steps with serial work between them.
+At first each thread read its own pages, and the totals took 13.7 to 14.7 s against 24.9 to 25.4. One read for a whole record, which the system can read ahead of, took that ratio from 0.57 to 0.43.
+
+**A wrong guess.** We took hashing for most of a slot's history, at 16 values for one. From a cold disk it is an eighth of the processor time, and the export waits for two reads in turn for each view. Reading ahead by the index was not tried.
+
+**Empty strings are slow to compare.** A seventh of `verify` was `Member::is_vacant`, in `memcmp` on the two empty strings of each guest's seat. Probably a masked load from their dangling pointers takes the processor's slow path.
+
+| Gap that is left | Cause |
+|---|---|
+| Python's scan of 600 slots of 2 KB takes 4.6 to 5.7 ms, as in 0.5.0, where Rust's takes 1.4 to 1.9 | cbor2 makes an object for each value and digest. Each scan also starts two threads and waits for them, to save its round and then its seqs |
+| Python's scan of 16,000 changing slots takes four times as long as Rust's | It still passes over all slots five times, to merge them, weigh them and guard their seqs |
+| `verify` takes 0.1 s among 33,000 slots | It must check the whole roster, of which a quarter is TOML's parser |
+| A total's history takes 0.2 s among 33,000 idle slots | It passes over every slot of each view |
