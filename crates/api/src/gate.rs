@@ -285,6 +285,8 @@ impl Gate {
             if let Ok(saved) = timeout(patience, pending.answer()).await {
                 return saved.map(drop);
             }
+            // An outage must not use up the short tries, since this node's scans wait with an objection.
+            self.certified_scan().await?;
             patience *= 2;
         }
     }
