@@ -71,7 +71,8 @@ The core lends its stream and a whole view's cells to the driver, which takes tw
 - **The pairing stays on the core's thread.** It is 1% of the time, and acknowledgments wait for it.
 - A follower allows its peers more time while its own timers are late. At nice 0 they seldom are, so the wait of each view for a processor counts too.
 
-The simulator and a voter that follows still unpack at once.
+A voter that follows still unpacks at once. So does the simulator, but for one test's seeds, in which a view takes 4 to 64 ms.
+Like its sibling, that test leaves out fleets of over 16. One of those, `replay 16 --followers`, is late at a voter with or without the thread: it signs no value of 64 KB for 6 s. That is not traced, and it passed before this round of speed work.
 
 ## Under overload
 

@@ -32,6 +32,17 @@ fn the_seeds_pass_with_followers() {
     });
 }
 
+#[test]
+fn the_seeds_pass_with_views_that_are_unpacked_on_another_thread() {
+    let kinds = [Plan::with_followers, Plan::with_lying_feeds];
+    let plans = (0..24).into_par_iter().map(|seed| kinds[seed as usize % 2](seed));
+    plans.filter(|plan| plan.setup.members <= 16).for_each(|mut plan| {
+        let seed = plan.setup.seed;
+        plan.guests.as_mut().unwrap().unpacks_in = Some(ms(4 << (seed % 5)));
+        plan.run(None).map(drop).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
+}
+
 /// Voters and followers with the main job's load, in four regions 20 ms apart.
 fn fleet(voters: usize, crowd: Crowd, feed_bytes_per_second: u64) -> World {
     let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(20) };

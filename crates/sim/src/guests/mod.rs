@@ -218,8 +218,11 @@ impl Guests {
                 wire.down.push_back((visitor.downlink.carry(at, bytes) + repair, message));
             }
             let is_awake = now >= visitor.paused_until;
-            while let Some((_, message)) = wire.down.pop_front_if(|(at, _)| *at <= now && is_awake)
-            {
+            while let Some((_, message)) = wire.down.pop_front_if(|(at, message)| {
+                *at <= now
+                    && is_awake
+                    && !message.as_ref().is_some_and(|it| visitor.machine.must_wait(it))
+            }) {
                 world.note(&[visitor.id], "recv", format_args!("<- {:?} {message:?}", wire.link));
                 match (wire.link, wire.connection, &mut visitor.hostile) {
                     (Some(link), ..) => visitor.hear(now, link, message),

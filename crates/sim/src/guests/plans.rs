@@ -61,6 +61,8 @@ pub struct Crowd {
     pub poll_gap: Duration,
     /// Clients give a request up after this long.
     pub timeout: Option<Duration>,
+    /// Followers unpack each view on another thread, which takes this long.
+    pub unpacks_in: Option<Duration>,
 }
 
 impl Plan {

@@ -11,7 +11,7 @@ use stillframe_core::kernel::Chosen;
 use stillframe_core::lattice::Height;
 use stillframe_core::message::guest::{Errand, ToGateway, ToGuest};
 use stillframe_core::roster::SigningKey;
-use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time};
+use stillframe_core::{Guest, GuestOutput, LinkId, NodeId, RequestId, Roster, Time, ViewUnpacking};
 use stillframe_liars::guests::{GatewayLie, GuestLie};
 
 use super::hostile::Hostile;
@@ -73,6 +73,8 @@ pub struct Visitor {
     pub(super) keys: SecretKeys,
     last_request: RequestId,
     pub(super) has_news: bool,
+    /// What its other thread is at work on, and when that ends.
+    unpacking: Option<(Time, ViewUnpacking)>,
 }
 
 impl Visitor {
@@ -107,6 +109,7 @@ impl Visitor {
             keys,
             last_request: 0,
             has_news: true,
+            unpacking: None,
         }
     }
 
@@ -156,6 +159,17 @@ impl Visitor {
         self.machine.handle_message(now, link, message);
     }
 
+    fn unpack(&mut self, now: Time, takes: Duration) {
+        self.machine.lend_unpacking();
+        if let Some(work) = self.machine.poll_unpacking() {
+            self.unpacking = Some((now + takes, work));
+        }
+        if let Some((_, work)) = self.unpacking.take_if(|(at, _)| *at <= now) {
+            self.machine.handle_unpacked(now, work.run(), Duration::ZERO);
+            self.has_news = true;
+        }
+    }
+
     /// An update's value is its request's number, and then `rest`.
     fn ask(
         &mut self,
@@ -199,6 +213,7 @@ impl Guests {
         self.add_requests(world, at);
         self.turn_hostile(world, at);
         let visitor = &mut self.visitors[at];
+        self.crowd.unpacks_in.inspect(|takes| visitor.unpack(world.now, *takes));
         if std::mem::take(&mut visitor.has_news) || visitor.machine.deadline() <= world.now {
             visitor.machine.advance(world.now);
         }
@@ -294,7 +309,7 @@ impl Guests {
                 let roster = if self.rng.bool() { visitor.machine.roster() } else { &world.roster };
                 let note = visitor.machine.note();
                 let new = Visitor::new(roster.clone(), visitor.id, None, &mut self.rng);
-                visitor.machine = new.machine;
+                (visitor.machine, visitor.unpacking) = (new.machine, None);
                 visitor.machine.set_note(note, world.now);
                 visitor.life += 1;
                 visitor.roster = visitor.machine.roster().clone();
