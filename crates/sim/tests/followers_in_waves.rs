@@ -76,8 +76,9 @@ fn a_gateway_passes_on_any_number_of_entries_that_come_one_by_one_after_the_wave
         from == silent
     });
     assert!(world.run_until(ms(1000), |_| has_begun.get()).unwrap());
+    // Every fourth follower is in the gateway's region.
     for at in 0..LATE {
-        visitors(&mut world).nth(at).unwrap().wishes.push(Wish::Update);
+        visitors(&mut world).nth(at * 4).unwrap().wishes.push(Wish::Update);
         world.run_for(ms(2)).unwrap();
     }
     assert_eq!(end_round(&mut world), LATE);
