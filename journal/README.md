@@ -99,6 +99,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [routes](routes.md) | Searches for dead members share one step a second | Stands |
 | [packet-size](packet-size.md) | Packets stay small, since some paths lose large ones | Stands |
 | [store](store.md) | How the log reaches the disk | Stands |
+| [a-thousand-sites-on-one-machine](a-thousand-sites-on-one-machine.md) | Where one machine's cycles go, updates that follow each other's ticket, and why 1,000 sites do not fit | Stands |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits | Stands |
 | [goodput](goodput.md) | What a node serves at up to four times its capacity, and how late it answers | Stands |
 | [late-scans](late-scans.md) | Clients share scans that overlap, and a node sends the newest first | Stands |
@@ -132,7 +133,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [audit-of-0.4](audit-of-0.4.md) | Clients' records of a mixed fleet, checked against the promises | Stands |
 | [untested-promises](untested-promises.md) | A second audit, of the promises that the first left out, and why its hour failed | Stands |
 | [recording-a-history](recording-a-history.md) | A fleet's history in little space | Stands |
-| [load-generator-cost](load-generator-cost.md) | What the load generator costs | Stands |
+| [load-generator-cost](load-generator-cost.md) | What the load generator costs | Stands, but for [its threads](a-thousand-sites-on-one-machine.md#the-load-generator-was-the-limit) |
 | [tuning-the-alternatives](tuning-the-alternatives.md) | How etcd and simplex were set up | Stands |
 
 ## Runs and records
