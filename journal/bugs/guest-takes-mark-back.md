@@ -64,6 +64,7 @@ If the tags fit no set that it knows of, it asks that voter for its proofs and t
 | **One such poll after each start, with direct asks where it falls short** | **Chosen** |
 
 **Tests.** `guest_loses_a_mark_it_never_saved` and `guest_loses_a_mark_with_its_folder` now hold. `hidden_voters_tell_of_a_mark` has a liar and two voters behind NAT, and fails on the earlier program both with no disk and with an empty folder.
+A model tester found that a light site at round trips of 3.5 s never ended its canvass, since an ask had only the 10 s of a handshake. It now has 30: `very_far_light_site_never_scans`.
 
 **Cost.** One more handshake and poll at each start, and a second handshake if there is a mark that the guest lacks. A light site with a disk pays that at its first scan, so homes that only write pay nothing. It was not run with a crowd of homes.
 On loopback, with seven voters that restarted in turn, a guest's first scan went from 20 ms to 40 or 50 at the median. Over 190 starts with no file of proofs all showed the mark, in each of three fleets: with no voter of 0.5.0, with three, and with seven. No gateway lied in those.

@@ -47,7 +47,7 @@ So the opener waits until round t+5, when only a renewal can be live, and then p
 
 The first version was wrong: an objection to one nonce stands for good, and a light site has only one poll open, so it would never have scanned again. Polls now turn plain once their sweep is given up.
 The second still waited out its timeout. With one voter of four down and another restarting just then, that one objected, and 9 of 16 openings got 504 where none had before. The server now begins a new sweep after 1 s, and after twice as long each time: `opening_waits_out_an_objection`. None of 16 then failed, and the slowest took 4.1 s, against 1.6 before the sweep.
-A model tester found the same, with all scans at that site waiting too. So a scan comes between two sweeps, and a long outage does not lengthen the next.
+A model tester found the same, with all scans at that site waiting too. So a scan comes between two sweeps, and a long outage does not lengthen the next. That also ends a stall that the tester showed in a roll: a voter of 0.5.0 that has missed the barrier's round states only its last vote, and counts once the next sweep has made another.
 
 **Tests.** `crates/sim/tests/traces/sweeps.rs` has the lying cutter and the renewed seal on the real core, and the model check has a light site's part. Six weakenings break one step each.
 

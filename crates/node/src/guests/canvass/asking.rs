@@ -30,6 +30,8 @@ use crate::guests::link::{Arrival, Dialler, Link};
 const ASKED_AT_ONCE: usize = 32;
 /// While no voter answers, one more is asked this often. Liars can dawdle, but so do busy gateways.
 const HEDGE_EVERY: Duration = Duration::from_millis(1500);
+/// The dial and the handshake may take [`PATIENCE`] by themselves, as on the farthest links. Hedges do not wait for this.
+const ASK_TAKES_MAX: Duration = PATIENCE.saturating_mul(3);
 /// Several hubs may report one voter, and a liar may make up any number of tags.
 const TAGS_PER_VOTER_MAX: usize = 16;
 
@@ -131,9 +133,9 @@ impl Asking {
     async fn ask(&self, voter: NodeId) -> Option<()> {
         let (nonce, mut heard) = (self.polls.next_nonce(), Vec::new());
         let mut sets = vec![Members::default(), self.tally.borrow().shown.clone()];
-        timeout(PATIENCE, self.poll(voter, nonce, &sets, Some(&mut heard))).await.ok()??;
+        timeout(ASK_TAKES_MAX, self.poll(voter, nonce, &sets, Some(&mut heard))).await.ok()??;
         self.verdict().is_none().then_some(())?;
-        sets.push(timeout(PATIENCE, self.ask_for_proofs(voter)).await.ok()??);
+        sets.push(timeout(ASK_TAKES_MAX, self.ask_for_proofs(voter)).await.ok()??);
         self.count(nonce, &sets, &heard);
         self.verdict().is_none().then_some(())?;
         self.wants_more.notify_one();
