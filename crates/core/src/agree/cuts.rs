@@ -613,7 +613,7 @@ impl Cuts {
             }
             Ok(()) => {
                 (self.vouches, self.vouched_at) = (self.vouches + 1, base.cx.now);
-                self.incumbency.note_vouch(cutter, cut);
+                self.incumbency.note_vouch(base, cutter, cut);
                 if cut.round < self.round {
                     self.old_vouches += 1;
                     let (newest, bytes) = self.old_batches.entry(cut.batch).or_default();

@@ -18,11 +18,18 @@ use crate::{Message, NodeId, Time};
 
 /// Each multiple of this begins with no incumbent, so that one which only just does well enough is rid of.
 const TERM_ROUNDS: Round = 128;
+/// A member that has offered the sealed cut first in so many rounds on end is its author, whoever had the turn.
+const FIRST_FOR_ROUNDS: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Incumbency {
     /// Each cutter's last cut, and when it came. A liar can offer another's cut, but hardly sooner.
     cuts: BTreeMap<NodeId, (Cut, Time)>,
+    /// Each cutter's last cut that this node has vouched for in its turn.
+    vouched: BTreeMap<NodeId, Cut>,
+    /// Who has offered the last rounds' sealed cuts first, and in how many. Two cutters that each have the turn at some
+    /// nodes can make the same cut, and those nodes would never come to agree.
+    first: Option<(NodeId, u32)>,
     /// Whether the last round ended without its wave.
     was_stifled: bool,
     /// Whether its advocate had to cut.
@@ -43,8 +50,9 @@ impl Incumbency {
     }
 
     /// The cutter that had its turn counts as the cut's author, before any whose copy came sooner.
-    pub fn note_vouch(&mut self, cutter: NodeId, cut: Cut) {
-        self.cuts.insert(cutter, (cut, Time::ZERO));
+    pub fn note_vouch(&mut self, base: &Base, cutter: NodeId, cut: Cut) {
+        self.note_cut(base, cutter, cut);
+        self.vouched.insert(cutter, cut);
     }
 
     /// The round's first cut has come `at`, from a cutter of that rank.
@@ -85,9 +93,18 @@ impl Incumbency {
         let (ended, mut incumbent) = (base.round() - 1, base.incumbent());
         let first = base.order(ended).members()[0];
         base.peers.note_turn(first, self.cuts.get(&first).is_some_and(|it| it.0.round == ended));
+        let offers = |cut: Cut| self.cuts.iter().filter(move |(_, (offered, _))| *offered == cut);
+        let cuts = base.kernel.seals().iter().flat_map(|it| it.warrant().cut());
+        let soonest = cuts.filter(|it| it.round == ended).flat_map(|it| offers(*it));
+        self.first = soonest.min_by_key(|(_, (_, at))| *at).map(|(&id, _)| {
+            (id, self.first.filter(|it| it.0 == id).map_or(1, |it| it.1.saturating_add(1)))
+        });
+        let steady = self.first.filter(|it| it.1 >= FIRST_FOR_ROUNDS).map(|it| it.0);
         let author = |cut: &Cut| {
-            let offers = self.cuts.iter().filter(|(_, (offered, _))| offered == cut);
-            offers.min_by_key(|(_, (_, at))| *at).map(|(cutter, _)| *cutter)
+            let order = |&(id, (_, at)): &(&NodeId, &(Cut, Time))| {
+                (Some(*id) != steady, self.vouched.get(id) != Some(cut), *at)
+            };
+            offers(*cut).min_by_key(order).map(|(cutter, _)| *cutter)
         };
         let sealed = Vec::from_iter(base.kernel.seals().iter().flat_map(|sealed| {
             let cut = sealed.warrant().cut()?;
@@ -96,6 +113,7 @@ impl Incumbency {
         self.cuts.retain(|_, (cut, _)| {
             (cut.round > ended || cut.is_live_in(ended)) && sealed.iter().all(|it| it.0 != *cut)
         });
+        self.vouched.retain(|id, _| self.cuts.contains_key(id));
         let was_stifled = std::mem::take(&mut self.was_stifled);
         let (mut served, mut has_censored) = (Vec::new(), std::mem::take(&mut self.was_censored));
         for (cut, cutter, size) in sealed {
