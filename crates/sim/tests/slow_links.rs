@@ -404,6 +404,31 @@ fn the_slow_voters_make_up_for_a_block_whose_hub_fails() {
     assert!(wait > ms(60) && wait < ms(110), "{wait:?}");
 }
 
+/// The slow voters' answers would take over 60 ms.
+#[test]
+fn the_next_turns_hub_asks_a_poll_only_if_the_first_has_not() {
+    let mut world = with_no_spare_block();
+    let grid = Grid::new(&world.roster, &world.setup.tuning);
+    let asked = Rc::new(RefCell::new(BTreeMap::<usize, Members>::new()));
+    let (seen, mut own) = (asked.clone(), None);
+    world.filter(move |parcel, to| match &parcel.message {
+        Message::Read(Read::Poll(poll)) if poll.scanner == 1 && !poll.request.idle => {
+            own = Some((1, poll.request.nonce));
+            if grid.block_of(to) == 7 { Verdict::Drop } else { Verdict::Pass }
+        }
+        Message::Read(Read::Question { scanners, .. }) => {
+            let hub = own.filter(|it| scanners.contains(it)).map(|_| parcel.from);
+            seen.borrow_mut().entry(grid.block_of(to)).or_default().extend(hub);
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    let wait = time_scan(&mut world);
+    world.run_for(ms(50)).unwrap();
+    assert!(wait < ms(50), "{wait:?}");
+    assert_eq!(Vec::from_iter(asked.borrow().values().map(Members::len)), [1; 8]);
+}
+
 #[test]
 fn a_hub_that_was_late_once_keeps_its_turns_where_no_block_is_spare() {
     let mut world = with_no_spare_block();
@@ -443,8 +468,7 @@ fn the_status_names_the_quick_voters_only_while_they_are_a_quorum() {
 
 /// The seeds and the limits of `a_quorum_that_needs_the_slow_members_takes_few_of_their_round_trips`.
 #[test]
-#[should_panic(expected = "too many round trips")]
-fn known_issue_a_quorum_that_needs_the_slow_members_takes_more_round_trips() {
+fn a_quorum_that_needs_the_slow_members_takes_as_few_under_wire_version_9() {
     let has_a_late_call = |seed: &u64| {
         let (mut world, pids) =
             with_a_slow_third_after(Setup { seed: *seed, ..Setup::new(16) }, |_| {});

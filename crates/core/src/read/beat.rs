@@ -69,3 +69,26 @@ impl Beat {
         median(self.heard.iter().map(|it| pick(ahead(it.last), ahead(it.before)))).unwrap_or(0)
     }
 }
+
+#[test]
+fn words_that_were_held_up_once_set_back_no_members_beat() {
+    let (mut beat, now) = (Beat::default(), Time::from_secs(1));
+    let mut hear = |late_by: u64| {
+        for from in 0..5 {
+            beat.note(now, (from, micros(now) - late_by), 5, |_| true);
+            beat.keep_step(Duration::from_millis(2));
+        }
+        micros(now) - beat.read(now)
+    };
+    assert_eq!([0, 5000, 0, 5000, 5000].map(&mut hear), [0, 0, 0, 0, 5000]);
+}
+
+#[test]
+fn another_blocks_beat_is_its_members_median_however_small_the_error() {
+    let (mut beat, now) = (Beat::default(), Time::ZERO);
+    for word in [(0, 300), (1, 900_000), (2, 400)] {
+        beat.note(now, word, 9, |_| true);
+        beat.follow();
+    }
+    assert_eq!(beat.read(now), 400);
+}

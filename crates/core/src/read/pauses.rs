@@ -90,3 +90,19 @@ impl Pauses {
 fn places(cx: &Context) -> usize {
     cx.roster.voters().len() / ONE_IN
 }
+
+#[cfg(all(test, feature = "stand-in"))]
+#[test]
+fn only_the_worst_quarter_give_up_their_turns_and_a_better_member_stays_silent() {
+    let roster = crate::Roster::stand_in(16, 1).0.into();
+    let mut cx = Context::new(roster, 0, crate::Tuning::default(), [0; 32], Time::ZERO);
+    let mut pauses = Pauses::default();
+    (1..16).for_each(|id| pauses.handle_word(&cx, id, id * 100));
+    assert_eq!(pauses.worst, (12..16).collect());
+    for (count, words) in [(10, 0), (40, 1)] {
+        (0..count).for_each(|_| pauses.advance(&mut cx, PAUSE_MAX, true));
+        cx.now += SPEAK_EVERY;
+        pauses.advance(&mut cx, Duration::ZERO, true);
+        assert_eq!(cx.outputs.len(), words);
+    }
+}

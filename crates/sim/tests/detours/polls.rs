@@ -130,6 +130,25 @@ fn one_slow_hub_in_each_block_leaves_nine_scans_in_ten_as_quick() {
 }
 
 #[test]
+fn a_member_gives_up_its_turns_as_a_hub_for_as_long_as_it_often_pauses() {
+    let mut fleet = Fleet::idle();
+    fleet.world.clients.loads.iter_mut().for_each(|it| it.updates_per_second = 0.0);
+    fleet.world.clients.loads.iter_mut().for_each(|it| it.scans_per_second = 2.0);
+    (0..MEMBERS).for_each(|pid| fleet.world.begin_load(pid));
+    for _ in 0..80 {
+        fleet.world.set_paused(X as usize, true);
+        fleet.watch(40);
+        fleet.world.set_paused(X as usize, false);
+        fleet.watch(173);
+    }
+    let log = fleet.watch(3000);
+    let [asked, answered] = ["Question", "Stated"].map(|kind| count(&log, Some(X), kind));
+    assert!(asked == 0 && answered > 0, "it asked {asked} and answered {answered}");
+    fleet.watch(28_000);
+    assert!(count(&fleet.watch(3000), Some(X), "Question") > 0);
+}
+
+#[test]
 fn scanners_whose_hubs_no_voter_answers_turn_to_others() {
     let (mut fleet, _) = scanning(2);
     let hubs = fleet.hubs();
@@ -361,8 +380,7 @@ fn voters_that_wake_to_old_questions_cause_few_reports() {
 
 /// The seed and the limit of `a_calm_fleet_asks_one_hub_a_block_and_shares_the_work`.
 #[test]
-#[should_panic(expected = "go to further hubs")]
-fn known_issue_a_calm_fleet_asks_further_hubs_now_and_then() {
+fn a_calm_fleet_asks_no_further_hub_under_wire_version_9() {
     let (mut fleet, _) = scanning(2);
     let mut hubs = BTreeMap::<_, usize>::new();
     for parcel in fleet.watch(2000) {
