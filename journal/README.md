@@ -63,6 +63,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [slow-voters-in-a-quorum](slow-voters-in-a-quorum.md) | Slow owners sign early, and a quorum that needs slow voters costs what their links cost | Stands |
 | [mixed-fleet-waves-and-polls](mixed-fleet-waves-and-polls.md) | One hub a block where slow voters are a reserve, copies of slow owners' entries, and scattered rows | Stands, and misses its aims |
 | [polls-on-uneven-machines](polls-on-uneven-machines.md) | The slow voters make up for a late hub, a slow cutter resigns, and small bundles go as datagrams | Stands, and misses some aims |
+| [quicker-polls](quicker-polls.md) | A beat that does not drift, backups at the next hub, and no turns for machines that often pause | Stands |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job on 600 sites beside its limit, and what gives way first under more load | Stands |
 | [time-after-0.5](time-after-0.5.md) | The same before and after the changes for speed since 0.5.0, and the runs in turn with it | Measurements |
 | [aggregators](aggregators.md) | A tree for cuts, shares and sums lost at 600 voters, and was taken out | Lost |

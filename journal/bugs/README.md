@@ -698,3 +698,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [recovered-voter-stays-away](recovered-voter-stays-away.md) | A voter whose link had recovered stayed out of the rounds |
 | [slow-readers-hold-up-a-neighbour](slow-readers-hold-up-a-neighbour.md) | Slow readers failed the scans of a quick client at the same address |
 | [thin-followers-tails-grew](thin-followers-tails-grew.md) | Thin sites' slowest scans waited for a place in the client, and for needless moves |
+| [dead-hub-before-slow-one](dead-hub-before-slow-one.md) | Scanners asked a dead hub where a slow one would have answered |
+| [two-incumbents](two-incumbents.md) | Two cutters made the same cuts, and nodes differed over the incumbent for a term |

@@ -9,9 +9,9 @@
 | `known_issue_…` | Limit | Version 9 | Cause |
 |---|---|---|---|
 | `a_link_that_has_just_become_thin_stalls_a_bare_quorum` | 5 s | 6.1 s | Repeats queue before pings show the link |
-| `a_quorum_that_needs_the_slow_members_takes_more_round_trips` | No late seed of 24 | One | Not traced |
+| `a_quorum_that_needs_the_slow_members_takes_more_round_trips` | No late seed of 24 | One | Not traced. It has passed since [a fix to the choice of hubs](dead-hub-before-slow-one.md), and is a plain test |
 | `hidden_voters_whose_relays_have_died_are_called_back_late` | 5 s | Over that in seed 0 | Not traced. Since the changes to stalled rounds and follower mode, 12 seeds take 3.0 to 4.5 s. None of 64 is late, and those are plain tests |
-| `a_calm_fleet_asks_further_hubs_now_and_then` | No poll | 1 of 471 | Not traced |
+| `a_calm_fleet_asks_further_hubs_now_and_then` | No poll | 1 of 471 | Not traced. Its one seed has passed since [the beat was mended](../quicker-polls.md), and is a plain test |
 | `a_cutter_that_no_relay_reaches_slows_the_rest` | A median 25% longer | 27% | Not traced |
 | `a_cutter_with_a_twin_does_not_stand_on_far_links` | Each seed reaches its case | One does not. That may be the script's fault | Not traced. Since owners repeat less, 64 seeds reach it, and a plain test runs them all |
 | `very_far_links_are_slower_under_wire_version_9` | 12 late seeds of 96 | 15 | Not traced |
