@@ -39,6 +39,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [one-budget-for-polls](one-budget-for-polls.md) | A voter polls for all its guests from one budget, and repeats their lost polls itself | Stands |
 | [followers-on-600-sites](followers-on-600-sites.md) | A follower signs before the certificate where a wave follows it closely. The cutter keeps its wait | Stands |
 | [quicker-followers](quicker-followers.md) | A follower blames no one for its own lateness, and polls through one voter. The waves keep their pace | Stands, but for [the one voter](polls-through-both-voters.md) |
+| [when-followers-sign](when-followers-sign.md) | The cutter gleans followers too, gateways gather late entries, and each follower learns its margin | Stands |
 | [polls-through-both-voters](polls-through-both-voters.md) | A follower polls through both voters while they have room, and unpacks views on another thread | Stands |
 | [followers-shares](followers-shares.md) | A follower rests after a value that is far larger than the voters', and longer the more do so | Stands |
 | [thin-followers](thin-followers.md) | A very far follower stays with a voter, and differences count their skips in markers | Stands |

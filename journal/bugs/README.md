@@ -700,3 +700,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [thin-followers-tails-grew](thin-followers-tails-grew.md) | Thin sites' slowest scans waited for a place in the client, and for needless moves |
 | [dead-hub-before-slow-one](dead-hub-before-slow-one.md) | Scanners asked a dead hub where a slow one would have answered |
 | [two-incumbents](two-incumbents.md) | Two cutters made the same cuts, and nodes differed over the incumbent for a term |
+| [cut-leaves-out-a-rows-followers](cut-leaves-out-a-rows-followers.md) | A cutter with a late source fetched that row's voters, and left out its followers |
+| [gateway-holds-late-entries](gateway-holds-late-entries.md) | A gateway held followers' entries for a round after its third send |
