@@ -90,7 +90,7 @@ class Rolling(Changes):
         self.wait(JUDGED_SECONDS)
 
     def expect_sales(self) -> None:
-        """Each light site must sell from when it shows wire version 9, and until the operator begins to go back."""
+        """Each light site must sell from when it shows wire version 9, until the way back begins."""
         for site in self.live():
             if site.role == "light":
                 site.may_sell.value = self.until(partial(has_version_9, site), READY_SECONDS)
