@@ -49,6 +49,9 @@ held every late entry back. Since that made more bundles, the first late one now
 Its p99 was 389, beside 394 for the build before in that series. So **that run shows no gain in the p99.** Followers signed at −74 as before, since waves there leave too soon after their certificates.
 Followers have since learned to [leave such gateways](polls-through-both-voters.md).
 
+With that too, one later series had 408 and 414 on fibre without these changes, and 375 and 370 with them. A second series had only builds with them, and 338 and 332. The builds differ by a few other commits too,
+and runs of one build by 37, so the gain is likely and not proved. Cellular sites had 543 and 580 without, and 523 to 579 with.
+
 | 31 voters and 469 followers on 32 cores, three times in turn | Followers' acknowledgment p99 | Their scan p99 | Cores of a voter |
 |---|---|---|---|
 | Before (4867cfff) | 978, 920, 856 | 151, 139, 131 | 0.26 to 0.27 |
