@@ -48,6 +48,16 @@ In that trial a third of the voters gave up their turns, and now a quarter may.
 **In whole scans,** one run of a build without steady hubs took the median from 37 to 36 with 121 voters, and from 37 to 34 at the voters, which now use the turns that followers' polls do. With 600 it took it from 54 to 52, and the cellular sites' p99 from 360 to 214.
 Its fibre p99s were higher, at 73 for 64 and 126 for 111. Runs with no change to polls gave 64 to 77 and 111 to 137 in that series, so no gain at p99 is shown there.
 
+The build that was kept then ran in turn with one from without these changes. Every history passed, and no call failed after the warm-up.
+
+| Scans: without, then with | Fibre: median | Fibre: p99 | Cellular: p99 | Thin: p99 | Acknowledgments on fibre: p99 |
+|---|---|---|---|---|---|
+| 121 voters | 37, 35 | 55, 52 | 195, 184 | 1,256, 1,219 | 375, 370 |
+| Again | 37, 36 | 55, 52 | 181, 176 | 1,462, 1,585 | 338, 332 |
+| 600 voters, once | 53, 53 | 110, 103 | 419, 594 | 1,164, 1,997 | 630, 710 |
+
+**With 600 voters that run shows no gain beyond the noise,** and its slow links and acknowledgments were worse. Three other builds in that series gave 112 to 151, 350 to 702, 1,496 to 2,399 and 685 to 860. The aims of 48 and 65 are both missed.
+
 ## The designs
 
 **A backup** is the same poll, marked as idle and not thorough, which no other is. The next turn's hub drops it on seeing the first hub's question. It is paid from the budget for further hubs, so it stops under load and strain.
