@@ -30,14 +30,15 @@ impl Absentees {
     }
 
     pub fn advance(&mut self, base: &mut Base, stock: &Stock, cuts: &Cuts, voter: &Voter) {
-        if voter.first_share_at.is_none() || voter.first_vote_at.is_some() {
+        let Some(vouched_at) = voter.first_share_at.filter(|_| voter.first_vote_at.is_none())
+        else {
             return;
-        }
+        };
         let batch = cuts.first.and_then(|it| it.filled_batch()).filter(|id| *id != self.done);
         let Some(filled) = batch.and_then(|id| stock.batches.filled(base, id)) else { return };
-        // The vouch leaves first.
-        if !base.cx.outputs.is_empty() {
-            return base.cx.go_on_soon();
+        // Until then the processor may be needed for the vouches of sites that share it, and for adding them up.
+        if self.usual.is_empty() || !base.cx.is_due(vouched_at + base.pace.trips.far / 2) {
+            return;
         }
         let entries = self.usual.iter().flat_map(|slot| filled.item(slot));
         let mut due = entries.filter(|held| held.verdict().is_none());
