@@ -1,17 +1,12 @@
 //! Where and when a voter checks entries' signatures.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use stillframe_core::crypto::{SecretKeys, Work};
 use stillframe_core::handover::Site;
 use stillframe_core::lattice::{Published, seq_of};
-use stillframe_core::message::{Pushed, Subject};
+use stillframe_core::message::Pushed;
 use stillframe_core::{Machine, Message, Node, NodeId, Time};
 use stillframe_sim::guests::Crowd;
-use stillframe_sim::load::{Load, ValueKind};
-use stillframe_sim::network::Geography;
-use stillframe_sim::{Setup, Verdict, World, ms};
+use stillframe_sim::{Setup, World};
 
 const FOLLOWERS: NodeId = 8;
 
@@ -56,40 +51,4 @@ fn a_forgery_that_is_found_outside_the_lock_bans_its_sender_and_spoils_no_other_
     assert!(matches!(checks(&mut site, 1, &forged), Some([_, 0])));
     assert_eq!(checks(&mut site, 1, &entries), None);
     assert_eq!(checks(&mut site, 2, &entries), Some([1, 0]));
-}
-
-#[test]
-fn no_vote_waits_for_the_signatures_of_owners_that_every_seal_lacks() {
-    const VOTERS: u64 = 49;
-    // Work is counted for each thread, so every node must take its turns on this one.
-    let _pool =
-        rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().unwrap();
-    let geography = Geography { regions: 4, round_trip_near: ms(1), round_trip_far: ms(20) };
-    let mut world = World::new(Setup { geography, ..Setup::new(VOTERS as usize) });
-    let values = ValueKind::Telemetry;
-    world.clients.loads.fill(Load { updates_per_second: 40.0, values, ..Load::default() });
-    let (seals, certificates) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
-    let seen = (seals.clone(), certificates.clone());
-    world.filter(move |parcel, _| {
-        match parcel.message.bare() {
-            Message::Share(it) if parcel.from % 5 == 0 && matches!(it.subject, Subject::Cut(_)) => {
-                return Verdict::Drop;
-            }
-            Message::Seal(it) => seen.0.set(seen.0.get().max(it.warrant.cut().unwrap().round)),
-            Message::Certificate(it) => seen.1.set(seen.1.get().max(it.ballot.round)),
-            _ => {}
-        }
-        Verdict::Pass
-    });
-    world.start_all();
-    world.run_for(ms(3000)).unwrap();
-    let mut signatures = 0;
-    for round in (seals.get() + 1..).take(10) {
-        assert!(world.run_until(ms(1000), |_| seals.get() >= round).unwrap());
-        let certify =
-            || assert!(world.run_until(ms(1000), |_| certificates.get() >= round).unwrap());
-        signatures += Work::of(certify).signatures;
-    }
-    // Each voter signs its vote, and would check ten more.
-    assert!(signatures < 10 * VOTERS * 5, "{signatures}");
 }

@@ -6,7 +6,6 @@
 //! members **stand in** one after another, as cutter and as collector, and **recaps** make up for
 //! whatever was lost. A collector that lacks only some shares **reminds** their voters.
 
-mod absentees;
 mod advocate;
 mod collector;
 mod cuts;
