@@ -1,9 +1,11 @@
 //! Has a follower's views unpacked on a thread of low priority, while its own goes on with polls.
 
 use std::future::pending;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stillframe_api::Clock;
+use stillframe_core::message::feed::Down;
+use stillframe_core::message::guest::ToGuest;
 use stillframe_core::{Guest, LinkId, UnpackedView};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -21,7 +23,7 @@ pub struct Unpacker {
     arrived: mpsc::Receiver<(LinkId, Arrival)>,
     work: Option<JoinHandle<Event>>,
     /// It waits for that work. No more is read meanwhile, so TCP holds back an upstream that sends too fast.
-    held: Option<(LinkId, Arrival)>,
+    held: Option<(LinkId, Arrival, Instant)>,
 }
 
 impl Unpacker {
@@ -43,7 +45,10 @@ impl Unpacker {
     /// It is safe to cancel.
     pub async fn next(&mut self, core: &Guest) -> Event {
         loop {
-            if let Some((link, arrival)) = self.held.take_if(|(_, it)| !must_wait(core, it)) {
+            if let Some((link, mut arrival, since)) =
+                self.held.take_if(|it| !must_wait(core, &it.1))
+            {
+                age(&mut arrival, since.elapsed());
                 return Event::Arrived(link, arrival);
             }
             let work = async {
@@ -57,7 +62,9 @@ impl Unpacker {
                     self.work = None;
                     return event;
                 }
-                Some(arrival) = self.arrived.recv(), if self.held.is_none() => self.held = Some(arrival),
+                Some((link, arrival)) = self.arrived.recv(), if self.held.is_none() => {
+                    self.held = Some((link, arrival, Instant::now()));
+                }
             }
         }
     }
@@ -65,4 +72,12 @@ impl Unpacker {
 
 fn must_wait(core: &Guest, arrival: &Arrival) -> bool {
     matches!(arrival, Arrival::Message(message) if core.must_wait(message))
+}
+
+/// A certificate says how soon the next wave leaves. That has come nearer while it was held.
+fn age(arrival: &mut Arrival, held_for: Duration) {
+    if let Arrival::Message(ToGuest::Feed(Down::Certified(_, beat))) = arrival {
+        let micros = held_for.as_micros().try_into().unwrap_or(u32::MAX);
+        beat.wave_in_micros = beat.wave_in_micros.saturating_sub(micros);
+    }
 }
