@@ -71,8 +71,10 @@ The core lends its stream and a whole view's cells to the driver, which takes tw
 - **The pairing stays on the core's thread.** It is 1% of the time, and acknowledgments wait for it.
 - A follower allows its peers more time while its own timers are late. At nice 0 they seldom are, so the wait of each view for a processor counts too.
 
+A certificate that was held counts that time against its word of the next wave. We added that after 5 to 10% of entries had missed their wave on a full machine, against 2 to 3% without the thread, and have not measured it alone.
+
 A voter that follows still unpacks at once. So does the simulator, but for one test's seeds, in which a view takes 4 to 64 ms.
-Like its sibling, that test leaves out fleets of over 16. One of those, `replay 16 --followers`, is late at a voter with or without the thread: it signs no value of 64 KB for 6 s. That is not traced, and it passed before this round of speed work.
+Like its sibling, that test leaves out fleets of over 16. One of those showed [an old fault among voters](bugs/turns-pass-an-owner-over.md).
 
 ## Under overload
 
@@ -82,6 +84,8 @@ Like its sibling, that test leaves out fleets of over 16. One of those, `replay 
 |---|---|---|---|
 | Scans over HTTP/1.1, on 10% of a core | 200, 400 | 92, 63 | 88, 60 |
 | Updates by the Rust client, on 5% | 5,000, 10,000 | 2,214, 1,799 | 2,044, 2,189 |
+
+With 500 sites on one machine, whose host took 7 to 27% of its time, followers' median scans took 34 and 65 ms with both changes, 56 and 55 without the thread, and 39 and 87 through one voter. So neither showed a cost, within much noise. The thread takes about 2 MiB.
 
 ## What stands in the way
 

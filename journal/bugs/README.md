@@ -703,3 +703,4 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [cut-leaves-out-a-rows-followers](cut-leaves-out-a-rows-followers.md) | A cutter with a late source fetched that row's voters, and left out its followers |
 | [gateway-holds-late-entries](gateway-holds-late-entries.md) | A gateway held followers' entries for a round after its third send |
 | [idle-rounds-after-a-blackout](idle-rounds-after-a-blackout.md) | Cutters waited for owners whose takes had come, and all waited for a first cutter that could not vote yet |
+| [turns-pass-an-owner-over](turns-pass-an-owner-over.md) | A changing cycle kept passing over one owner of large values |

@@ -45,6 +45,8 @@ pub(crate) struct Publisher {
     told_in: Round,
     /// The round and time since which there has been something to sign.
     ready: Option<(Round, Time)>,
+    /// The round since which a value has waited to be signed.
+    unsigned_since: Option<Round>,
     /// The last round for whose wave it said that it had nothing.
     passed_in: Round,
     pub gauge: Gauge,
@@ -75,10 +77,12 @@ impl Publisher {
         }
         // Once the seqs have run out, no round helps an update. It waits for the next roster.
         let bytes = base.kernel.waiting_bytes().filter(|_| has_seq(round));
+        let is_unsigned = bytes.is_some() && base.kernel.has_unsigned_update();
+        self.unsigned_since = is_unsigned.then(|| self.unsigned_since.unwrap_or(round));
         if let Some(bytes) = bytes
             && base.may_sign()
             && self.has_reason(base)
-            && is_own_turn(base, &stock.wave, bytes)
+            && self.has_turn(base, stock, bytes)
             && self.is_time(base, stock)
             && let Some(held) = self.sign(base, stock)
         {
@@ -119,9 +123,14 @@ impl Publisher {
         }
     }
 
+    fn has_turn(&self, base: &mut Base, stock: &Stock, bytes: usize) -> bool {
+        let since = self.unsigned_since.unwrap_or(base.round());
+        is_own_turn(base, &stock.wave, bytes, since)
+    }
+
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
         let held = base.sign_update()?;
-        self.ready = None;
+        (self.ready, self.unsigned_since) = (None, None);
         stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)
     }
@@ -240,7 +249,7 @@ impl Publisher {
             if is_prompt
                 && base.kernel.has_unsigned_update()
                 && base.may_sign()
-                && is_own_turn(base, &stock.wave, bytes)
+                && self.has_turn(base, stock, bytes)
             {
                 held = self.sign(base, stock).unwrap_or(held);
             }

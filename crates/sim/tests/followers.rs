@@ -32,6 +32,12 @@ fn the_seeds_pass_with_followers() {
     });
 }
 
+/// It has 20 voters, whose large values take turns.
+#[test]
+fn a_larger_seed_passes_with_followers() {
+    Plan::with_followers(16).run(None).map(drop).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 #[test]
 fn the_seeds_pass_with_views_that_are_unpacked_on_another_thread() {
     let kinds = [Plan::with_followers, Plan::with_lying_feeds];

@@ -16,11 +16,15 @@ pub(crate) const LARGE_BYTES_MIN: usize = 16 << 10;
 /// Large values get about one part in this many of each wave.
 const LARGE_SHARE_INVERSE: usize = 8;
 pub(super) const BUSY_WITHIN_ROUNDS: Round = 64;
+/// A cycle must be short enough for its owners to stay busy.
+const CYCLE_MAX: Round = BUSY_WITHIN_ROUNDS * 3 / 4;
 
-/// Whether this node may sign a value of this size now.
-pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize) -> bool {
-    // When rounds have stopped, there is no one to wait for.
+/// Whether this node may sign a value of this size now, which has waited `since` that round.
+pub(crate) fn is_own_turn(base: &mut Base, wave: &Wave, bytes: usize, since: Round) -> bool {
     is_turn(base, base.cx.me, (base.round(), wave.round_time()), bytes)
+        // The cycle changes as owners come and go, and can pass one over again and again.
+        || base.round() > since + CYCLE_MAX
+        // When rounds have stopped, there is no one to wait for.
         || base.cx.is_due(wave.starts_at + base.pace.patience() * 4 / 3)
 }
 
@@ -59,8 +63,7 @@ fn is_turn(
     let is_known = large.iter().any(|(id, _)| *id == slot);
     let unforeseen = if is_known { 0 } else { bytes * cx.roster.faults() };
     let cost = cx.time_for(unforeseen.max(total(&large) * LARGE_SHARE_INVERSE));
-    // A cycle must be short enough for its owners to stay busy.
-    let cycle = (cost.div_duration_f64(period).ceil() as u64).clamp(1, BUSY_WITHIN_ROUNDS * 3 / 4);
+    let cycle = (cost.div_duration_f64(period).ceil() as u64).clamp(1, CYCLE_MAX);
     // A stride spreads evenly spaced slots over the cycle.
     let phase = (u64::from(slot).wrapping_mul(0x9e37_79b9) as u32 as u64 * cycle) >> u32::BITS;
     // Slow rounds must not make a cycle last longer. As a power of two, one has every turn of a longer one.

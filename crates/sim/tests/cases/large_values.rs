@@ -1,8 +1,9 @@
 //! A quorum with no member to spare, in which every owner writes the largest values.
 
 use stillframe_core::VALUE_BYTES_MAX;
+use stillframe_core::lattice::round_of;
 use stillframe_sim::load::{Load, ValueKind};
-use stillframe_sim::ms;
+use stillframe_sim::{Setup, World, ms};
 
 use crate::script::Script;
 use crate::{busy, spread_out, with_seeds};
@@ -44,4 +45,30 @@ fn an_owner_of_large_values_misses_few_rounds() {
         script.load(&correct, largest(28.0));
         script.assert_serves_in_time(&correct, ms(15_000));
     });
+}
+
+/// The cycle of turns follows the sum of the large values, so it changes with each of them.
+#[test]
+fn a_cycle_that_keeps_changing_passes_no_owner_over_for_long() {
+    let mut setup = Setup::new(13);
+    setup.tuning.wave_bytes_per_second = 2_000_000;
+    let mut world = World::new(setup);
+    let load = |bytes| Load {
+        updates_per_second: 10.0,
+        values: ValueKind::Random(bytes),
+        ..Load::default()
+    };
+    world.clients.loads.fill(load(100));
+    world.start_all();
+    world.run_for(ms(3000)).unwrap();
+    let (mut rng, mut most) = (fastrand::Rng::with_seed(0), 0);
+    for step in 0..100 {
+        world.clients.loads[..6].fill_with(|| load(rng.usize(20_000..65_000)));
+        world.run_for(ms(200)).unwrap();
+        let view = world.status(12).unwrap().snapshot;
+        let ages = (0..6).map(|slot| view.round() - round_of(view.view.seq(slot)));
+        most = ages.filter(|_| step > 10).fold(most, u64::max);
+    }
+    // It signs after 48 rounds. Relays then refuse the entry, so it must plead too.
+    assert!((30..=72).contains(&most), "an owner has waited for {most} rounds");
 }
