@@ -45,6 +45,8 @@ One run of 15 s each, in turn on the same machines. Every history passed and no 
 Each cause alone makes over 1% of the scans slow, so the p99 moves only once both are gone. With both changes it is 48 to 56 wherever the view falls, and the poll's own is 44.
 98% of the polls on fibre went through both voters. About 60 followers left a slow voter in the 8 s of warm-up, and 49 in the next 15 s. That was not run alone.
 
+On another set of machines, three runs with both changes had 55, and two with later changes to the hubs too had 52. Gathering guests' polls for one tick of 2.4 ms in place of two lost there: 37 and 57, against 37 and 55, in one run each.
+
 ## Both voters
 
 This [won and lost before](quicker-followers.md#a-gain-that-was-a-loss), when twice the polls passed the fleet's budget. So the second poll must cost nothing when a voter is short.

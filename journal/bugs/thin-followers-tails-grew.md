@@ -22,12 +22,13 @@ The next upstream began in slow start, and could be left in turn. In one traced 
 
 Now the time of the bytes that do come, at twice their usual, adds to the five round trips. Giving the first upstream three more lost: two liars that drip then held an update up for 4.15 s, where the test allows 4.
 
-| 121 voters and 479 followers, on one set of machines | Thin p99s |
+| 121 voters and 479 followers | Thin p99s |
 |---|---|
 | Before, and three builds that changed other things | 1,527 to 2,091 / 1,900 to 2,641 |
 | Both fixes, with the three further round trips, three runs | 1,227 to 1,409 / 1,854 to 2,077 |
+| As it stands, five runs on other machines | 1,219 to 1,585 / 1,887 to 2,497 |
 
-Two of those runs were traced, and one upstream was left in all. Neither fix ran alone there.
+Two of the three were traced, and one upstream was left in all. Neither fix ran alone there. Nor did 0.5.0 run in turn with these: on a third set of machines it had 1,490 / 2,437, where the build before had 1,950 / 2,496.
 
 **Tests.** `scans_wait_for_no_place_if_only_the_nodes_own_link_is_long` in each client, and `a_view_that_begins_late_and_comes_at_the_usual_rate_is_not_idle`.
 
