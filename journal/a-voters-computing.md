@@ -2,7 +2,7 @@
 
 **Problem.** [A voter computes](where-the-time-goes.md#what-they-did-until-then) for 40 ms a round among 121 voters and 479 followers, and for 30 among 600. That delays acknowledgments, and makes scans queue for a core.
 
-**Result.** The aim was half, and it is **missed**: among 121 a round costs a voter about 8% less. Signatures, pairings, hashing and coding are fixed by wire version 9, and the rest has no peak.
+**Result.** The aim was half, and it is **missed**: among 121 a round costs a voter about 8% less, in one run, and among 600 the same. Signatures, pairings, hashing and coding are fixed by wire version 9, and the rest has no peak.
 
 Times are in ms, unless they say µs. Pairs are the median / p99.
 
@@ -44,10 +44,9 @@ A voter's two threads for rounds took 40 and 30 there. So with free logic, unpac
 | The feeder passes on an owner's edits, where it had packed each value again | The feeder took 9.8 ms a second for 11.5, in one cluster of 24 voters and 120 followers with both builds. On the fleet that packing was 8% of a voter |
 | No search of the seals for an entry whose signature is good, nor for a base that the snapshot has | By the profile, 1% of a voter. It was 9% of a simulated core among 15,000 light sites |
 | The draft for followers is made after the vouch's shard has left for the disk | Not timed. It takes the view's join and hash, about 1 ms by the profile, from before each vouch |
-| The signatures that a seal will need are checked while it is awaited | [See below](#checking-ahead-of-the-seal) |
 
-All but the fourth ran once on the mixed fleet with 121 voters, in turn with the build before them. A voter took 0.352 of a core for 0.367, in 4% more rounds. Acknowledgments on fibre took 225 / 368 for 236 / 394, and scans 37 / 64 in both.
-Runs of one build differ by as much: the older had taken 0.394, and 247 / 429, on other machines.
+The first three, with [checks ahead of the seal](#checking-ahead-of-the-seal), ran once on the mixed fleet with 121 voters, in turn with the build before them. A voter took 0.352 of a core for 0.367, in 4% more rounds. Acknowledgments on fibre took 225 / 368 for 236 / 394, and scans 37 / 64 in both.
+Runs of one build differ by as much: the older had taken 0.394, and 247 / 429, on other machines. Among 600 voters nothing that was kept shows a gain.
 
 **Verdicts are the same as before.** The library, its batches of 64 and its fall-back to single checks have not changed, so `a_batch_accepts_exactly_what_single_checks_accept` still covers the crafted cases. Only `Held` gives a verdict.
 A forgery makes its batch three times as dear, and no more. An entry that the pool already has is not checked again, and the weights come from the node's secret.
@@ -56,7 +55,7 @@ A forgery makes its batch three times as dear, and no more. An entry that the po
 
 ## Checking ahead of the seal
 
-An owner that two seals in a row have lacked will mostly be missing from the next. So a voter checks those signatures between its vouch and the seal, 32 in a turn. Simulated rows have three seeds of `measure --mixed-fleet`, and give means.
+This landed and was **taken out.** An owner that two seals in a row have lacked will mostly be missing from the next. So a voter checked those signatures between its vouch and the seal, 32 in a turn. Simulated rows have three seeds of `measure --mixed-fleet`, and give means.
 
 | 600 voters | Until the seal | Until the vote | Until the certificate | Acknowledgments' median |
 |---|---|---|---|---|
@@ -65,8 +64,12 @@ An owner that two seals in a row have lacked will mostly be missing from the nex
 | After half a round trip | 68 | 21 | 62 | 533 |
 | Real: not ahead | 48 | 26 | 48 | 429 |
 | At once | 57 | 15 | 44 | 423 |
+| Real, on other machines: not ahead | 47 | 25 | 45 | 416 |
+| After half a round trip | 56 | 17 | 46 | 428 |
+| After a whole one | 57 | 17 | 46 | 441 |
 
-The p99s differed more between runs than between rows. On real machines the checks took from the seal most of what they gave the vote. Our guess is that they hold up the vouches and the collectors of the three sites that share the two cores.
+**The simulator was wrong.** On real machines, in one run each, the checks took from the seal what they gave the vote, and a voter used 3% more processor time. Acknowledgments' p99 was 718 to 860, for 665 and 685.
+Our guess is that they hold up the collectors, and the three sites that share the two cores. With them, `starved_machines_serve_most_of_their_updates_as_a_load_begins` also failed. On machines with a core for each site they may yet win.
 
 ## What was not kept
 
