@@ -11,9 +11,9 @@ use stillframe_sim::{Setup, World};
 const FOLLOWERS: NodeId = 8;
 
 /// Voter 0 of four, and an entry of each follower.
-fn voter_and_entries() -> (Site, Vec<Pushed>) {
+fn voter_and_entries(followers: NodeId) -> (Site, Vec<Pushed>) {
     let mut world = World::new(Setup::new(4));
-    world.admit_guests(Crowd { followers: FOLLOWERS, ..Crowd::default() });
+    world.admit_guests(Crowd { followers, ..Crowd::default() });
     let (roster, keys) = (world.roster.clone(), |id| SecretKeys::stand_in(id, 0));
     let pushed = |slot| {
         let seq = seq_of(roster.first_round() + 1);
@@ -38,17 +38,27 @@ fn checks(site: &mut Site, from: NodeId, entries: &[Pushed]) -> Option<[u64; 2]>
 
 #[test]
 fn a_followers_signature_is_checked_once_and_outside_the_lock() {
-    let (mut site, entries) = voter_and_entries();
+    let (mut site, entries) = voter_and_entries(FOLLOWERS);
     assert_eq!(checks(&mut site, 1, &entries), Some([FOLLOWERS.into(), 0]));
     assert_eq!(checks(&mut site, 2, &entries), Some([0, 0]));
 }
 
 #[test]
 fn a_forgery_that_is_found_outside_the_lock_bans_its_sender_and_spoils_no_other_entry() {
-    let (mut site, entries) = voter_and_entries();
+    let (mut site, entries) = voter_and_entries(FOLLOWERS);
     let mut forged = entries.clone();
     forged[3].bytes = "forged".into();
     assert!(matches!(checks(&mut site, 1, &forged), Some([_, 0])));
     assert_eq!(checks(&mut site, 1, &entries), None);
     assert_eq!(checks(&mut site, 2, &entries), Some([1, 0]));
+}
+
+#[test]
+fn what_was_checked_under_the_last_roster_bans_no_one() {
+    let (mut old, _) = voter_and_entries(FOLLOWERS + 1);
+    let (mut new, entries) = voter_and_entries(FOLLOWERS);
+    let message = Message::Bundle(entries.clone());
+    let unpacked = old.plan_unpacking(Time::ZERO, 1, &message).unwrap().run();
+    new.handle_unpacked(Time::ZERO, 1, message.under(new.roster().number()), unpacked);
+    assert_eq!(checks(&mut new, 1, &entries), Some([0, 0]));
 }
