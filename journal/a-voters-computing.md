@@ -69,7 +69,7 @@ This landed and was **taken out.** An owner that two seals in a row have lacked 
 | After a whole one | 57 | 17 | 46 | 441 |
 
 **The simulator was wrong.** On real machines, in one run each, the checks took from the seal what they gave the vote, and a voter used 3% more processor time. Acknowledgments' p99 was 718 to 860, for 665 and 685.
-Our guess is that they hold up the collectors, and the three sites that share the two cores. With them, `starved_machines_serve_most_of_their_updates_as_a_load_begins` also failed. On machines with a core for each site they may yet win.
+Our guess is that they hold up the collectors, and the three sites that share the two cores. The commit that took them out blames them for failing `starved_machines_serve_most_of_their_updates_as_a_load_begins`, which was a wrong guess: it failed without them too. On machines with a core for each site they may yet win.
 
 ## What was not kept
 
