@@ -36,7 +36,7 @@ use crate::request::{FenceNumber, Millis, Params, Upload, ViewId};
 use crate::shown::Shown;
 use crate::stamp::Stamp;
 use crate::stream::{Outgoing, Reader};
-use crate::ticket::Ticket;
+use crate::ticket::{Ticket, cannot_follow};
 
 pub(crate) fn default_timeout() -> Millis<1> {
     Millis(Duration::from_secs(5))
@@ -168,7 +168,7 @@ pub(crate) async fn update(
     let UpdateQuery { timeout_ms, mut ticket, follows, fence, stamp, keep } = query;
     match &mut ticket {
         Some(ticket) => ticket.follows = follows,
-        None if follows => return Err(Failure::bad_request("`follows` needs a `ticket`")),
+        None if follows => return Err(cannot_follow()),
         None => {}
     }
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };

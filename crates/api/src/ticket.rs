@@ -141,8 +141,7 @@ impl Tickets {
         let is_next = used.0 == number && used.1.checked_add(1) == Some(step);
         let is_newest = is_valid && number == *valid.end() && !ticket.has_lapsed;
         if ticket.follows && !(is_next && is_newest) {
-            let message = "this update cannot follow the step before it: take a ticket for it";
-            return Err(Failure::new(StatusCode::CONFLICT, CANNOT_FOLLOW, message));
+            return Err(cannot_follow());
         }
         if is_valid {
             *used = (*used).max((number, step));
@@ -155,4 +154,9 @@ pub(crate) fn stale() -> Failure {
     let message = "this update's ticket is from before the node last caught up, as after a restart, \
                    or was never issued, so a newer update may be saved: try again with a new one";
     Failure::new(StatusCode::CONFLICT, "stale_ticket", message)
+}
+
+pub(crate) fn cannot_follow() -> Failure {
+    let message = "this update cannot follow the step before it: take a ticket for it";
+    Failure::new(StatusCode::CONFLICT, CANNOT_FOLLOW, message)
 }

@@ -102,6 +102,7 @@ async fn assert_cannot_follow(node: &mut Served, ticket: &str, step: u64) {
 #[tokio::test]
 async fn an_update_follows_only_the_step_before_it_on_the_newest_ticket() {
     let mut node = with_writer_eight().await;
+    assert_eq!(put(&node, "follows=true", "").await.1["error"], "cannot_follow");
     let own = ticket(&node).await;
     assert_cannot_follow(&mut node, &own, 1).await;
     save(&mut node, &format!("ticket={own}.1"), "1", "1").await;
