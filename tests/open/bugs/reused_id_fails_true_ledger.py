@@ -6,6 +6,7 @@ Control: the later bids have new ids.
 """
 
 from harness.fleet import PROGRAM, ROSTER, Site, on_loopback, start
+from harness.reused_ids import forget_departed_ids
 from harness.steps import CONTROL, Verdict, must, need, reach, run, spawn
 
 COUNT = 10
@@ -26,9 +27,7 @@ def case() -> Verdict:
         trade(f"bid-{period}", period, 500)
     for count in range(70):
         trade(f"{count:0200}", 50, 1)
-    # A process remembers the ids that it has taken off its list.
-    sites[3].kill()
-    start(sites[3:])
+    forget_departed_ids(sites[3])
     for period in range(COUNT):
         trade(f"{'new' if CONTROL else 'bid'}-{period}", period, 300)
     sites[0].view()

@@ -9,6 +9,13 @@ from harness.steps import CONTROL, must, need, reach, spawn
 FIRST, OTHER = "a" * 200, "b" * 200
 
 
+def forget_departed_ids(site: Site) -> None:
+    """Restarts it without the ids that it has taken off its list, which a lost data folder or a spare lacks too."""
+    site.kill()
+    (site.dir / "data" / "departed").unlink()
+    start([site])
+
+
 def ledger_after_reuse(amount: int, stays: bool) -> Any:
     """The second bid is for `amount`. If it `stays`, its site restarts and writes, and otherwise it is given back."""
     sites, archive = start(on_loopback(4, "--pool=line=1000", "--rating=600")), Site(9)
@@ -42,9 +49,7 @@ def ledger_after_reuse(amount: int, stays: bool) -> Any:
     held = [it for it in (f"{count:0200}" for count in range(45)) if bid(it, 50, 1)]
     need(len(held) < 45, "the list is full")
     sites[3].post(f"/v1/bids/{held[0]}/give-back")
-    # A process remembers the ids that it has taken off its list.
-    sites[3].kill()
-    start(sites[3:])
+    forget_departed_ids(sites[3])
     second = OTHER if CONTROL else FIRST
     need(bid(second, 5, amount), "the second is granted")
     if stays:
