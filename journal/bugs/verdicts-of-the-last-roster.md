@@ -9,4 +9,4 @@ Unpacking and hashing had not depended on the roster, and we missed that a verdi
 
 **Fix.** What was done ahead names the roster of its checks, and is dropped under any other. That bundle is then unpacked and checked again, under the lock.
 
-**Test.** `what_was_checked_under_the_last_roster_bans_no_one`.
+**Test.** `what_was_checked_under_another_roster_is_checked_again`. Its first form passed without the fix, since its two rosters had one number. The tester's script then saw no ban in 46 changes.

@@ -54,11 +54,13 @@ fn a_forgery_that_is_found_outside_the_lock_bans_its_sender_and_spoils_no_other_
 }
 
 #[test]
-fn what_was_checked_under_the_last_roster_bans_no_one() {
+fn what_was_checked_under_another_roster_is_checked_again() {
     let (mut old, _) = voter_and_entries(FOLLOWERS + 1);
     let (mut new, entries) = voter_and_entries(FOLLOWERS);
     let message = Message::Bundle(entries.clone());
     let unpacked = old.plan_unpacking(Time::ZERO, 1, &message).unwrap().run();
-    new.handle_unpacked(Time::ZERO, 1, message.under(new.roster().number()), unpacked);
+    let message = message.under(new.roster().number());
+    let locked = Work::of(|| new.handle_unpacked(Time::ZERO, 1, message, unpacked));
+    assert_eq!(locked.signatures, u64::from(FOLLOWERS));
     assert_eq!(checks(&mut new, 1, &entries), Some([0, 0]));
 }
