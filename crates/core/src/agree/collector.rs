@@ -142,9 +142,12 @@ impl Collector {
         let ballots = self.tallies.values().filter(is_ballot);
         let fullest = ballots.clone().max_by_key(|it| it.voters.len());
         let Some(fullest) = fullest.filter(|_| ballots.clone().count() > 1) else { return false };
-        // Late members often begin with a higher ballot, and the rest can do without them.
+        // Late members often begin with a higher ballot. They count only if the rest cannot do without them.
         let is_fit = |id: &NodeId| !base.peers.is_passed_over(*id, base.cx.now);
-        let fit = ballots.flat_map(|it| it.voters.iter()).filter(is_fit);
+        let rest =
+            base.cx.roster.voters().iter().filter(|id| is_fit(id) || fullest.voters.contains(*id));
+        let are_needed = rest.count() < quorum;
+        let fit = ballots.flat_map(|it| it.voters.iter()).filter(|id| are_needed || is_fit(id));
         let voted = Members::from_iter(fit.chain(fullest.voters.iter()));
         if voted.len() < quorum || fullest.voters.len() >= quorum {
             return false;
