@@ -31,6 +31,14 @@ In seed 1389, a voter restarted in an outage. Its step had grown to 11 s, and it
 Seed 673 looks alike, and is still late. Four thin voters had restarted in the outage, and a quorum needed them all. They held the newest view 4 s after the healing, but voted only 5.4 s later.
 That fits the wait before a muster, which is two steps from the last view, and their inquiries had been 5.35 s apart. No fix was tried.
 
+## A bare quorum never heard that its votes were split
+
+Seed 1400 was late again, at 5.2 s, on a new course. We did not find which change gave it that course. A quorum needed all eleven healed voters. Nine voted for one ballot, and two that had just returned for a higher one.
+No collector called that a split, since late members' votes did not count. So every voter waited two of its own steps before its second vote, which took the slowest 3 s.
+
+**Fix.** Late members' votes count if the rest are too few for a quorum. A voter also heeds that word from the spare collectors that it uses when few public members are left, which it did not before.
+The round ends 2.5 s sooner, but the call still takes 4.6 s, since the next rounds take 0.8 s each. That was not traced, and the two parts were not measured apart. **Test.** `seeds_with_voters_that_return_together_pass`, which failed without the fix. Seed 673 is still late.
+
 ## Still open
 
 | Seed | A call took | Cause | State |
