@@ -14,7 +14,7 @@
 | `a_calm_fleet_asks_further_hubs_now_and_then` | No poll | 1 of 471 | Not traced. Its one seed has passed since [the beat was mended](../quicker-polls.md), and is a plain test |
 | `a_cutter_that_no_relay_reaches_slows_the_rest` | A median 25% longer | 27% | Not traced |
 | `a_cutter_with_a_twin_does_not_stand_on_far_links` | Each seed reaches its case | One does not. That may be the script's fault | Not traced. Since owners repeat less, 64 seeds reach it, and a plain test runs them all |
-| `very_far_links_are_slower_under_wire_version_9` | 12 late seeds of 96 | 15 | Not traced |
+| `very_far_links_are_slower_under_wire_version_9` | 12 late seeds of 96 | 15 | Not traced. These seeds now meet the bound, and are the plain test `very_far_links_are_no_slower_under_wire_version_9`. No others were tried |
 | `a_light_site_that_signs_ahead_passes_its_rate` | 60 values | 61 | [Fixed](light-site-outruns-its-rate.md), and a plain test |
 | `a_lone_first_update_takes_over_four_round_trips` | Four of 20 ms, and two syncs | 153 ms | A take |
 | `first_updates_wait_for_over_two_rounds` | A p99 of 130 ms | 184 ms | A take |

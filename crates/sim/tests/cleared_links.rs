@@ -59,7 +59,7 @@ fn no_small_update_stalls_on_far_links_that_large_ones_had_filled() {
 
 /// An update takes 4.5 s here in any case, so one stand-in makes it late. That befalls about one seed in
 /// twelve, and must not grow back towards the three in four that it once was. A seed that never finishes
-/// panics with other words, and so fails the test. Under wire version 9, 15 to 17 of these seeds are late.
+/// panics with other words, and so fails the test.
 #[test]
 #[should_panic(expected = "a few seeds are late")]
 fn known_issue_very_far_links_stay_slow_after_they_clear() {
@@ -80,8 +80,7 @@ fn no_update_stalls_in_a_bare_quorum_whose_links_clear() {
 
 /// The seeds of `known_issue_very_far_links_stay_slow_after_they_clear`, and the count that it allows.
 #[test]
-#[should_panic(expected = "more seeds are late")]
-fn known_issue_very_far_links_are_slower_under_wire_version_9() {
+fn very_far_links_are_no_slower_under_wire_version_9() {
     let count = stalls_once_values_are_small(Setup::new(13), 600, 96).len();
     assert!(count <= 12, "more seeds are late, {count} in all");
 }
