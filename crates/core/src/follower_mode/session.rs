@@ -76,6 +76,8 @@ pub(super) struct Session {
     streamed: (Time, u32),
     /// The voters whose tunnels have lost a message, and that have had their second try.
     redialled: Members,
+    /// The voter of the last such try, and until when others wait for it to accept.
+    second_try: Option<(NodeId, Time)>,
     sponsored: Sponsored,
     /// When values, or a quorum's answers, last came.
     pub progress_at: Option<Time>,
@@ -117,6 +119,7 @@ impl Session {
             linked_at: cx.now,
             streamed: Default::default(),
             redialled: Members::default(),
+            second_try: None,
             progress_at: None,
         }
     }
@@ -293,6 +296,7 @@ impl Session {
             } else {
                 self.redialled.insert(it.voter);
                 self.dialler.redial(base.cx.now, *link);
+                self.second_try = Some((it.voter, base.cx.now + RETRY_GAP_MAX));
             }
         }
         // The follower's own polls find out which gateway is to blame.
@@ -406,7 +410,13 @@ impl Session {
     /// Those that have said that they are `away` come last.
     fn open(&mut self, base: &mut Base, away: &Members) {
         let is_open = |it: &Link| it.waiting.is_some() && it.dialled.1 < OPEN_TRIES;
+        // A stranger's datagram would overtake a second try's acceptance and take its place, with a handshake still to make.
+        let is_awaited = |voter| self.links.values().any(|it| it.voter == voter && is_open(it));
+        self.second_try.take_if(|(voter, until)| !is_awaited(*voter) || base.cx.is_due(*until));
         for (link, it) in self.links.iter_mut().rev().filter(|(_, it)| is_open(it)) {
+            if self.second_try.is_some() && !self.redialled.contains(it.voter) {
+                continue;
+            }
             let (at, tries) = it.dialled;
             let paid_at = self.openings.ready_at(Budget::SAVED);
             let turns = tries + OPEN_TRIES * u32::from(away.contains(it.voter));
