@@ -72,6 +72,12 @@ fn is_beyond_suspicion(base: &Base, cutter: NodeId) -> bool {
     !base.cx.grid.is_flat() && unheard.count() + roster.quorum() >= roster.voters().len()
 }
 
+/// Whether `cutter`'s cut for the open round is vouched for with no pause. Ways through relays mend one by one, so
+/// voters get rival cuts in different orders, and a bare quorum that paced them would be long in meeting on one.
+fn is_spared_pacing(base: &Base, voter: &Voter, cutter: NodeId) -> bool {
+    voter.first_vote_at.is_none() && !base.hidden().is_empty() && is_beyond_suspicion(base, cutter)
+}
+
 /// Whether the batch lists a number that is no owner's slot, so that the kernel would refuse its cut (R3). Such a
 /// cut goes as soon as its list is known. The list itself may be sound, since a hand-over's has annexes.
 fn has_stranger(base: &Base, batch: &Batch) -> bool {
@@ -595,7 +601,9 @@ impl Cuts {
         // Slight cuts must not hold the wave's back.
         let is_wave = !stock.is_slight(filled.items().len()) && cut.round == self.round;
         let is_first = is_first || (is_wave && !self.has_wave && voter.first_vote_at.is_none());
+        let is_spared = cut.round == self.round && is_spared_pacing(base, voter, cutter);
         if !is_first
+            && !is_spared
             && (self.vouches > 0 || voter.last_vote_at.is_some())
             && !base.cx.is_due(paced_at)
         {
