@@ -56,7 +56,9 @@ impl Advocate {
         }
         let view = base.kernel.joined_view();
         // Cutters hold a slow owner's entry back until it has spread, so it gets a round more.
-        let by = |slot| round - Round::from(base.peers.slow.contains(slot));
+        // So do all on full processors, where one advocate's seal ends a round early and so makes the next one's case.
+        let is_pressed = base.pace.is_pressed();
+        let by = |slot| round - Round::from(is_pressed || base.peers.slow.contains(slot));
         let all = Vec::from_iter(news(base, pool, &view).cloned());
         let entries = worth_cutting(all, |slot| is_passed_over(pool, &view, slot, by(slot)));
         self.case = (!entries.is_empty()).then(|| (round, Probe::begin(base, entries)));
