@@ -27,3 +27,5 @@ The other owners were so passed over in their turn, and the next advocate did th
 | Pressed voters hold their vote on any old seals while there is news | 3.2 | 3.1 | 3.1 | 3.2 | 3.0 |
 
 The last did a little better, but changes when voters vote, and was not run through the fault tests.
+
+Seed 0 of `known_issue_takes_are_slow_in_a_large_crowded_fleet` went from 3.53 s to 3.48, just within its limit. Seeds 1 to 3 still take 3.7 to 4.0, so that test now runs all four.

@@ -106,24 +106,24 @@ fn liars_that_ask_for_a_cut_again_fill_no_link() {
 }
 
 /// Polls at every tick take half of these processors, and updates then take twice as long.
-fn begin_in_a_large_crowded_fleet(version: u16) {
+fn begin_in_a_large_crowded_fleet(version: u16, seed: u64) {
     let fleet = "-n 200 --regions 1 --round-trip-near 200us --work 2 --nodes-a-machine 34 --cores 1 \
                  --poll-block 25 --poll-gap 36ms --start-speedup 8 --settle 2s";
     let load = "--updates 2 --scans 1 --warm-up 0s --span 3s --drain 10s";
-    let longest = longest_wait(&format!("{fleet} {load} --wire-version {version}"));
+    let longest = longest_wait(&format!("{fleet} {load} --wire-version {version} --seed {seed}"));
     assert!(longest < 3.5, "an operation took {longest} s");
 }
 
 #[test]
 fn polls_leave_a_large_crowded_fleet_time_for_its_rounds() {
-    begin_in_a_large_crowded_fleet(8);
+    begin_in_a_large_crowded_fleet(8, 0);
 }
 
 /// A first update needs two more rounds, for its take.
 #[test]
 #[should_panic(expected = "an operation took")]
 fn known_issue_takes_are_slow_in_a_large_crowded_fleet() {
-    begin_in_a_large_crowded_fleet(9);
+    (0..4).for_each(|seed| begin_in_a_large_crowded_fleet(9, seed));
 }
 
 /// The links have no limit. If a wait for a processor passes for a queue, each tracer causes more, for good.
