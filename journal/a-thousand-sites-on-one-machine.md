@@ -79,6 +79,27 @@ the scheduler gives a thread one share, whether it serves one site or 25. That i
 | 500, on one machine | 164 / 976, and 3.1 cores | 163 / 931, and 3.5 cores |
 | 700, on two machines | A third of the calls failed, and the median scan took 2 s | 499 / 2,590 at all sites, and 5 failed in the warm-up |
 
+## In turn with 0.5.0 and etcd
+
+6332ac65 has these changes and the others for speed, such as [polls through both voters](polls-through-both-voters.md). Both were release builds, each made its own load, and every history passed. The third runs lost 7 to 15% of their time to other tenants, and the rest at most 2%.
+The commands were `scripts/bench/local PROGRAM 31 --followers F --threads T --values telemetry --warmup 8 --duration 10`, with a thread for every four sites in both builds, and `compare/scripts/local etcd 500 --warmup 8 --seconds 10`.
+
+| | First | Second | Third | Failed calls, with the warm-ups |
+|---|---|---|---|---|
+| 500 sites: 0.5.0 | 171 / 953 | 192 / 1,065 | 283 / 1,507 | None |
+| **Now** | **110 / 668** | **116 / 752** | **162 / 968** | None |
+| etcd | 114 / 54 | 178 / 87 | Failed | Only the third run's p99s were failures |
+| With `--hot 0.01`, which etcd's driver lacks: 0.5.0 | 186 / 1,136 | 190 / 1,178 | 310 / 1,753 | 0, 0, 28 |
+| Now | 121 / 856 | 125 / 909 | 194 / 1,348 | None |
+| 700 sites: 0.5.0 | 495 / 2,200 | 504 / 2,278 | 1,730 / failed | 0, 0, 43,651 |
+| **800 sites: now** | 443 / 2,046 | 442 / 1,993 | 550 / 2,944 | 0, 0, 99 in the warm-up |
+
+With 500 sites the waits are **0.57 to 0.64 / 0.64 to 0.71 of 0.5.0's,** and the median scan takes 16 ms for 36 to 39. The aims were half of etcd's scan p99, where we have 0.96 and 0.65, and half of 0.5.0's acknowledgment p99. Both are missed.
+
+The generator's threads alone take 0.5.0 from 600 sites to 700, and the product's changes give the same waits with 800. No size between 800 and 1,000 was tried. 1,000 ran once, with only this entry's changes, and most calls failed.
+
+600 sites were also paused for 4 s, three times. No call failed in the first 3 measured seconds, or from 10 s after the pause on. Nor did any in the third and the seventh second after it, which were the others that we kept.
+
 ## What lost
 
 | Tried | Result |
