@@ -43,6 +43,8 @@ pub(super) fn checks_at_once(base: &mut Base, from: NodeId) -> bool {
 }
 
 /// The work that taking in `bundle` would cost now. So no liar can cause more by having it done ahead.
+///
+/// Of the signatures, only followers' are checked ahead. See `journal/a-voters-computing.md`.
 pub(crate) fn plan_unpacking(
     base: &mut Base,
     (pool, wave): (&Pool, &Wave),
@@ -52,5 +54,5 @@ pub(crate) fn plan_unpacking(
     let checks = checks_at_once(base, from);
     let entries = bundle.iter().take(entries_max(base, from));
     let entries = entries.filter(|it| may_push(base, wave, from, it));
-    pool.plan_unpacking(base, from, entries, |slot| checks && is_carried(base, from, slot))
+    pool.plan_unpacking(base, from, entries, |slot| checks && base.cx.roster.is_follower(slot))
 }
