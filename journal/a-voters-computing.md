@@ -94,7 +94,8 @@ These are µs for a signature, as the best of 300 tries, in batches of 44. That 
 ## Left
 
 **Starved voters fared worse once the checks had moved, and we did not find why.** In `starved_machines_serve_most_of_their_updates_as_a_load_begins`, their median update was in time on six seeds of eight before.
-With that one change it was on two of seven, and later in both. That fleet has no followers, so only the entries of voters that are away are checked ahead.
+With that one change it was on two of seven, and later on one of eight. That fleet has no followers, so only the entries of voters that are away were checked ahead.
+Those are now checked under the lock again, and five seeds of eight are in time. So that case is still marginal.
 
 [Among 100,000 homes](limits-on-600-sites.md#100000-homes) the bulk thread took 60 to 80% of a core. Simulated fleets with 15,000 busy homes, or 10,000 among 98,000 slots, and with slow rounds showed nothing in the core that grows faster than the entries. So that is not traced.
 Light sites' signatures are still checked under the lock, 64 in a turn. In those profiles, the simulated gateway's pass over all its seats in each turn cost as much as the whole core.

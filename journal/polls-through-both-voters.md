@@ -93,3 +93,10 @@ With 500 sites on one machine, whose host took 7 to 27% of its time, followers' 
 
 The p99 is now 16 above the median, so the rest must come from the median. That is 37: 20 between regions, 3 for the client, and 13 for six short hops and the wait for a hub's turn.
 Of the slowest 2%, half had a slow poll. A quarter met voters in the middle of a vote, and waited for their second answers or the certificate.
+
+## A model tester's leads
+
+Neither was reproduced or traced.
+
+- While a view is being unpacked, a follower can hold about eight decoded pieces that nothing has checked. By reading, a lying upstream could so make it take over 300 MiB among 100,000 slots.
+- On a very busy machine, followers changed upstream more often than those of 0.5.0.
