@@ -42,7 +42,7 @@ Pairs are scan / acknowledgment p99, in ms. Fibre is without the tenth of the ma
 | 0.5.0, second set | 80 / 468, 93 / 500 | 87 / 479, 178 / 606 | 181 / 585, 193 / 685 | 1,205 / 1,907, 1,230 / 1,925 | 0, 101 |
 | Second | 86 / 467, 84 / 449 | 201 / 594, 138 / 515 | 156 / 586, 155 / 564 | **1,996 / 2,929, 1,937 / 2,532** | 26, 0 |
 
-**Thin followers' tails have regressed,** by three fifths for scans, in all three pairs. It is not traced. They no longer repeat a poll, which on a lossy line may have hidden TCP's timeouts. ([That guess was wrong.](bugs/thin-followers-tails-grew.md)) With 600 voters, fibre had 109 / 747 against 107 / 716, and thin sites 1,848 / 2,725 against 1,035 / 2,215, in one run each.
+**Thin followers' tails have regressed,** by three fifths for scans, in all three pairs. We guessed that repeated polls had hidden TCP's timeouts, but [the causes were others](polls-through-both-voters.md). ([That guess was wrong.](bugs/thin-followers-tails-grew.md)) With 600 voters, fibre had 109 / 747 against 107 / 716, and thin sites 1,848 / 2,725 against 1,035 / 2,215, in one run each.
 
 | 40 voters and 100 followers lie, on 35 machines of their own | Pooled fibre | Cellular | Failed: fibre, cellular, thin of 10,500 |
 |---|---|---|---|

@@ -78,14 +78,30 @@ Rounds are as long as before, and so is a voter's computing.
 
 ## In turn with 0.5.0
 
-Both are release builds, and each made its own load: three runs of 15 s each, after 8 of warm-up. Every history passed. The median machine lost 1 to 3% of its time, and the worst 36 to 51%.
+Both are release builds, and each made its own load: three runs of 15 s each, after 8 of warm-up. Every history passed. The median machine lost 1 to 3% of its time, and the worst 28 to 51%. Uneven traffic has `--hot 0.02 --hot-size 4096 --hot-rate 200`, and fibre then leaves out the hot sites.
 Pairs are scan / acknowledgment p99, and fibre is without the tenth of the machines that lost most.
 
-| | Fibre | Pooled fibre | Cellular | Thin | Failed calls on thin links: measured; in the warm-up |
+| | Fibre | Pooled fibre | Cellular | Thin | Failed calls in all three: measured; in the warm-up |
 |---|---|---|---|---|---|
-@@ROWS@@
+| 121 vote: 0.5.0 | 78 / 419; 71 / 392; 81 / 432 | 88 / 432; 85 / 412; 94 / 447 | 131 / 532; 149 / 542; 139 / 532 | 1,451 / 2,037; 1,473 / 2,332; 1,588 / 2,215 | 0; 0 |
+| 121 vote: now | 56 / 360; 53 / 336; 56 / 366 | 67 / 368; 65 / 347; 63 / 378 | 149 / 535; 155 / 547; 138 / 540 | 1,273 / 1,825; 1,369 / 2,056; 1,391 / 2,026 | 0; 0 |
+| 121 vote, uneven: 0.5.0 | 69 / 360; 72 / 402; 69 / 339 | 79 / 381; 91 / 439; 76 / 373 | 139 / 529; 208 / 591; 135 / 514 | 1,370 / 2,069; 1,688 / 2,098; 1,204 / 1,888 | 0; 0 |
+| 121 vote, uneven: now | 50 / 334; 51 / 344; 50 / 310 | 59 / 345; 63 / 358; 53 / 312 | 159 / 570; 140 / 505; 121 / 495 | 1,199 / 1,845; 1,325 / 1,880; 1,462 / 2,625 | 0; 0 |
+| 600 vote: 0.5.0 | 137 / 804; 130 / 647; 128 / 648 | 324 / 903; 203 / 674; 146 / 687 | 279 / 1,063; 388 / 999; 212 / 905 | 2,222 / 3,260; 1,329 / 2,353; 1,224 / 2,249 | 26; 1,803 |
+| 600 vote: now | 106 / 758; 97 / 618; 100 / 691 | 130 / 789; 106 / 644; 121 / 712 | 190 / 968; 202 / 887; 204 / 936 | 1,525 / 2,627; 1,868 / 2,926; 1,515 / 2,462 | 0; 1,452 |
+| 600 vote, uneven: 0.5.0 | 124 / 662; 115 / 614; 136 / 775 | 166 / 705; 146 / 692; 202 / 809 | 197 / 885; 181 / 873; 192 / 887 | 1,181 / 2,169; 1,406 / 2,372; 1,235 / 2,471 | 0; 3,434 |
+| 600 vote, uneven: now | 101 / 589; 110 / 715; 150 / 662 | 122 / 659; 144 / 729; 154 / 664 | 153 / 817; 156 / 883; 195 / 877 | 1,284 / 2,245; 1,175 / 2,233; 1,441 / 2,404 | 0; 1,765 |
 
-@@VERDICT@@
+| The middle run over 0.5.0's | Aim | Even | Uneven |
+|---|---|---|---|
+| 121 vote: fibre | 0.6 / 0.75 | **0.72 / 0.86** | **0.72 / 0.93** |
+| Cellular | 1 | **1.07 / 1.02** | 1.01 / 0.95 |
+| Thin | 1 | 0.93 / 0.91 | 0.97 / 0.91 |
+| 600 vote: fibre | 0.7 / 0.7 | **0.77 / 1.07** | **0.89 / 1.00** |
+| Cellular | 1 | 0.72 / 0.94 | 0.81 / 0.99 |
+| Thin | 1 | **1.15 / 1.12** | 1.04 / 0.95 |
+
+**The aims on fibre are missed.** Scans there gained in all six pairs with 121 voters, and in five with 600. On slow links the two builds' runs overlap, but for cellular scans among 600 under even traffic, which gained. So [thin sites' regression](limits-on-600-sites.md#121-vote) has gone, as far as three runs can tell.
 
 ## What stands in the way
 
