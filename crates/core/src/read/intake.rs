@@ -34,6 +34,8 @@ pub(super) struct Intake {
     /// By whether another member passed it on, and by scanner. So no one can push out what a scanner sent itself.
     waiting: BTreeMap<(bool, NodeId), VecDeque<Request>>,
     guests: GuestLine,
+    backups: BTreeMap<NodeId, Request>,
+    early: Option<Tick>,
     /// The earliest turn that a poll has named, and those that have been used.
     turn: Option<(Time, Tick)>,
     used: VecDeque<Tick>,
@@ -62,6 +64,13 @@ impl Intake {
         // A few scanners that are not short of processor time could otherwise use every turn.
         let is_spared =
             hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx).min(longest)));
+        if request.idle && !request.thorough {
+            if let Some(at) = rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
+                self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick))));
+                self.backups.insert(scanner, Request { idle: false, ..request });
+            }
+            return;
+        }
         match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
             None if hops < HOPS_MAX => {
@@ -81,6 +90,14 @@ impl Intake {
         place.push_front(request);
     }
 
+    pub fn note_question(&mut self, scanners: &[(NodeId, crate::message::Nonce)]) {
+        for (scanner, nonce) in scanners {
+            if self.backups.get(scanner).is_some_and(|it| it.nonce == *nonce) {
+                self.backups.remove(scanner);
+            }
+        }
+    }
+
     /// The polls to put to the block, once it is time.
     pub fn take_due(&mut self, cx: &mut Context) -> Option<Gathered> {
         if !cx.is_due(self.questions.ready_at(tick_length(cx) * QUESTIONS_SAVED)) {
@@ -91,7 +108,16 @@ impl Intake {
         let every = every.max(strained_gap(cx) * size / 4);
         let to_fill = Duration::from_secs(GUESTS_PER_QUESTION_MAX as u64) / FLEET_POLLS_PER_SECOND;
         let overflow_costs = (tick_length(cx) / 2).max(to_fill / OVERFLOW_ROOM) * size;
-        if let Some((_, tick)) = self.turn.take_if(|(at, _)| cx.is_due(*at)) {
+        let half = tick_length(cx) / 2;
+        let is_early = super::trace::on('h') && cx.strain.is_zero() && !self.waiting.is_empty() && self.turn.is_some_and(|(at, tick)| self.early != Some(tick) && cx.now + half / 2 < at && cx.is_due(at.saturating_sub(half)));
+        let mut backups = BTreeMap::new();
+        if is_early {
+            self.early = self.turn.map(|it| it.1);
+        } else if let Some((_, tick)) = self.turn.take_if(|(at, _)| cx.is_due(*at)) {
+            backups = std::mem::take(&mut self.backups);
+            if self.waiting.is_empty() && self.guests.is_empty() && backups.is_empty() {
+                return None;
+            }
             self.used.truncate(TURNS_KEPT - 1);
             self.used.push_front(tick);
         } else if self.has_strays && cx.is_due(self.out_of_turn.ready_at(every * OUT_OF_TURN_SAVED))
@@ -107,7 +133,8 @@ impl Intake {
         }
         self.questions.spend(cx.now, tick_length(cx));
         let guests = self.guests.take(self.turn.is_none());
-        self.turn.take_if(|_| self.guests.is_empty());
+        self.turn.take_if(|_| self.guests.is_empty() && !is_early);
+        self.turn.inspect(|it| _ = cx.is_due(it.0));
         self.has_strays = false;
         let (mut polls, mut relayed) = (Vec::<(usize, NodeId, Request)>::new(), Members::default());
         for ((is_relayed, scanner), place) in std::mem::take(&mut self.waiting) {
@@ -117,6 +144,11 @@ impl Intake {
                 if !is_relayed || !polls.iter().any(is_same) {
                     polls.push((age, scanner, request));
                 }
+            }
+        }
+        for (scanner, request) in backups {
+            if !polls.iter().any(|it| (it.1, it.2.nonce) == (scanner, request.nonce)) {
+                polls.push((0, scanner, request));
             }
         }
         // Voters take no more than one for each member.

@@ -10,8 +10,13 @@ pub fn wall() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as u64
 }
 
-pub fn mode() -> u64 {
-    if cfg!(feature = "stand-in") { 0 } else { wall() / 2_000_000 % 3 }
+static MODES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    std::env::var("POLL_MODES").unwrap_or_default().split(',').map(String::from).collect()
+});
+
+pub fn on(switch: char) -> bool {
+    let at = if MODES.len() == 1 { 0 } else { wall() as usize / 2_000_000 % MODES.len() };
+    MODES[at].contains(switch)
 }
 
 #[derive(Default)]
