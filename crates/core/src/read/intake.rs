@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::admission::FLEET_POLLS_PER_SECOND;
+use super::backups::{Backups, is_backup};
 use super::guest_line::{GUESTS_PER_QUESTION_MAX, GuestLine};
 use super::hub::Gathered;
 use super::proxy::time_to_fill;
@@ -34,6 +35,7 @@ pub(super) struct Intake {
     /// By whether another member passed it on, and by scanner. So no one can push out what a scanner sent itself.
     waiting: BTreeMap<(bool, NodeId), VecDeque<Request>>,
     guests: GuestLine,
+    pub backups: Backups,
     /// The earliest turn that a poll has named, and those that have been used.
     turn: Option<(Time, Tick)>,
     used: VecDeque<Tick>,
@@ -64,6 +66,8 @@ impl Intake {
             hops == 0 && !tick.is_multiple_of(stride(cx, strained_gap(cx).min(longest)));
         match rota.own_turn(cx, tick).filter(|_| !is_spared && !self.used.contains(&tick)) {
             Some(at) => self.turn = Some(self.turn.map_or((at, tick), |it| it.min((at, tick)))),
+            // If the poll itself was as late, that has been passed on.
+            None if is_backup(request) => return,
             None if hops < HOPS_MAX => {
                 let tick =
                     rota.next_tick(cx, trips, block, gap(cx, trips, request.idle).min(longest));
@@ -74,6 +78,9 @@ impl Intake {
         }
         if request.guest.is_some() {
             return self.guests.add(cx, from, scanner, request);
+        }
+        if is_backup(request) && !is_relayed {
+            return self.backups.add(scanner, request);
         }
         let place = self.waiting.entry((is_relayed, scanner)).or_default();
         place.retain(|it| it.nonce != request.nonce);
@@ -92,6 +99,9 @@ impl Intake {
         let to_fill = Duration::from_secs(GUESTS_PER_QUESTION_MAX as u64) / FLEET_POLLS_PER_SECOND;
         let overflow_costs = (tick_length(cx) / 2).max(to_fill / OVERFLOW_ROOM) * size;
         if let Some((_, tick)) = self.turn.take_if(|(at, _)| cx.is_due(*at)) {
+            if self.waiting.is_empty() && self.guests.is_empty() && self.backups.is_empty() {
+                return None;
+            }
             self.used.truncate(TURNS_KEPT - 1);
             self.used.push_front(tick);
         } else if self.has_strays && cx.is_due(self.out_of_turn.ready_at(every * OUT_OF_TURN_SAVED))
@@ -117,6 +127,11 @@ impl Intake {
                 if !is_relayed || !polls.iter().any(is_same) {
                     polls.push((age, scanner, request));
                 }
+            }
+        }
+        for (scanner, request) in self.backups.take() {
+            if polls.iter().all(|it| (it.1, it.2.nonce) != (scanner, request.nonce)) {
+                polls.push((POLLS_EACH_MAX, scanner, request));
             }
         }
         // Voters take no more than one for each member.
