@@ -20,7 +20,7 @@ pub(super) fn is_backup(request: Request) -> bool {
 
 /// Each scanner's newest, which serves all its scans.
 #[derive(Default)]
-pub(super) struct Backups(BTreeMap<NodeId, Request>);
+pub(super) struct Backups(BTreeMap<NodeId, Request>, BTreeMap<u64, Vec<(NodeId, Nonce)>>);
 
 impl Backups {
     pub fn add(&mut self, scanner: NodeId, backup: Request) {
@@ -32,11 +32,23 @@ impl Backups {
         self.0.retain(|scanner, it| !scanners.contains(&(*scanner, it.nonce)));
     }
 
+    pub fn note_asked(&mut self, number: u64, scanners: &[(NodeId, Nonce)]) {
+        if !self.0.is_empty() {
+            self.1.insert(number, scanners.to_vec());
+        }
+    }
+
+    pub fn note_done(&mut self, number: u64) {
+        self.1.remove(&number).inspect(|it| self.note_question(it));
+        self.0.is_empty().then(|| self.1.clear());
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     pub fn take(&mut self) -> impl Iterator<Item = (NodeId, Request)> {
+        self.1.clear();
         std::mem::take(&mut self.0).into_iter()
     }
 }
