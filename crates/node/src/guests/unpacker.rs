@@ -26,7 +26,7 @@ pub struct Unpacker {
 
 impl Unpacker {
     pub fn new(core: &mut Guest, arrived: mpsc::Receiver<(LinkId, Arrival)>) -> Self {
-        core.lend_unpacking();
+        if std::env::var("K_INLINE").is_ok() { crate::daemon::lower_priority(5) } else { core.lend_unpacking() }
         Self { arrived, work: None, held: None }
     }
 

@@ -139,6 +139,7 @@ impl Gateways {
     }
 
     pub fn note_room(&mut self, link: LinkId) {
+        if std::env::var("K_SINGLE").is_ok() { return; }
         self.find(link).into_iter().for_each(|it| it.has_room = true);
     }
 
@@ -369,6 +370,7 @@ impl Gateways {
             [first, second].into_iter().for_each(|link| self.strike(link, STRIKES_MAX));
         }
         self.ready.retain(|link| *link != surplus);
+        crate::trace::event(crate::trace::Work::None, "surplus", &[cx.links.voter(surplus).unwrap_or(0) as u64, self.is_slow(surplus) as u64, self.has_failed(surplus) as u64, (surplus == new) as u64]);
         cx.links.close(surplus);
     }
 

@@ -456,6 +456,7 @@ impl Upstreams {
             && gateways.is_link_clear(cx.now)
             && gateways.links().iter().any(|it| *it != link)
         {
+            crate::trace::event(crate::trace::Work::None, "left", &[]);
             self.gauge.note_move(true);
             self.leave(cx, link);
             // The next voter is then dialled while this one's successor is tried.
@@ -491,6 +492,7 @@ impl Upstreams {
         // A referral, perhaps to the dead, must not stand in the way.
         self.rival.take().into_iter().for_each(|it| self.unsubscribe(cx, it.upstream, false));
         self.lost_race = None;
+        crate::trace::event(crate::trace::Work::None, "race", &[voter as u64]);
         self.races.spend(cx.now, RACE_COSTS);
         let allowed = slack + patience.max(self.standard.newest() * 2) + to_begin + earned_max;
         let (began_at, ends_at) =
