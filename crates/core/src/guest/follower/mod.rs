@@ -271,6 +271,7 @@ impl Follower {
             return self.leave_liar(cx, link);
         };
         let Some(Received { contents, difference, values }) = view else { return };
+        crate::trace::event(crate::trace::Work::Round, "draft", &[]);
         cx.kernel.expect(values);
         self.serve_scans(cx);
         let mut tray = self.tray.lock();
@@ -333,6 +334,11 @@ impl Follower {
         if certificate.height() > cx.kernel.height() || is_awaited {
             self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
+            crate::trace::event(
+                crate::trace::Work::Round,
+                "fed",
+                &[snapshot.round(), snapshot.view.seq(cx.kernel.id())],
+            );
             let (wave_in, period) =
                 self.upstreams.note_higher(cx, contents, beat, self.gateways.clear_trip());
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
