@@ -111,6 +111,13 @@ pub(crate) struct Histogram {
 
 impl Recording {
     pub fn write(&self, out: impl Write) -> Result<()> {
+        if std::env::var("STILLFRAME_TRACE").is_ok_and(|it| !it.is_empty()) {
+            let mut out = BufWriter::new(std::io::stdout());
+            for Sample { node, operation, due, lag, wait } in &self.timings.samples {
+                let (due, wait) = (self.timings.start + due, wait.unwrap_or(u32::MAX));
+                writeln!(out, "@{operation:?} {due} {node} {lag} {wait}")?;
+            }
+        }
         let mut timings = postcard::to_stdvec(&self.timings)?;
         for reading in &self.timings.stages {
             timings = postcard::to_extend(reading, timings)?;

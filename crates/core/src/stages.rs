@@ -64,6 +64,9 @@ impl Stopwatch {
 
     /// Only a stage's first end in a round counts.
     pub fn end(&mut self, stage: Stage, at: Time) {
+        if self.ended_at[stage as usize].is_none() {
+            crate::trace::event(crate::trace::Work::Round, Stage::ALL[stage as usize].1, &[]);
+        }
         self.ended_at[stage as usize].get_or_insert(at);
     }
 

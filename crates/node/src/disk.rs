@@ -141,6 +141,7 @@ fn commit_all(
         let start = *mailbox.busy_since.insert(Instant::now());
         let is_restarted = std::mem::take(&mut mailbox.is_restarted);
         drop(mailbox);
+        stillframe_core::trace::disk(true);
 
         log.set_version(format_under(first.wire_version));
         let records: Vec<_> = group.iter().map(|write| &write.record[..]).collect();
@@ -157,6 +158,7 @@ fn commit_all(
                 metrics.sync_seconds.observe(first_took.max(log.receipt_took).as_secs_f64());
                 Ok(last.number)
             });
+        stillframe_core::trace::disk(false);
         let has_failed = outcome.is_err();
 
         let mut mailbox = shared.mailbox.lock();

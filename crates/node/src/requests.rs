@@ -34,6 +34,13 @@ impl Requests {
         for _ in 0..COMMANDS_MAX {
             let next = pin!(self.inbox.recv()).poll(&mut Context::from_waker(&self.waker));
             let Poll::Ready(Some(command)) = next else { return next.is_pending() };
+            if let Command::Scan { request } = command {
+                stillframe_core::trace::event(
+                    stillframe_core::trace::Work::Scan,
+                    "asked",
+                    &[request],
+                );
+            }
             match command {
                 Command::Update { request, .. } | Command::Scan { request } => {
                     self.asked.insert(request, now);
@@ -82,6 +89,11 @@ impl Requests {
         snapshot: Arc<Snapshot>,
         stages: ScanStages,
     ) {
+        stillframe_core::trace::event(
+            stillframe_core::trace::Work::Scan,
+            "scanned",
+            &[request, stages.polling.as_micros() as u64, stages.awaiting_view.as_micros() as u64],
+        );
         self.inbox.scanned(request, snapshot);
         if let Some(seconds) = self.seconds(now, request) {
             self.metrics.scan_seconds.observe(seconds);

@@ -98,6 +98,13 @@ impl Collector {
             if !tally.may_have_quorum(base) {
                 continue;
             }
+            tally.quorum_at.is_none().then(|| {
+                crate::trace::event(
+                    crate::trace::Work::None,
+                    "quorum",
+                    &[tally.subject.round(), matches!(tally.subject, Subject::Ballot(_)).into()],
+                )
+            });
             let quorum_at = *tally.quorum_at.get_or_insert(base.cx.now);
             if let Subject::Cut(cut @ Cut { renewed: false, .. }) = &tally.subject {
                 let owners =
@@ -115,6 +122,14 @@ impl Collector {
             base.cx.go_on_soon();
             match conclude(base, tally.subject, sum) {
                 Some(outcome) => {
+                    crate::trace::event(
+                        crate::trace::Work::None,
+                        "sum",
+                        &[
+                            tally.subject.round(),
+                            matches!(tally.subject, Subject::Ballot(_)).into(),
+                        ],
+                    );
                     tally.is_done = true;
                     return Some(outcome);
                 }

@@ -145,7 +145,9 @@ impl Batch {
             .unzip();
         let (socket, flags) = (self.socket.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
         headers.with_borrow_mut(|headers| {
-            Ok(sendmmsg(socket, headers, &slices, to, source.as_slice(), flags)?.count())
+            stillframe_core::trace::sending(|| {
+                Ok(sendmmsg(socket, headers, &slices, to, source.as_slice(), flags)?.count())
+            })
         })
     }
 }

@@ -186,7 +186,7 @@ impl Stream {
     /// Writes until `queue` is empty or the socket is full.
     pub fn flush(&mut self, queue: &mut Queue, bytes_sent: &Counter) -> io::Result<()> {
         while self.writable && (self.session.wants_write() || self.encrypt(queue)?) {
-            match self.session.write_tls(&mut self.socket) {
+            match stillframe_core::trace::sending(|| self.session.write_tls(&mut self.socket)) {
                 Ok(count) => _ = bytes_sent.inc_by(count as u64),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(error) => return Err(error),

@@ -259,6 +259,7 @@ impl Follower {
                 receipt.inspect(|receipt| cx.send(link, Up::Received(*receipt)));
                 let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
                 if let Some(Received { contents, difference, values }) = view {
+                    crate::trace::event(crate::trace::Work::Round, "draft", &[]);
                     cx.kernel.expect(values);
                     self.serve_scans(cx);
                     let mut tray = self.tray.lock();
@@ -304,6 +305,11 @@ impl Follower {
         if certificate.height() > cx.kernel.height() || is_awaited {
             self.entries.sign_early(cx);
             let snapshot = cx.kernel.adopt(cx.now, certificate, &contents)?;
+            crate::trace::event(
+                crate::trace::Work::Round,
+                "fed",
+                &[snapshot.round(), snapshot.view.seq(cx.kernel.id())],
+            );
             let (wave_in, period) =
                 self.upstreams.note_higher(cx, contents, beat, self.gateways.clear_trip());
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));

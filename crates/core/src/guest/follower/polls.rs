@@ -114,6 +114,14 @@ impl Polls {
                 false if poll.is_doubled => poll.began_at,
                 false => poll.since,
             };
+            crate::trace::event(
+                crate::trace::Work::None,
+                "polled",
+                &[
+                    (cx.now - poll.began_at).as_micros() as u64,
+                    cx.links.voter(link).unwrap_or(0) as u64,
+                ],
+            );
             let took = cx.now - asked_at;
             let was_late = cx.now > poll.asked_at + self.to_answer.usual();
             self.to_answer.add(took);
