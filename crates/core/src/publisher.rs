@@ -122,6 +122,7 @@ impl Publisher {
     fn sign(&mut self, base: &mut Base, stock: &mut Stock) -> Option<Arc<Held>> {
         let held = base.sign_update()?;
         crate::trace::event(crate::trace::Work::None, "entry", &[held.entry().seq]);
+        crate::trace::step("xsign", base.cx.me, &[held.entry().seq]);
         self.ready = None;
         stock.wave.note_entry(base, base.cx.me, held.entry().seq);
         Some(held)

@@ -96,3 +96,31 @@ pub fn event(work: Work, name: &str, numbers: &[u64]) {
     spent.map(|it| it / 1000).iter().chain(numbers).for_each(|it| write!(text, " {it}").unwrap());
     text.push('\n');
 }
+
+pub static SIM_MICROS: AtomicU64 = AtomicU64::new(0);
+static IN_SIM: LazyLock<bool> = LazyLock::new(|| std::env::var("SIM_TRACE").is_ok());
+
+/// An event on an entry's way, at the site `me`.
+pub fn step(name: &str, me: crate::NodeId, numbers: &[u64]) {
+    if *IN_SIM {
+        let words = String::from_iter(numbers.iter().map(|it| format!(" {it}")));
+        println!("@{name} {} 0 0 0 0 {me}{words}", SIM_MICROS.load(Relaxed));
+    } else if LOG.is_some() {
+        event(Work::None, name, &[&[me.into()], numbers].concat());
+    }
+}
+
+pub fn us(it: Duration) -> u64 {
+    it.as_micros() as u64
+}
+
+/// A switch for trials.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *IT
+    }};
+}

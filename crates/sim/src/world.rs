@@ -242,6 +242,7 @@ impl World {
             };
             let (at, events) = next.remove_entry();
             self.now = at;
+            stillframe_core::trace::SIM_MICROS.store(at.as_micros() as u64, std::sync::atomic::Ordering::Relaxed);
             self.watch.now = at;
             for (pid, life, event) in events {
                 if self.processes[pid].life == life && self.processes[pid].is_up() {

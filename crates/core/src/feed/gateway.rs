@@ -126,6 +126,7 @@ impl Gateway {
         if seq > seq_of(self.board.witness.height().round + LIVE_ROUNDS) {
             return Some(false);
         }
+        crate::trace::step("xgot", self.id(), &[slot.into(), seq]);
         let entries = &mut self.board.tray.lock().entries;
         // The node already waits for the wave that will take an earlier one.
         let is_first = entries.values().all(|it| it.entry().seq > seq);

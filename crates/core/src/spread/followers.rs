@@ -75,6 +75,7 @@ impl Followers {
         drop(tray);
         (self.ready, self.sends) = (None, (round, sent + 1));
         for (slot, held) in due {
+            crate::trace::step("xsent", base.cx.me, &[slot.into(), held.entry().seq]);
             let (packer, last_seq) = self.packers.entry(slot).or_default();
             let is_again = std::mem::replace(last_seq, held.entry().seq) >= held.entry().seq;
             let pushed = packer.pack(base, &held, is_again);

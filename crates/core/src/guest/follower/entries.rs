@@ -159,6 +159,7 @@ impl Entries {
     fn sign(&mut self, cx: &mut Context) -> bool {
         let Some(held) = cx.kernel.sign_update(cx.now) else { return false };
         crate::trace::event(crate::trace::Work::Round, "entry", &[held.entry().seq]);
+        crate::trace::step("xsign", cx.kernel.id(), &[held.entry().seq]);
         self.takes = if held.entry().is_take() { self.takes.saturating_add(1) } else { 0 };
         (self.uncovered, self.sent) = (Some(held), BTreeMap::new());
         true

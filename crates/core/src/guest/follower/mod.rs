@@ -260,6 +260,7 @@ impl Follower {
                 let view = self.upstreams.add(cx, link, cells, receipt.is_some())?;
                 if let Some(Received { contents, difference, values }) = view {
                     crate::trace::event(crate::trace::Work::Round, "draft", &[]);
+                    crate::trace::step("xdraft", cx.kernel.id(), &[]);
                     cx.kernel.expect(values);
                     self.serve_scans(cx);
                     let mut tray = self.tray.lock();
@@ -312,6 +313,13 @@ impl Follower {
             );
             let (wave_in, period) =
                 self.upstreams.note_higher(cx, contents, beat, self.gateways.clear_trip());
+            {
+                use crate::trace::us;
+                let (me, up) = (cx.kernel.id(), self.upstreams.member().unwrap_or(0).into());
+                let (round, seq) = (snapshot.round(), snapshot.view.seq(me));
+                let trip = us(self.gateways.trip());
+                crate::trace::step("xfed", me, &[round, seq, us(wave_in), us(period), trip, up]);
+            }
             self.tray.lock().offer_snapshot(snapshot, (cx.now + wave_in, period));
             self.entries.note_beat(cx, (wave_in, period), self.gateways.trip());
         }
