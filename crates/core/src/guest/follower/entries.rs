@@ -1,8 +1,4 @@
-//! When a follower signs, and what it does while its entry is left out.
-//!
-//! It signs once for each view, as late as still reaches its gateway before the next wave. So the entry has the
-//! newest update that the wave can take. On a busy fleet a wave follows its certificate too closely to be reached
-//! after it. The follower then signs before that certificate, for the round that is ending.
+//! Signs a follower's entries when its [`Aim`] says, and sends them again while they are left out.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,6 +7,7 @@ use std::time::Duration;
 
 use stillframe_kernel::Held;
 
+use super::aim::{Aim, Sighting};
 use super::gateways::{Gateways, STRIKES_MAX};
 use super::{Context, LinkId};
 use crate::Time;
@@ -22,11 +19,6 @@ use crate::samples::Samples;
 use crate::spread::FREE_BYTES_MIN;
 use crate::timing::CALL_TIMEOUT;
 
-/// For the work at both ends. To miss a wave costs a whole period, so this part of one is added for jitter.
-const MARGIN: Duration = Duration::from_millis(3);
-const JITTER_PARTS: u32 = 8;
-/// An upstream can put an entry off by no more than this.
-const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 const SLACK: Duration = Duration::from_millis(130);
 const FIRST_GUESS: Duration = Duration::from_millis(300);
 /// If this many views that could have its entry come without it, the fault is the gateway's, and not the fleet's or the link's.
@@ -50,7 +42,7 @@ struct Wait {
 
 #[derive(Default)]
 pub(super) struct Entries {
-    sign_at: Time,
+    aim: Aim,
     /// That of its highest view, at its last turn.
     round: Round,
     /// Its gateway at its last turn, until that is used to sign early.
@@ -75,33 +67,28 @@ impl Entries {
         (self.wait.is_some(), self.ended)
     }
 
-    /// A higher certificate is about to be taken. Each round has one seq, so this is the last chance to use its own.
+    /// A higher certificate is about to be taken.
     pub fn sign_early(&mut self, cx: &mut Context) {
         let link =
             self.gateway.take().filter(|it| cx.links.is_open(*it) && self.uncovered.is_some());
         if let Some(link) =
-            link.filter(|_| self.sign_at > cx.now && cx.kernel.has_unsigned_update())
+            link.filter(|_| self.aim.must_sign_before_view() && cx.kernel.has_unsigned_update())
         {
             self.sign(cx).then(|| self.send(cx, link));
         }
     }
 
-    /// A certificate has been taken, with word of the next wave. One whose last entry is on its way to that wave aims at
-    /// the one after, unless there is plenty of time: the next certificate may leave less.
+    /// A certificate has been taken, with word of the next wave.
     pub fn note_beat(
         &mut self,
         cx: &Context,
         (wave_in, period): (Duration, Duration),
         trip: Duration,
     ) {
-        let lead = trip + MARGIN + period / JITTER_PARTS;
-        let shown = cx.kernel.highest().map_or(0, |it| it.view.seq(cx.kernel.id()));
-        let is_served = self.uncovered.as_ref().is_some_and(|it| it.entry().seq > shown);
-        let is_close = wave_in < lead + period / 4;
-        let wave_in = if is_served && is_close { wave_in + period } else { wave_in };
-        let at = cx.now + wave_in.min(WAVE_IN_MAX).saturating_sub(lead);
-        // Rounds that come sooner than was said must not put off for ever one that has nothing on its way.
-        self.sign_at = if self.sign_at > cx.now && !is_served { self.sign_at.min(at) } else { at };
+        let Some(view) = cx.kernel.highest() else { return };
+        let (round, shown) = (view.round(), view.view.seq(cx.kernel.id()));
+        let has_entry_out = self.uncovered.as_ref().is_some_and(|it| it.entry().seq > shown);
+        self.aim.note_view(cx.now, Sighting { round, wave_in, period, shown, has_entry_out }, trip);
     }
 
     /// Says whether it is time for a poll, which shows whether the upstream lags.
@@ -132,11 +119,12 @@ impl Entries {
         // R17: an overdue entry needs a poll, and no round.
         let awaits_poll = cx.kernel.overdue().is_some();
         let has_reason = cx.kernel.has_unsigned_update() || self.uncovered.is_none();
-        let is_time = cx.is_due(self.sign_at);
+        let is_time = cx.is_due(self.aim.sign_at);
         self.gateway = Some(link);
         if has_reason && is_time && self.sign(cx) {
             self.send(cx, link);
         }
+        is_time.then(|| self.aim.note_turn(None));
         if self.wait.is_none() && (self.uncovered.is_some() || is_time && !awaits_poll) {
             self.uncovered.is_none().then(|| self.send(cx, link));
             let (began_at, repeated_at) = (cx.now, cx.now);
@@ -160,6 +148,7 @@ impl Entries {
         let Some(held) = cx.kernel.sign_update(cx.now) else { return false };
         crate::trace::event(crate::trace::Work::Round, "entry", &[held.entry().seq]);
         crate::trace::step("xsign", cx.kernel.id(), &[held.entry().seq]);
+        self.aim.note_turn(Some(held.entry().seq));
         self.takes = if held.entry().is_take() { self.takes.saturating_add(1) } else { 0 };
         (self.uncovered, self.sent) = (Some(held), BTreeMap::new());
         true

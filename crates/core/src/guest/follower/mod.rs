@@ -13,8 +13,10 @@
 //! | `scope` | which slots it is fed |
 //! | `standard` | how long it expects either to take |
 //! | `polls` | when it polls, and when it asks again |
-//! | `entries` | when it signs, and when it sends again |
+//! | `aim` | when it signs |
+//! | `entries` | sends its entries, and repeats those that are left out |
 
+mod aim;
 mod entries;
 mod gateways;
 mod gauge;
