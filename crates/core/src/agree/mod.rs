@@ -10,6 +10,7 @@ mod advocate;
 mod collector;
 mod cuts;
 mod cutter;
+mod gleaning;
 mod incumbent;
 mod naming;
 mod pleas;
