@@ -64,18 +64,12 @@ impl Aim {
     }
 
     /// `trip` is the round trip to its gateway.
-    pub fn note_view(&mut self, now: Time, seen: Sighting, trip: Duration, me: crate::NodeId) {
+    pub fn note_view(&mut self, now: Time, seen: Sighting, trip: Duration) {
         let Sighting { round, wave_in, period, has_entry_out, .. } = seen;
         self.learn(seen, trip);
         self.room.add(wave_in);
         self.room.age(now, period);
-        let way = match crate::knob!("K_AIM", 9) { 9 => me as u32 % 4, it => it };
-        let lead = trip + MARGIN_MIN + match way {
-            0 => period / 8,
-            1 => period / 16,
-            2 => period / 32,
-            _ => self.margin,
-        };
+        let lead = trip + MARGIN_MIN + self.margin;
         // To begin to aim ahead costs a wave, so one that does goes on until it has time to spare.
         let excused = period / EXCUSED_PARTS * u32::from(!self.is_ahead);
         self.is_ahead = lead > self.room.usual() + excused;

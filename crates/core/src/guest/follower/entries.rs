@@ -88,7 +88,7 @@ impl Entries {
         let Some(view) = cx.kernel.highest() else { return };
         let (round, shown) = (view.round(), view.view.seq(cx.kernel.id()));
         let has_entry_out = self.uncovered.as_ref().is_some_and(|it| it.entry().seq > shown);
-        self.aim.note_view(cx.now, Sighting { round, wave_in, period, shown, has_entry_out }, trip, cx.kernel.id());
+        self.aim.note_view(cx.now, Sighting { round, wave_in, period, shown, has_entry_out }, trip);
     }
 
     /// Says whether it is time for a poll, which shows whether the upstream lags.
