@@ -43,7 +43,7 @@ impl Gleaning {
         }
         let rows = Members::from_iter(voters.iter().map(|it| base.cx.grid.row_of(it.0) as NodeId));
         let is_of_rows = |row: &Option<u16>| row.is_some_and(|it| rows.contains(it.into()));
-        let followers = (0..).zip(&self.rows).filter(|(_, row)| is_of_rows(row) && crate::knob!("K_GLEAN", 1) > 0);
+        let followers = (0..).zip(&self.rows).filter(|(_, row)| is_of_rows(row));
         let followers = followers.flat_map(|(slot, _)| Some((slot, next_seq(base, slot)?)));
         let wanted = Vec::from_iter(followers.filter(lacks).chain(voters));
         let wanted = wanted.into_iter().map(|(slot, seq)| Wanted { slot, seq, digest: None });
