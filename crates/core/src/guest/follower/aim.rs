@@ -13,13 +13,17 @@ use crate::samples::Samples;
 /// An upstream can put an entry off by no more than this.
 const WAVE_IN_MAX: Duration = Duration::from_millis(500);
 /// For the work at both ends.
-const MARGIN_MIN: Duration = Duration::from_millis(3);
-/// Liars can cause misses, so the margin is at most this part of a period.
-const MARGIN_MAX_PARTS: u32 = 3;
-/// Each entry that is in time takes this part off the margin.
-const DECAY_PARTS: u32 = 64;
-/// Gateways pass on entries that are late by about this part of a period.
-const EXCUSED_PARTS: u32 = 8;
+const WORK: Duration = Duration::from_millis(3);
+/// The margin's bounds, as parts of a period. Below the least, many entries come just after their wave has left, and
+/// each costs its gateway's row a bundle. Liars can cause misses, so there is a most.
+const MARGIN_MIN: f64 = 1.0 / 16.0;
+const MARGIN_MAX: f64 = 1.0 / 3.0;
+/// A miss lengthens the margin by this factor, and each entry that is in time takes this part of the excess off. So
+/// the misses that no margin prevents, as of lost packets, add little until they are one in 20.
+const GROWTH: f64 = 1.5;
+const DECAY: f64 = 1.0 / 32.0;
+/// To begin to aim ahead costs a wave, so it goes on until it has this part of a period to spare.
+const SPARE: f64 = 1.0 / 8.0;
 /// Only so many entries can be on their way to waves that it has aimed at.
 const SHOTS_MAX: usize = 3;
 
@@ -41,8 +45,8 @@ pub(super) struct Aim {
     /// The round whose wave that time is for, until it has come.
     round: Option<Round>,
     is_ahead: bool,
-    /// How much earlier than its link needs it signs. Misses lengthen that.
-    margin: Duration,
+    /// How much earlier than its link needs it signs, beyond [`MARGIN_MIN`].
+    excess: f64,
     /// How long after their certificates waves have lately left.
     room: Samples<9>,
     /// The entries that were signed on time, oldest first, each with the round that should show it.
@@ -65,14 +69,14 @@ impl Aim {
 
     /// `trip` is the round trip to its gateway.
     pub fn note_view(&mut self, now: Time, seen: Sighting, trip: Duration) {
-        let Sighting { round, wave_in, period, has_entry_out, .. } = seen;
-        self.learn(seen, trip);
+        let Sighting { round, wave_in, period, shown, has_entry_out } = seen;
+        self.learn(round, shown);
         self.room.add(wave_in);
         self.room.age(now, period);
-        let lead = trip + MARGIN_MIN + self.margin;
-        // To begin to aim ahead costs a wave, so one that does goes on until it has time to spare.
-        let excused = period / EXCUSED_PARTS * u32::from(!self.is_ahead);
-        self.is_ahead = lead > self.room.usual() + excused;
+        let lead = trip + WORK + period.mul_f64(MARGIN_MIN + self.excess);
+        let spare = period.mul_f64(SPARE) * u32::from(self.is_ahead);
+        self.is_ahead = lead + spare > self.room.usual();
+        // While no entry is on its way, the next wave is worth a try.
         let waves = u32::from(self.is_ahead && has_entry_out);
         let at = now + (wave_in + period * waves).min(WAVE_IN_MAX).saturating_sub(lead);
         // Rounds that come sooner than was said must not put off for ever one that has nothing on its way.
@@ -80,13 +84,12 @@ impl Aim {
         self.round = Some(round + 1 + Round::from(waves));
     }
 
-    fn learn(&mut self, Sighting { round, period, shown, .. }: Sighting, trip: Duration) {
+    fn learn(&mut self, round: Round, shown: Seq) {
         while let Some((seq, _)) = self.shots.pop_front_if(|(_, due_in)| *due_in <= round) {
-            self.margin = match seq <= shown {
-                true => self.margin - self.margin / DECAY_PARTS,
-                false => self.margin + (trip + self.margin + period / EXCUSED_PARTS) / 4,
+            self.excess = match seq <= shown {
+                true => self.excess * (1.0 - DECAY),
+                false => ((MARGIN_MIN + self.excess) * GROWTH).min(MARGIN_MAX) - MARGIN_MIN,
             };
         }
-        self.margin = self.margin.min(period / MARGIN_MAX_PARTS);
     }
 }
