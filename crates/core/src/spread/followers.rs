@@ -15,8 +15,6 @@ use crate::members::Members;
 use crate::read::Board;
 use crate::{NodeId, Time};
 
-/// Each costs a message to every row mate, whose relays may then send one more bundle.
-const SENDS_PER_ROUND_MAX: u32 = 3;
 /// The cutter waits about this many lingers for a late voter, so a follower may be as late for nothing.
 const LATE_LINGERS: u32 = 2;
 /// Followers can save their rests up for one wave. So all gateways together put into a wave only the excess of this
@@ -27,8 +25,9 @@ const BURST_INVERSE: usize = 2;
 pub(crate) struct Followers {
     /// The round and time since which an entry has waited.
     ready: Option<(Round, Time)>,
-    /// How many times it has sent in which round.
+    /// How many times it has sent in which round, and when it last did.
     sends: (Round, u32),
+    sent_at: Time,
     /// How much [excess](super::quota) it has sent in which round.
     excess: (Round, usize),
     /// Each follower's, and the last seq that went with it.
@@ -60,9 +59,12 @@ impl Followers {
         let (ready_in, ready_at) = *self.ready.get_or_insert((round, base.cx.now));
         let sent = self.sends.1 * u32::from(self.sends.0 == round);
         let excused_at = ready_at.saturating_sub(base.pace.linger() * LATE_LINGERS);
-        let has_missed = sent >= SENDS_PER_ROUND_MAX || wave.has_left_by(base, excused_at);
+        let has_missed = wave.has_left_by(base, excused_at);
         let latest = ready_at + base.pace.patience();
-        if !base.cx.is_due(if has_missed && ready_in == round { latest } else { wave.starts_at }) {
+        // Each send costs a message to every row mate, and one more bundle from each. So late entries gather for
+        // longer and longer.
+        let gathered_at = (self.sent_at + base.pace.linger() * sent / 2).max(wave.starts_at);
+        if !base.cx.is_due(if has_missed && ready_in == round { latest } else { gathered_at }) {
             return;
         }
         let has_turn = |held: &Arc<Held>| {
@@ -73,7 +75,7 @@ impl Followers {
         // A voter's large value may be left to wait for its turn.
         (due.len() < allowed.len()).then(|| base.cx.go_on_soon());
         drop(tray);
-        (self.ready, self.sends) = (None, (round, sent + 1));
+        (self.ready, self.sends, self.sent_at) = (None, (round, sent + 1), base.cx.now);
         for (slot, held) in due {
             crate::trace::step("xsent", base.cx.me, &[slot.into(), held.entry().seq]);
             let (packer, last_seq) = self.packers.entry(slot).or_default();
