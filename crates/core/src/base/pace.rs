@@ -14,10 +14,12 @@ use crate::context::Context;
 use crate::lateness::Lateness;
 use crate::read::{LOOK_EVERY, RoundTrips};
 use crate::samples::Samples;
-use crate::timing::{RETRY_GAP_MAX, SAMPLE_MAX};
+use crate::timing::{RETRY_GAP_MAX, SAMPLE_MAX, SUSPECT_FOR};
 
 /// After a sign of liars, cutters check entries and ask who holds them, for this long.
 const TROUBLED_FOR: Duration = Duration::from_secs(20);
+/// After one cut whose entries had not spread, they do so for this long. A paused machine can cause that too.
+const DOUBTFUL_FOR: Duration = Duration::from_secs(1);
 /// About how many late turns, at one node or another, lie between a share and its sum.
 const TURNS_A_QUORUM: u32 = 8;
 /// Among more voters and followers, a wait that is too short costs far more than one that is too long. Early cuts leave most
@@ -56,6 +58,8 @@ pub(crate) struct Pace {
     /// The voters and followers.
     sites: usize,
     troubled_until: Time,
+    /// When it last lacked the entries of a cut for long.
+    unspread_at: Option<Time>,
 }
 
 impl Pace {
@@ -81,6 +85,7 @@ impl Pace {
             patience_min: cx.tuning.patience_min,
             sites: cx.roster.voters().len() + cx.roster.followers(),
             troubled_until: Time::ZERO,
+            unspread_at: None,
         }
     }
 
@@ -225,6 +230,14 @@ impl Pace {
 
     pub fn note_trouble(&mut self, now: Time) {
         self.troubled_until = now + TROUBLED_FOR;
+    }
+
+    /// The round's cut has entries that cannot be had. That is a sign of liars if an earlier round's had some too.
+    pub fn note_unspread(&mut self, now: Time) {
+        let last = self.unspread_at.replace(now);
+        let is_again = last.is_some_and(|at| at < self.round_at && now < at + SUSPECT_FOR);
+        let until = now + if is_again { TROUBLED_FOR } else { DOUBTFUL_FOR };
+        self.troubled_until = self.troubled_until.max(until);
     }
 
     pub fn is_troubled(&self, now: Time) -> bool {
