@@ -101,7 +101,7 @@ Pairs are scan / acknowledgment p99, and fibre is without the tenth of the machi
 | Cellular | 1 | 0.72 / 0.94 | 0.81 / 0.99 |
 | Thin | 1 | **1.15 / 1.12** | 1.04 / 0.95 |
 
-**The aims on fibre are missed.** Scans there gained in all six pairs with 121 voters, and in five with 600. On slow links the two builds' runs overlap, but for cellular scans among 600 under even traffic, which gained. So [thin sites' regression](limits-on-600-sites.md#121-vote) has gone, as far as three runs can tell.
+**The aims on fibre are missed.** Scans there gained in all six pairs with 121 voters, and in five with 600. On slow links the two builds' runs overlap, but for two gains under even traffic: cellular scans with 600 voters, and thin ones with 121. So [thin sites' regression](limits-on-600-sites.md#121-vote) has gone, as far as three runs can tell.
 
 ## What stands in the way
 
