@@ -707,3 +707,4 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [verdicts-of-the-last-roster](verdicts-of-the-last-roster.md) | A voter that entered a roster while it unpacked a bundle banned the correct sender |
 | [second-try-overtaken](second-try-overtaken.md) | A thin voter gave up a connection whose slow handshake had just ended |
 | [paced-rivals-after-relays-die](paced-rivals-after-relays-die.md) | Voters got rival cuts in different orders as their ways mended, and paused between vouches |
+| [feeder-and-node-deadlock](feeder-and-node-deadlock.md) | A voter's feeder and its rounds could lock each other for good |
