@@ -83,8 +83,6 @@ struct Link {
 
 #[derive(Default)]
 pub(crate) struct Links {
-    /// When a part of a change of the roster last came, on any link.
-    pub change_at: Time,
     /// The voter to dial next is at the front.
     order: VecDeque<NodeId>,
     /// Those of a follower's own region, in their first order.

@@ -243,7 +243,6 @@ impl Guest {
     /// So many more bytes of a [`ToGuest::Change`] have come. On a thin link one can take many seconds.
     pub fn handle_part_of_change(&mut self, now: Time, link: LinkId, bytes: usize) {
         self.links.note_heard(now, link);
-        self.links.change_at = now;
         self.jobs.iter_mut().flatten().for_each(|job| job.add_news(now, link, bytes));
     }
 

@@ -317,13 +317,8 @@ impl Gateways {
         if self.is_link_clear(cx.now) && !upstreams.is_receiving() {
             (self.excused_at, self.witnesses) = Default::default();
         }
-        let is_changing =
-            !cx.links.change_at.is_zero() && cx.now < cx.links.change_at + ANSWER_WAIT_MAX;
-        self.is_receiving =
-            cx.kernel.has_reliable_links() && (upstreams.is_receiving() || is_changing);
-        // One voter's change can crowd the other's out of a thin link, as a view can.
-        let piece_at = upstreams.piece_at().max(cx.links.change_at);
-        self.close_silent(cx, piece_at * u32::from(cx.kernel.has_reliable_links()));
+        self.is_receiving = cx.kernel.has_reliable_links() && upstreams.is_receiving();
+        self.close_silent(cx, upstreams.piece_at() * u32::from(cx.kernel.has_reliable_links()));
         self.ready.retain(|link| cx.links.is_answered(*link));
         for link in Vec::from_iter(cx.links.ids().filter(|link| !self.ready.contains(link))) {
             // If the follower's own link is what holds answers up, those come before a newcomer's pong.
