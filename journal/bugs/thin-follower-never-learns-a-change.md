@@ -9,3 +9,11 @@
 **Test.** The script `thin_follower_never_learns_change`.
 
 **Cost.** Half a percent more bytes for a change. A follower still gets each change from both of its voters.
+
+## What is left
+
+The fix was not whole. The script failed in a run of the full tests, and then in 3 of 30 runs side by side. With 65c19c4a, from before the changes for speed, it failed in 1 of 30. The other runs took from 65 s up to the limit, where two copies of the change need 46.
+So it is an expected failure again, with its limit unchanged.
+
+Our guess is that the follower still leaves voters whose copy is on its way, or dials others that then send one too. We tried excusing a silent voter while any link brings a change, and also dialling more rarely then.
+After 106 s, 17 of 30 runs had ended with the first and 20 with both, where 24 of 60 had with neither. That is no cure, so both were taken out. Fetching a change from one voter at a time is left to try.
