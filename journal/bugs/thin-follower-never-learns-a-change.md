@@ -16,4 +16,4 @@ The fix was not whole. The script failed in a run of the full tests, and then in
 So it is an expected failure again, with its limit unchanged.
 
 Our guess is that the follower still leaves voters whose copy is on its way, or dials others that then send one too. We tried excusing a silent voter while any link brings a change, and also dialling more rarely then.
-After 106 s, 17 of 30 runs had ended with the first and 20 with both, where 24 of 60 had with neither. That is no cure, so both were taken out. Fetching a change from one voter at a time is left to try.
+After 106 s, 17 of 30 runs had ended with the first and 20 with both, where 28 of 60 had with neither. That is no cure, so both were taken out. Fetching a change from one voter at a time is left to try.
