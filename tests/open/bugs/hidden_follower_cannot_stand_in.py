@@ -5,13 +5,12 @@ disk just after `submit` has checked it, and is started again on an empty one.
 Control: the follower is public.
 """
 
-import shutil
-import time
 from pathlib import Path
 
-from harness.fleet import FOLDER, Site, init, need_running, roster, sign, start
+from harness.fleet import Site, init, sign, start
 from harness.network import Line
-from harness.steps import CONTROL, MissedRace, Verdict, background, within
+from harness.promotions import lose_disk_in_submit, stayed_down
+from harness.steps import CONTROL, Verdict, within
 
 
 def case() -> Verdict:
@@ -25,27 +24,7 @@ def case() -> Verdict:
     stayers[0].save(b"before")
     new.view()
     sign("promote", 4, "--key", new.dir / "public.key")
-    time.sleep(2)
-
-    # The fleet is idle, so a write shows that the change has been checked and taken.
-    log = victim.dir / "data/log"
-    written, end = log.stat().st_mtime_ns, time.monotonic() + 30
-    background(lambda: roster("submit", at=stayers[0]))
-    while log.stat().st_mtime_ns == written and time.monotonic() < end:
-        time.sleep(0.0005)
-    victim.kill()
-    if not within(20, lambda: stayers[0].status().get("roster") == 1):
-        raise MissedRace("the change was not taken")
-    shutil.rmtree(victim.dir / "data")
-    victim.start()
+    lose_disk_in_submit(victim, stayers[0], 1)
     if within(70, stayers[0].serves):
         return False, "the fleet served"
-
-    # All that is left short of a restart: the newest file, and a start.
-    shutil.copy(stayers[0].dir / "roster.toml", FOLDER)
-    new.kill()
-    new.give_roster()
-    new.start()
-    serves = within(30, stayers[0].serves)
-    need_running(sites)
-    return True, f"down for 70 s. After a start with the new file, it served: {serves}"
+    return stayed_down(sites)

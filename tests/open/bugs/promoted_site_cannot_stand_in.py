@@ -5,28 +5,11 @@ Steps: four voters promote a follower, which runs throughout. One of the four lo
 Control: the fifth site is added as a voter, and runs throughout.
 """
 
-import shutil
-import time
 from pathlib import Path
 
-from harness.fleet import (
-    FOLDER,
-    PROGRAM,
-    Site,
-    init,
-    need_running,
-    roster,
-    sign,
-    start,
-)
-from harness.steps import (
-    CONTROL,
-    MissedRace,
-    Verdict,
-    background,
-    must,
-    within,
-)
+from harness.fleet import PROGRAM, Site, init, sign, start
+from harness.promotions import lose_disk_in_submit, serves_after_a_start
+from harness.steps import CONTROL, Verdict, must, within
 
 
 def case() -> Verdict:
@@ -42,28 +25,9 @@ def case() -> Verdict:
         new.start()
     else:
         sign("promote", 4, *key)
-    time.sleep(2)
-
-    # The fleet is idle, so a write shows that the change has been checked and taken.
-    log = victim.dir / "data/log"
-    written, end = log.stat().st_mtime_ns, time.monotonic() + 30
-    background(lambda: roster("submit", at=stayers[0]))
-    while log.stat().st_mtime_ns == written and time.monotonic() < end:
-        time.sleep(0.0005)
-    victim.kill()
-    if not within(20, lambda: stayers[0].status().get("roster") == 1):
-        raise MissedRace("the change was not taken")
-    shutil.rmtree(victim.dir / "data")
-    victim.start()
+    lose_disk_in_submit(victim, stayers[0], 1)
     if within(30, stayers[0].serves):
         return False, "the fleet served"
-
-    # All that is left short of a restart: the newest file, and a start.
-    shutil.copy(stayers[0].dir / "roster.toml", FOLDER)
-    new.kill()
-    new.give_roster()
-    new.start()
-    serves = within(30, stayers[0].serves)
-    need_running(sites)
+    serves = serves_after_a_start(sites)
     last = Path(f"{new.dir.name}.log").read_text().splitlines()[-2:]
     return not serves, f"after a start with the new file, it served: {serves}; {last}"

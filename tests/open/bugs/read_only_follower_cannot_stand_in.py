@@ -6,11 +6,11 @@ Control: the follower can write to its whole folder.
 """
 
 import shutil
-import time
 
-from harness.fleet import FOLDER, Site, init, need_running, roster, sign, start
+from harness.fleet import FOLDER, Site, init, sign, start
 from harness.network import Space
-from harness.steps import CONTROL, MissedRace, Verdict, background, within
+from harness.promotions import lose_disk_in_submit, stayed_down
+from harness.steps import CONTROL, Verdict, within
 
 READ_ONLY = (
     'mount --bind "$0/data" "$0/data" && mount --rbind "$0" "$0" && '
@@ -27,29 +27,11 @@ def case() -> Verdict:
     start(sites)
     new.save(b"before")
     sign("promote", 4, "--key", new.dir / "public.key")
-    time.sleep(2)
-
-    # The fleet is idle, so a write shows that the change has been checked and taken.
-    log = victim.dir / "data/log"
-    written, end = log.stat().st_mtime_ns, time.monotonic() + 30
-    background(lambda: roster("submit", at=stayers[0]))
-    while log.stat().st_mtime_ns == written and time.monotonic() < end:
-        time.sleep(0.0005)
-    victim.kill()
-    if not within(20, lambda: stayers[0].status().get("roster") == 1):
-        raise MissedRace("the change was not taken")
-    shutil.rmtree(victim.dir / "data")
-    victim.start()
+    lose_disk_in_submit(victim, stayers[0], 1)
     if within(70, stayers[0].serves):
         return False, "the fleet served"
-
-    # All that is left short of a restart: the newest file, and a start.
     shutil.copy(stayers[0].dir / "roster.toml", FOLDER)
     new.give_roster()
     if within(10, stayers[0].serves):
         return False, "the fleet served once the follower had the file"
-    new.kill()
-    new.start()
-    serves = within(30, stayers[0].serves)
-    need_running(sites)
-    return True, f"down for 70 s. After a start with the new file, it served: {serves}"
+    return stayed_down(sites)
