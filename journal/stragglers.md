@@ -79,7 +79,7 @@ So fewer polls were most of the gain. The steps below leave the period alone, an
 
 - **The beat.** The cut says when the next wave begins: after the usual rest of a round, and 60% of what that costs the processors. A node that is late for it signs at once. Cuts reach 99% of the nodes within 13 to 25 ms of the median, and views within 15 to 59.
   Among 200 simulated members on the fleet's machines, over three seeds, acknowledgment p99 was 432 before, and 433, 417 and 413 with a rest of 30, 55 and 80%.
-- **No pacing.** Bundles were spread over 45 ms for the sake of scans. Scans are no slower without that, and a node has the wave 14 ms sooner. `tuning.relay_percent` stays for links on which a burst does queue. None was measured.
+- **No pacing.** Bundles were spread over 45 ms for the sake of scans. Scans are no slower without that, and a node has the wave 14 ms sooner. `tuning.relay_percent` stayed for links on which a burst does queue. None was measured, and it was removed after 0.5.0.
 - **Eager sources.** The relays that the cutter hears from wait a third as long for late entries. They are one in 25, so it costs few messages.
 - **The start of a load.** The first update found the fleet quiet and was cut alone. Its view had one entry, so the fleet stayed quiet, and the next wave was relayed as it trickled in: 6.1 bundles a relay on the fleet, and 52% of its entries missed.
   Now a round's second owner ends the quiet, and each further bundle of a round waits longer. That gave 3.1 and 39%. Among 64 simulated members, misses in the first 250 ms fell from 41–46% to 14–20%.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use stillframe_core::{Roster, Tuning};
 
 use crate::text;
@@ -82,14 +83,15 @@ struct TuningSettings {
     wave_gap_min_ms: Option<u32>,
     code_from_bytes: Option<usize>,
     poll_gap_ms: Option<u32>,
-    relay_percent: Option<u8>,
     rest_percent: Option<u8>,
     /// It only gives a warning, since no peer would answer the polls of a node with other blocks.
     poll_block: Option<NonZeroUsize>,
     cutter_rounds: Option<NonZeroU64>,
     patience_min_ms: Option<NonZeroU32>,
     checkpoint_after_bytes: Option<NonZeroU64>,
-    leaderless: Option<bool>,
+    /// These two are gone. A file of 0.5.0 that has them only gets a warning.
+    relay_percent: Option<IgnoredAny>,
+    leaderless: Option<IgnoredAny>,
 }
 
 impl Settings {
@@ -127,8 +129,13 @@ impl Settings {
         text::create(path, &text, text::PUBLIC)
     }
 
-    /// A file that was written for 0.3.0 may have settings that now belong in the roster.
-    pub(crate) fn warn_of_shared(&self, roster: &Roster) {
+    /// A file that was written for an earlier release may have settings that are gone, or now belong in the roster.
+    pub(crate) fn warn_of_outdated(&self, roster: &Roster) {
+        let TuningSettings { relay_percent, leaderless, .. } = &self.tuning;
+        let gone = [("relay_percent", relay_percent), ("leaderless", leaderless)];
+        for (name, _) in gone.into_iter().filter(|it| it.1.is_some()) {
+            tracing::warn!("tuning.{name} is ignored: it has been removed");
+        }
         let TuningSettings { cutter_rounds, poll_block, poll_gap_ms, .. } = &self.tuning;
         let given = [
             ("cutter_rounds", cutter_rounds.is_some()),
@@ -161,8 +168,6 @@ impl Settings {
         set(&mut tuning.wave_gap_min, given.wave_gap_min_ms.map(ms));
         set(&mut tuning.patience_min, given.patience_min_ms.map(|given| ms(given.get())));
         set(&mut tuning.checkpoint_after_bytes, given.checkpoint_after_bytes);
-        set(&mut tuning.leaderless, given.leaderless);
-        set(&mut tuning.relay_percent, given.relay_percent);
         set(&mut tuning.rest_percent, given.rest_percent);
         set(&mut tuning.code_from_bytes, given.code_from_bytes);
         set(&mut tuning.cutter_rounds, given.cutter_rounds);
@@ -192,6 +197,12 @@ mod tests {
         let defaults =
             |it: Settings| (format!("{:?}", it.tuning()), it.peers.datagrams, it.peers.bulk_nice);
         assert_eq!(defaults(toml::from_str(&text).unwrap()), defaults(Settings::default()));
+    }
+
+    #[test]
+    fn a_file_with_removed_settings_is_read_without_them() {
+        let read = |text| format!("{:?}", toml::from_str::<Settings>(text).unwrap().tuning());
+        assert_eq!(read("[tuning]\nrelay_percent = 30\nleaderless = true\n"), read(""));
     }
 
     #[test]

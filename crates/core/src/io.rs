@@ -217,11 +217,6 @@ pub struct Tuning {
     /// Waves begin at least this far apart, three times as far with 600 entries, and 19 times with 2,000.
     /// Updates that come one at a time need only a quarter of it.
     pub wave_gap_min: Duration,
-    /// A relay spreads its bundles over this much of the time that their bytes take at
-    /// `wave_bytes_per_second`, so that scans do not queue behind a burst. It is off, since the last
-    /// subscribers then get their values after the cut. Try 30 on links of some hundreds of Mbit/s where
-    /// scans suffer from each wave: see `journal/stragglers.md`.
-    pub relay_percent: u8,
     /// A wave begins this much of the time that a round costs the processors after the last round should have
     /// ended, so that slower nodes can sign with the rest. That wait is at most half of a wave's period.
     pub rest_percent: u8,
@@ -244,8 +239,8 @@ pub struct Tuning {
     /// which gains nothing on a calm fleet and costs a stand-in's wait in every round once it has
     /// failed. Raise it only to repeat the comparison in `journal/cutters.md`.
     pub cutter_rounds: u64,
-    /// Every node cuts and collects at once, whatever its rank. Slow, but it shows that progress
-    /// rests on no cutter and no timetable.
+    /// Every node cuts and collects at once, whatever its rank. It is slow, and only for tests, which
+    /// show that progress rests on no cutter and no timetable.
     pub leaderless: bool,
     /// Shrinks every cache and every peer's place to the least that can work. It is for tests, which
     /// show that progress rests on none of them.
@@ -258,7 +253,6 @@ impl Default for Tuning {
             wave_bytes_per_second: 8_500_000,
             feed_bytes_per_second: 2_500_000,
             wave_gap_min: Duration::from_millis(30),
-            relay_percent: 0,
             rest_percent: 60,
             poll_gap: Duration::from_millis(12),
             poll_block: 75,

@@ -58,8 +58,6 @@ pub(crate) struct Wave {
     was_cut_late: bool,
     /// Owners that have said that they have nothing for this round's wave, and for the next round's.
     passed: [Members; 2],
-    /// How long relays took to send the last wave.
-    window: Duration,
     /// How many more waves of one entry it takes until the fleet is quiet.
     quiet_in: u8,
     /// Which followers must sit waves out.
@@ -85,11 +83,6 @@ fn slack_period(base: &Base, entries: usize, value_bytes: usize) -> Duration {
 /// How much later than most a slow node finishes a round.
 fn rest(base: &Base) -> Duration {
     base.pace.work() * u32::from(base.cx.tuning.rest_percent) / 100
-}
-
-/// A relay spreads its sends over this long, in a wave of so many bytes.
-pub(super) fn window(cx: &Context, bytes: usize, period: Duration) -> Duration {
-    cx.time_for(bytes).min(period) * u32::from(cx.tuning.relay_percent) / 100
 }
 
 impl Wave {
@@ -123,10 +116,6 @@ impl Wave {
         self.is_quiet()
             && self.round_time < cx.tuning.wave_gap_min
             && cx.roster.voters().len() <= cx.tuning.flat_voters_max * 2
-    }
-
-    pub fn window(&self) -> Duration {
-        self.window
     }
 
     /// That of the fullest recent wave.
@@ -277,7 +266,6 @@ impl Wave {
         } else {
             (slack_period(base, entries, bytes), rest(base))
         };
-        self.window = window(&base.cx, bytes, period);
         let [_, early] = std::mem::take(&mut self.passed);
         self.passed[0] = if is_next { early } else { Members::default() };
         let took = now.saturating_sub(std::mem::replace(&mut self.ended_at, now));
