@@ -10,8 +10,9 @@
 
 **A failed attempt.** Holding each sync until the others had made 12 rounds cured only one run of 12.
 
-**What is left.** With syncs of 1.2 s or more, a disk counts as hung now and then, and is then only under `not_voting`. `known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow` shows that.
+**Still slower disks.** With syncs of 1.2 s or more, a disk counts as hung now and then. It was then only under `not_voting`, and the censuses of that time gave it no verdict.
+Listing it whenever it is heard was enough at 1.3 s, but at 2 s it was listed in only 46 of 60 looks. So the last verdict on a member's lag is also repeated while it cannot vote. A member that restarts had no lag, and gets none by that.
 
 **Cost.** None.
 
-**Test.** `a_member_on_a_slow_disk_stays_listed_as_slow_while_it_is_out_of_the_margin`.
+**Tests.** `a_member_on_a_slow_disk_stays_listed_as_slow_while_it_is_out_of_the_margin` and `a_disk_that_is_so_slow_that_it_hangs_on_and_off_stays_listed_as_slow`.

@@ -1,6 +1,4 @@
-//! A voter that is far, or has a slow disk, among quick ones. These bugs are open.
-//!
-//! Each test first runs a control, which panics with other words. Times are simulated.
+//! A voter that is far, or has a slow disk, among quick ones. Times are simulated.
 
 use std::time::Duration;
 
@@ -19,8 +17,7 @@ fn busy(setup: Setup) -> World {
 }
 
 #[test]
-#[should_panic(expected = "it is listed as slow in only")]
-fn known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow() {
+fn a_disk_that_is_so_slow_that_it_hangs_on_and_off_stays_listed_as_slow() {
     let listings = |sync: Duration| {
         let mut world = busy(Setup::new(4));
         world.set_disk(LAST, sync, false);
@@ -32,8 +29,7 @@ fn known_issue_a_very_slow_disk_is_at_times_not_listed_as_slow() {
         (0..60).filter(is_listed).count()
     };
     assert_eq!(listings(ms(700)), 60, "in the control");
-    let count = listings(ms(2000));
-    assert!(count == 60, "it is listed as slow in only {count} of 60 looks");
+    assert_eq!([1300, 2000].map(|sync| listings(ms(sync))), [60; 2]);
 }
 
 /// Three voters end rounds sooner than the fourth can fetch their views.

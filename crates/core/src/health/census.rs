@@ -33,6 +33,10 @@ impl Marks {
         self.0 = self.0 << 1 | u64::from(is_bad);
     }
 
+    fn repeat(&mut self) {
+        self.add(self.0 & 1 == 1);
+    }
+
     fn count(self) -> u32 {
         self.0.count_ones()
     }
@@ -93,11 +97,17 @@ impl Health {
             for group in regions(cx, cx.grid.block_members(block)) {
                 let usual = median(group.iter().flat_map(round)).unwrap_or_default();
                 for id in group.iter().filter(|id| has_report || late.contains(**id)) {
-                    if !self.is_present(*id, cx.now, time_for_censuses(DOWN_AFTER_CENSUSES)) {
+                    let Some(peer) = self.peers.get_mut(*id as usize) else { continue };
+                    let silence_max = time_for_censuses(DOWN_AFTER_CENSUSES);
+                    if peer.heard_at.is_none_or(|at| cx.now >= at + silence_max) {
+                        continue;
+                    }
+                    // It gives no round. A very slow disk counts as hung most of the time, and lags in between.
+                    if self.abstaining.contains(*id) {
+                        peer.lags.repeat();
                         continue;
                     }
                     let behind = round(id).map(|it| usual.saturating_sub(it));
-                    let peer = &mut self.peers[*id as usize];
                     peer.misses.add(behind.is_none());
                     peer.lags.add(behind >= Some(ROUNDS_BEHIND));
                 }
