@@ -37,7 +37,7 @@ With the holder's line delayed by 0 to 400 ms, just one stopped in 8 of 8 runs. 
 
 The guess was that 600 voters would all fetch each batch's list from its cutter. In that run of 1 s it did not show. A penalty would need a new kind of proof, so there is none.
 
-**A call at the very end of a light site's gap gets 504, not 429.** It is let in with no time left for its round. 0.4.1 does the same, and it is not mended.
+**A call at the very end of a light site's gap gets 504, not 429.** It is let in with no time left for its round. 0.4.1 does the same. It was [mended later](bugs/gap-leaves-no-time.md).
 
 ## A second reading of the changed checks
 

@@ -29,6 +29,8 @@ pub enum Purpose {
 
 /// A refusal waits for word of a later roster for this much of its request's time.
 const ROSTER_SHARE: f64 = 0.75;
+/// An update is refused unless the gap leaves its round a fifth of its time, or this much.
+const ROUND_TAKES: Duration = Duration::from_millis(500);
 
 /// An idle light site polls this often anyway.
 const POLL_GAP_MAX: Duration = Duration::from_secs(60);
@@ -155,9 +157,10 @@ impl Handle {
             let message = "this node is an observer, and has no slot: send updates to a site";
             return Err(Failure::new(StatusCode::FORBIDDEN, "no_slot", message));
         }
+        let start = Instant::now();
         self.by_roster(limit, |roster| self.check_length(roster, bytes)).await?;
-        let pause = self.pause();
-        if pause >= limit && self.0.refusals.is_poll_due(since_boot(), pause) {
+        let (pause, latest) = (self.pause(), limit - ROUND_TAKES.min(limit / 5));
+        if pause >= latest && self.0.refusals.is_poll_due(since_boot(), pause) {
             // A later roster may have cut the gap. The refusal is not final, so it needs no quorum.
             timeout(limit.mul_f64(ROSTER_SHARE), self.scan_of(&chosen::none())).await.ok();
         }
@@ -168,7 +171,7 @@ impl Handle {
                            take no more from it: give the site a new key";
             return Err(Failure::new(StatusCode::FORBIDDEN, "equivocated", message));
         }
-        if wait >= limit {
+        if !wait.is_zero() && start.elapsed() + wait >= latest {
             let message = format!(
                 "the roster lets this light site write again in {} ms, too late for the timeout: \
                  `stillframe roster limit` changes its rate",

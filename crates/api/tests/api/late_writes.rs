@@ -218,17 +218,16 @@ async fn a_claim_is_not_called_refused_while_a_light_sites_gap_keeps_it_counting
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was let in with no time for its round")]
-async fn known_issue_an_update_at_the_very_end_of_a_gap_times_out() {
+async fn an_update_that_a_gap_leaves_no_time_for_its_round_is_refused() {
     let mut site = Site::start(LIGHT).await;
-    site.node.inbox.set_pause(Duration::from_millis(990));
-    let call = ask(site.node.address, "PUT /v1/slot?timeout_ms=1000", b"value");
-    // A round takes longer than the 10 ms that are left.
+    let call = ask(site.node.address, "PUT /v1/slot?timeout_ms=60000", b"value");
+    // A round takes longer than the 10 ms that are left, however late the request comes.
     let driver = async {
         loop {
-            site.next_write().await;
+            site.node.inbox.set_pause(Duration::from_millis(59_990));
+            tokio::time::timeout(Duration::from_millis(1), site.next_write()).await.ok();
         }
     };
-    let (status, _) = tokio::select! { it = call => it, never = driver => never };
+    let (status, _) = tokio::select! { biased; never = driver => never, it = call => it };
     assert_eq!(status, 429, "it was let in with no time for its round");
 }
