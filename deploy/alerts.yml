@@ -72,6 +72,16 @@ groups:
           summary: "Most nodes find member {{ $labels.slot }} slow"
           runbook: Slow updates
 
+      - alert: StillframeFollowerUnheard
+        expr: >
+          count by (slot) (group by (instance, slot) (stillframe_follower_unheard > 0) unless on (instance) stillframe:guest)
+          > on () group_left () stillframe:half{instance=""}
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "No voter hears follower {{ $labels.slot }}"
+          runbook: A node is down or not ready
+
       - alert: StillframeUpdatesSlow
         expr: >
           count(group by (instance) (histogram_quantile(0.99, rate(stillframe_update_seconds_bucket[5m])) > 2.048)

@@ -83,6 +83,22 @@ tests:
               summary: At most sites, the slowest 1% of updates take over 2 s
               runbook: Slow updates
 
+  - name: a follower is unheard only if most voters say so
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_ready{instance="a"}', values: 1+0x5 }
+      - { series: 'stillframe_ready{instance="b"}', values: 1+0x5 }
+      - { series: 'stillframe_ready{instance="c"}', values: 1+0x5 }
+      - { series: 'stillframe_follower_unheard{instance="a",slot="7"}', values: 1+0x5 }
+      - { series: 'stillframe_follower_unheard{instance="b",slot="7"}', values: 1+0x5 }
+      - { series: 'stillframe_follower_unheard{instance="c",slot="8"}', values: 1+0x5 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: StillframeFollowerUnheard
+        exp_alerts:
+          - exp_labels: { severity: warning, slot: "7" }
+            exp_annotations: { summary: No voter hears follower 7, runbook: A node is down or not ready }
+
   - name: a blackout is critical, also while the last site says that all is well
     interval: 1m
     input_series:

@@ -571,8 +571,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [unfilled-index-answers](unfilled-index-answers.md) | An archive with no room for its new index said that it had kept nothing |
 | [pause-is-blamed-on-node](pause-is-blamed-on-node.md) | A pause of the archive was blamed on its node |
 | [series-omits-what-expired](series-omits-what-expired.md) | A series left out time that was not kept, and exited with 0 |
-| [status-page-hides-followers-trouble](status-page-hides-followers-trouble.md) | The status page shows a frozen follower as following (open) |
-| [status-page-misstates-pools](status-page-misstates-pools.md) | The status page's figures for pools cannot be compared (open) |
+| [status-page-hides-followers-trouble](status-page-hides-followers-trouble.md) | The status page shows a frozen follower as following |
+| [status-page-misstates-pools](status-page-misstates-pools.md) | The status page's figures for pools cannot be compared |
 | [cut-off-watch-looks-quiet](cut-off-watch-looks-quiet.md) | A watch at a node that was cut off looked quiet |
 | [dead-battery-seems-live](dead-battery-seems-live.md) | The example took a dead battery behind a bridge for live |
 | [deaf-voter-counts-in-margin](deaf-voter-counts-in-margin.md) | The margin counted a voter that heard nothing |
@@ -598,6 +598,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [repeat-denies-submission](repeat-denies-submission.md) | A repeated `submit` said that the change was not submitted |
 | [restarted-site-stays-hidden](restarted-site-stays-hidden.md) | A site that restarted with its port open was taken for hidden for a minute |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
+| [gap-leaves-no-time](gap-leaves-no-time.md) | An update at the very end of a light site's gap got 504, not 429 |
 | [slow-disk-is-not-listed-as-slow](slow-disk-is-not-listed-as-slow.md) | A member on a slow disk was seldom listed as slow |
 | [slow-syncs-raise-no-alert](slow-syncs-raise-no-alert.md) | Syncs of 0.8 s raised no alert |
 | [strangers-hide-a-dead-member](strangers-hide-a-dead-member.md) | Strangers keep a dead member out of the log |

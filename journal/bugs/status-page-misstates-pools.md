@@ -11,6 +11,9 @@
 | A calendar's periods were numbers, and a light site showed dashes with no reason | The row prints what it is given |
 | "Mill L" found none of 132 sites in Mill Lane, and the whole name listed only 8 | A lone letter must be a whole word, and the list has 8 places |
 
-**Fix.** None: these are open.
+**Fix.** `/v1/pools` gives the fullest period with its own sales and limit, and the table shows those in place of the sum. The share is rounded away from 100%. The status warns of each oversold or blocked pool, from the figures that the metrics already keep.
+Periods of a calendar are times, and a light site says why it has no figures. After another word, a letter matches the start of a word, and a button lists every match.
 
-**Tests.** The last seven in `tests/web/test_page_known_issues.py`. None covers a blocked pool, or the list's length.
+**Cost.** A node whose status is asked for adds up its pools at most once a second, and only if a claim has changed.
+
+**Tests.** The last six in `tests/web/test_page_followers_and_pools.py`, `test_a_half_typed_name_is_found_and_every_match_can_be_listed` and `only_a_period_that_is_just_full_is_at_100_percent`.

@@ -171,6 +171,27 @@ async fn the_fleets_status_and_the_metrics_show_how_each_follower_is_fed() {
     assert!(state_of("4 ").contains("following") && state_of("5 ").contains("unheard"), "{table}");
 }
 
+/// The voters would keep its connections for 150 s, which is longer than a test waits.
+#[tokio::test]
+async fn a_frozen_follower_is_unheard_in_the_status_and_the_metrics_until_it_wakes() {
+    let cluster = running().await;
+    let shows = async |unheard: &[u32]| {
+        let followers = cluster.client(0).fleet().await.unwrap().followers.into_iter();
+        let listed =
+            Vec::from_iter(followers.filter(|it| it.gateways.is_empty()).map(|it| it.slot));
+        let status = cluster.client(1).status().await.unwrap();
+        let is_named = status.warnings.concat().contains("no voter hears: node 5.");
+        let counted = cluster.metric(2, "stillframe_followers_unheard").await as usize;
+        (&listed[..], &status.unheard_followers[..], is_named, counted)
+            == (unheard, unheard, !unheard.is_empty(), unheard.len())
+    };
+    until("every follower is heard", async || shows(&[]).await).await;
+    cluster.process(5).signal(Signal::STOP);
+    until("the frozen follower is missed", async || shows(&[5]).await).await;
+    cluster.process(5).signal(Signal::CONT);
+    until("it is heard again", async || shows(&[]).await).await;
+}
+
 #[tokio::test]
 async fn an_observer_is_pushed_what_no_client_has_asked_for() {
     let cluster = running().await;

@@ -495,6 +495,25 @@ def test_a_search_keeps_fields_apart_and_says_which_matched(
     expect(page.locator("#found button")).to_have_text([*map(re.compile, found)])
 
 
+def test_a_half_typed_name_is_found_and_every_match_can_be_listed(
+    cluster: Cluster, page: Page
+) -> None:
+    overview = json.loads(cluster.call(0, "/v1/overview"))
+    names = [f"{number} Mill Lane" for number in range(132)] + ["1 Mill Road"]
+    overview["slots"] = [
+        overview["slots"][0] | {"labels": {"name": it}} for it in names
+    ]
+    page.route("**/v1/overview*", lambda route: route.fulfill(json=overview))
+    page.goto(cluster.url(0))
+    for query in "Mill L", "Mill La", "Mill Lane":
+        page.locator("#query").fill(query)
+        expect(page.locator("#found-note")).to_have_text("132 of 133 found")
+    page.get_by_role("button", name="List all 132").click()
+    expect(page.locator("#found button")).to_have_count(132)
+    page.locator("#found button").last.click()
+    expect(page.locator("#slot-name")).to_have_text("Slot 131 (131 Mill Lane)")
+
+
 def test_a_long_name_stays_on_the_screen(cluster: Cluster, page: Page) -> None:
     page.set_viewport_size(PHONE)
     show_names(cluster, page, ["W" * 61, "b", "c", "d"])
@@ -706,5 +725,5 @@ def test_the_table_of_pools_shows_their_use(cluster: Cluster, page: Page) -> Non
     subprocess.run([*bid, "--timeout-ms=60000"], check=True)
     page.goto(cluster.url(0))
     page.get_by_text("Pools, over the periods").click()
-    cells = ["feeder", "80", "4", "102 to 301", "40", "25%", "0", "0", "0"]
+    cells = ["feeder", "80", "4", "102 to 301", "300", "20 of 80", "25%", "0", "0", "0"]
     expect(page.locator("#pool-rows td")).to_have_text(cells)

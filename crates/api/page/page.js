@@ -8,7 +8,8 @@ const LATE_MS = 2000;
 const GUEST_LATE_MS = 5000;
 const SURVEY_MS = 5000;
 const TREND_POINTS = 120;
-const FOUND_MAX = 8;
+/** A search lists this many at first, and can be asked for the rest. */
+const FOUND_FIRST = 8;
 const STATES = {
   fresh: "Under 1 s",
   recent: "Under 10 s",
@@ -24,6 +25,8 @@ const STATES = {
   lying: "Caught lying",
   retired: "Retired",
 };
+/** Only a voter knows these. */
+const VOTERS_STATES = ["slow", "unheard", "unable", "shunned"];
 const HEADLINES = {
   serving: "Serving",
   retired: "Retired",
@@ -128,7 +131,8 @@ function statesOf({ status, slots }) {
   const byAge = (least, most) => (most < 1000 ? "fresh" : most < 10_000 ? "recent" : least >= 10_000 ? "old" : "unsure");
   const states = slots.map((slot) => (slot.lost && slot.seq !== null ? "gone" : slot.seq ? byAge(slot.age_min_ms, slot.age_ms ?? Infinity) : slot.seq === null ? "unknown" : "empty"));
   const voided = [...slots.keys()].filter((id) => slots[id]?.void);
-  const { slow, unheard, not_voting: unable, shunned, equivocators, retired } = status;
+  const { slow, not_voting: unable, shunned, equivocators, retired } = status;
+  const unheard = [...status.unheard, ...status.unheard_followers];
   const lying = [...equivocators, ...status.light_equivocators, ...voided];
   for (const [state, ids] of Object.entries({ slow, unheard, unable, shunned, lying, retired })) ids.forEach((id) => (states[id] = state));
   return states;
@@ -154,13 +158,14 @@ function hasWord([heading, value], word, previous) {
   const after = (part) => text.split(part).slice(1);
   // A number is not found in a longer one, so BAT-1 is not BAT-10.
   if (!/^(\p{sc=Latin}|\d+)$/u.test(word)) return after(word).some((rest) => !(/\d$/.test(word) && /^\d/.test(rest)));
-  // Most sites have any letter or small number somewhere. So it must stand alone, and after the same word as in the query.
-  if (previous) return after(previous).some((rest) => rest.match(/^(?:\p{L}*[^\p{L}\d]+)?(\p{L}+|\d+)/u)?.[1] === word);
+  // Most sites have any letter or small number somewhere. So it must come after the same word as in the query, or stand alone.
+  const fits = (next) => next === word || (/^\p{L}/u.test(word) && next?.startsWith(word));
+  if (previous) return after(previous).some((rest) => fits(rest.match(/^(?:\p{L}*[^\p{L}\d]+)?(\p{L}+|\d+)/u)?.[1]));
   return heading !== "address" && (text.match(/\p{L}+|\d+/gu) ?? []).includes(word);
 }
 
 /** Lists the sites whose name, label, slot, address, host or region is the query. If there are none, those that have each of its words. */
-function search() {
+function search(count = FOUND_FIRST) {
   const wordsOf = (text) => plain(text).match(/\S+/g) ?? [];
   const words = wordsOf($("query").value);
   /** Each with the heading under which a match is shown. */
@@ -185,17 +190,18 @@ function search() {
   const item = (id) => element("li", {}, element("button", { onclick: () => choose(id) }, label(id), element("span", { className: "note" }, ` matches ${matched(id)}`)));
   const typed = /^(?:slot |node )?(\d+)$/.exec(words.join(" "))?.[1];
   const unlisted = typed < slotCount && !sites[+typed] ? [element("li", {}, element("button", { onclick: () => choose(+typed) }, `Show slot ${+typed} and its neighbours`))] : [];
-  $("found").replaceChildren(...unlisted, ...found.slice(0, words.length ? FOUND_MAX : 0).map(item));
+  const rest = words.length && found.length > count ? [element("li", {}, element("button", { onclick: () => search(Infinity) }, `List all ${number(found.length)}`))] : [];
+  $("found").replaceChildren(...unlisted, ...found.slice(0, words.length ? count : 0).map(item), ...rest);
   write("found-note", words.length ? `${found.length} of ${listed.length} found${listed.length < slotCount ? `. Find the rest of the ${number(slotCount)} by their slots` : ""}` : "");
 }
 
 const titleOf = (id) => (sites[id].name ? `Slot ${id} (${sites[id].name})` : `Slot ${id}`);
 
-/** Makes a button for each slot, grouped by region. Light sites have groups of their own. */
+/** Makes a button for each slot, grouped by region. Followers and light sites have groups of their own. */
 function layOut(slots) {
   cells = slots.map((_, id) => element("button", { className: "slot", onclick: () => choose(id) }, id));
-  cells.forEach((cell, id) => cell.classList.toggle("light", slots[id].light));
-  const heading = ({ region, light }) => [light && "Light sites", region].filter(Boolean).join(" · ");
+  cells.forEach((cell, id) => cell.classList.toggle("light", slots[id].light && !slots[id].follower));
+  const heading = ({ region, light, follower }) => [follower ? "Followers" : light && "Light sites", region].filter(Boolean).join(" · ");
   const regions = [...Map.groupBy(cells.filter(Boolean), (cell) => heading(slots[cell.textContent]))];
   const group = ([region, members]) =>
     element("section", {}, element("h3", { hidden: regions.length < 2 }, region), element("div", {}, ...members));
@@ -204,8 +210,8 @@ function layOut(slots) {
   search();
 }
 
-function drawMap(slots, states) {
-  sites = slots.map(({ address, region, light, labels }, id) => ({ address, region, light, name: labels?.name ?? "", tags: tagsOf(labels), isRetired: states[id] === "retired" }));
+function drawMap({ status, slots }, states) {
+  sites = slots.map(({ address, region, light, follower, labels }, id) => ({ address, region, light, follower, name: labels?.name ?? "", tags: tagsOf(labels), isRetired: states[id] === "retired" }));
   const wanted = JSON.stringify(sites);
   if (layout !== wanted) layOut(slots);
   layout = wanted;
@@ -226,7 +232,8 @@ function drawMap(slots, states) {
     const count = states.filter((other) => other === state).length;
     return element("li", {}, swatch, name, element("b", {}, count));
   };
-  const listed = Object.entries(STATES).filter(([state]) => state !== "gone" || states.includes(state));
+  const isCounted = (state) => (state === "gone" ? states.includes(state) : status.kind === "voter" || !VOTERS_STATES.includes(state));
+  const listed = Object.entries(STATES).filter(([state]) => isCounted(state));
   $("legend").replaceChildren(...listed.map(key));
 }
 
@@ -261,7 +268,7 @@ function readable(base64) {
 function drawSlot({ status, state, slots, chosen: shown }, states, id) {
   const slot = slots[id];
   const isKnown = slot.seq !== null;
-  const heard = ["slow", "unheard", "unable", "shunned", "lying", "retired"].includes(states[id]) ? STATES[states[id]] : slot.light ? "Light site" : status.kind === "voter" ? "Heard" : "Voter";
+  const heard = [...VOTERS_STATES, "lying", "retired"].includes(states[id]) ? STATES[states[id]] : slot.follower ? "Follower" : slot.light ? "Light site" : status.kind === "voter" ? "Heard" : "Voter";
   const least = span(slot.age_min_ms ?? 0);
   const between = (most) => (most === least ? `About ${most} ago` : `Between ${least} and ${most} ago`);
   const age = slot.age_ms === null ? `Unknown, but at least ${least} ago` : between(span(slot.age_ms));
@@ -305,7 +312,7 @@ function draw(overview, asked) {
   $("fleet").hidden = status.kind !== "voter";
   const states = statesOf(overview);
   if (!overview.slots[asked]) chosen = status.kind === "observer" ? 0 : status.slot;
-  drawMap(overview.slots, states);
+  drawMap(overview, states);
   if (overview.slots[asked]) drawSlot(overview, states, asked);
 }
 
@@ -375,17 +382,31 @@ async function survey() {
 $("fleet").ontoggle = survey;
 setInterval(survey, SURVEY_MS);
 
-function poolRow({ name, limit, sites, doubts, usage }) {
+/** When the period begins, in UTC, if the pool has a calendar and a date can hold that. Otherwise its number. */
+function periodName(period, seconds) {
+  const start = new Date(seconds ? period * seconds * 1000 : NaN);
+  return start.getUTCFullYear() <= 9999 ? start.toISOString().replace("T", " ").replace(/(:00)?\.000Z$/, " UTC") : `${period}`;
+}
+
+function poolRow({ name, limit, sites, period_seconds: seconds, doubts, usage }) {
   const open = doubts.filter((doubt) => doubt.free_from === null).length;
-  const periods = usage?.from == null ? null : `${usage.from} to ${usage.until}`;
-  const texts = [name, number(limit), sites, periods, usage && number(usage.sold), usage && `${usage.peak_percent}%`, usage?.blocked, usage?.oversold, open];
-  return element("tr", { className: open || usage?.blocked || usage?.oversold ? "troubled" : "" }, ...texts.map((text) => element("td", {}, text ?? "–")));
+  const cell = (text) => element("td", {}, text ?? "–");
+  const figures = ({ from, until, fullest, peak_percent: percent, blocked, oversold }) => [
+    from === null ? null : `${periodName(from, seconds)} to ${periodName(until, seconds)}`,
+    fullest && periodName(fullest.period, seconds),
+    fullest ? `${number(fullest.sold)} of ${number(fullest.limit)}` : "Nothing",
+    `${percent}%`,
+    blocked,
+    oversold,
+  ];
+  const use = usage ? figures(usage).map(cell) : [element("td", { colSpan: 6 }, "This node does not hold every site's bids, so ask a voter.")];
+  return element("tr", { className: open || usage?.blocked || usage?.oversold ? "troubled" : "" }, ...[name, number(limit), sites].map(cell), ...use, cell(open));
 }
 
 /** Each look takes a scan, so there is none unless the table is open. */
 async function lookAtPools() {
   if (!$("pools").open || document.hidden) return $("pool-rows").replaceChildren();
-  const say = (text) => [element("tr", {}, element("td", { colSpan: 9 }, text))];
+  const say = (text) => [element("tr", {}, element("td", { colSpan: 10 }, text))];
   const rows = ({ pools }) => (pools.length ? pools.map(poolRow) : say("The roster has no pool."));
   $("pool-rows").replaceChildren(...(await ask("/v1/pools").then((response) => response.json()).then(rows).catch(() => say("The node could not read the pools."))));
 }
@@ -398,7 +419,7 @@ $("login").onsubmit = (event) => {
   token = $("token").value.trim();
 };
 
-$("query").oninput = search;
+$("query").oninput = () => search();
 $("search").onsubmit = (event) => {
   event.preventDefault();
   $("found").querySelector("button")?.click();

@@ -17,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::ahead::Holdings;
+use crate::checkup::Checkups;
 use crate::clock::since_boot;
 use crate::diagnoses::Diagnoses;
 use crate::failure::Failure;
@@ -40,6 +41,7 @@ pub(crate) struct App {
     /// The name that answers give the cluster.
     pub cluster: u128,
     pub challenges: Challenges,
+    pub checkups: Checkups,
     pub exports: Exports,
     pub gate: Gate,
     pub holdings: Holdings,
@@ -132,6 +134,7 @@ pub(crate) fn routes(handle: Handle, challenges: Challenges, exports: Exports) -
     let app = Arc::new(App {
         cluster: u128::from_be_bytes(handle.roster().listing().cluster),
         challenges,
+        checkups: Checkups::default(),
         exports,
         gate: Gate::new(handle.clone()),
         reservations: Reservations::default(),

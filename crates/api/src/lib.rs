@@ -10,6 +10,7 @@ mod arrivals;
 mod backlog;
 mod body;
 pub mod cells;
+mod checkup;
 mod chosen;
 mod clock;
 mod connection;

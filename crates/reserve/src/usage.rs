@@ -20,6 +20,8 @@ pub struct Usage {
     pub sold: Amount,
     /// The highest share of a period's limit that has been granted.
     pub peak: f64,
+    /// The first period with that share, what has been granted there, and its limit.
+    pub fullest: Option<(Period, Amount, Amount)>,
     /// In so many, a site counts at its full rating, or nothing is granted.
     pub blocked: usize,
     /// In so many, more has been granted than a lower limit now allows.
@@ -43,7 +45,10 @@ impl Usage {
             let exact = tally.counts.iter().filter(|it| it.basis == Basis::Listed);
             let sold = sum(exact.map(|it| it.amount_of(|_| false)));
             usage.sold = sum([usage.sold, sold]);
-            usage.peak = usage.peak.max(sold as f64 / tally.limit.max(1) as f64);
+            let share = sold as f64 / tally.limit.max(1) as f64;
+            if share > usage.peak {
+                (usage.peak, usage.fullest) = (share, Some((tally.place.1, sold, tally.limit)));
+            }
             if tally.is_lost || tally.worst_basis() != Basis::Listed {
                 usage.blocked += (last - tally.place.1) as usize + 1;
             }

@@ -97,6 +97,8 @@ class Status(msgspec.Struct, frozen=True):
     followers: int = 0
     light: int = 0
     observers: int = 0
+    unheard_followers: tuple[int, ...] = ()
+    """Followers that no voter has heard for 5 s."""
 
 
 class Answer(View, frozen=True):

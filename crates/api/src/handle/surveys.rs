@@ -23,6 +23,9 @@ pub(crate) struct Word {
     pub health: Health,
 }
 
+/// By follower.
+type Positions = BTreeMap<NodeId, Position>;
+
 type Probe = dyn Fn(Member, Option<Arc<Roster>>) -> BoxFuture<'static, bool> + Send;
 
 /// Reads the log that a guest has kept from its time as a voter. It blocks, and takes one caller at a time.
@@ -39,8 +42,8 @@ struct State {
     /// The last roster that each of these can vote under, and when it said so.
     confined: BTreeMap<NodeId, (u32, Time)>,
     old_guests: BTreeMap<NodeId, Vec<NodeId>>,
-    /// What each voter has last passed on from its followers.
-    positions: BTreeMap<NodeId, BTreeMap<NodeId, Position>>,
+    /// What each voter has last passed on from its followers, and when.
+    positions: BTreeMap<NodeId, (Positions, Time)>,
     wanted: (Vec<NodeId>, Option<Challenge>),
     probe: Option<Box<Probe>>,
     /// The members that are to be asked to dial this node, and when one last did.
@@ -121,7 +124,7 @@ impl Inbox {
     /// What that member's followers say of themselves.
     pub fn note_positions(&self, from: NodeId, positions: Vec<(NodeId, Position)>) {
         let positions = positions.into_iter().take(POSITIONS_MAX).collect();
-        self.surveys.state().positions.insert(from, positions);
+        self.surveys.state().positions.insert(from, (positions, since_boot()));
     }
 
     pub fn note_signature(&self, from: NodeId, challenge: Challenge, signature: Signature) {
@@ -173,9 +176,10 @@ impl Handle {
         self.0.surveys.state().old_guests.get(&member).cloned().unwrap_or_default()
     }
 
-    /// As of the member's last answer.
-    pub(crate) fn positions_from(&self, member: NodeId) -> BTreeMap<NodeId, Position> {
-        self.0.surveys.state().positions.get(&member).cloned().unwrap_or_default()
+    /// What the member has last passed on, unless that is older than `age`.
+    pub(crate) fn positions_from(&self, member: NodeId, age: Duration) -> Option<Positions> {
+        let last = self.0.surveys.state().positions.get(&member).cloned();
+        last.filter(|(_, at)| since_boot() < *at + age).map(|it| it.0)
     }
 
     pub(crate) fn old_log(&self) -> Option<OldLog> {

@@ -1,4 +1,4 @@
-//! The pools as metrics, from the node's newest view.
+//! The pools as metrics and warnings, from the node's newest view.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ pub(crate) struct Gauges(Mutex<Option<Made>>);
 #[derive(Clone)]
 struct Made {
     text: Arc<str>,
+    warnings: Vec<String>,
     seen: Seen,
     /// The present period of each calendar.
     present: Vec<Period>,
@@ -26,8 +27,17 @@ struct Made {
 impl Gauges {
     /// Prometheus text. It is empty at a node that holds no whole view, such as a light site.
     pub async fn text(&self, handle: &Handle) -> Arc<str> {
+        self.made(handle).await.map(|it| it.text).unwrap_or_default()
+    }
+
+    /// A sentence for each pool that is oversold, and for each that is blocked.
+    pub async fn warnings(&self, handle: &Handle) -> Vec<String> {
+        self.made(handle).await.map(|it| it.warnings).unwrap_or_default()
+    }
+
+    async fn made(&self, handle: &Handle) -> Option<Made> {
         if handle.roster().pools().all().is_empty() {
-            return Arc::default();
+            return None;
         }
         let mut last = self.0.lock().await;
         let whole = Some(handle.newest().borrow())
@@ -40,10 +50,15 @@ impl Gauges {
             let present =
                 Vec::from_iter(pools.filter_map(|it| Some(*it.calendar?.on_sale(now).start())));
             let same = earlier.filter(|it| it.seen.has_same_claims(&seen) && it.present == present);
-            same.or_else(|| Some(Made { text: encode(&seen, now).into(), seen, present }))
+            same.or_else(|| {
+                let pools = seen.roster.pools().all().iter();
+                let pools = Vec::from_iter(pools.map(|it| (it, Usage::of(&seen, it, now))));
+                let warnings = pools.iter().flat_map(|(pool, it)| warnings(pool, it)).collect();
+                Some(Made { text: encode(&pools).into(), warnings, seen, present })
+            })
         });
         *last = made.await.ok().flatten();
-        last.as_ref().map(|it| it.text.clone()).unwrap_or_default()
+        last.clone()
     }
 }
 
@@ -82,14 +97,25 @@ const GAUGES: [Gauge; 7] = [
     ),
 ];
 
-fn encode(seen: &Seen, now: u64) -> String {
-    let pools =
-        Vec::from_iter(seen.roster.pools().all().iter().map(|it| (it, Usage::of(seen, it, now))));
+fn warnings(pool: &Pool, usage: &Usage) -> impl Iterator<Item = String> {
+    let troubles = [
+        (usage.oversold, "oversold", "sites hold more than its lowered limit"),
+        (usage.blocked, "blocked", "a doubt, a liar or a full list keeps power unsold"),
+    ];
+    troubles.into_iter().filter(|it| it.0 > 0).map(|(count, state, why)| {
+        let (name, plural) = (&pool.terms.name, if count == 1 { "" } else { "s" });
+        format!(
+            "Pool {name} is {state} in {count} open period{plural}: {why}. See `stillframe pools`."
+        )
+    })
+}
+
+fn encode(pools: &[(&Pool, Usage)]) -> String {
     let mut text = String::new();
     for (name, help, value) in GAUGES {
         let metric = format!("stillframe_pool_{name}");
         writeln!(text, "# HELP {metric} {help}.\n# TYPE {metric} gauge").ok();
-        for (pool, usage) in &pools {
+        for (pool, usage) in pools {
             // A pool's name has no character that needs an escape.
             writeln!(text, "{metric}{{pool=\"{}\"}} {}", pool.terms.name, value(pool, usage)).ok();
         }

@@ -6,7 +6,9 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use stillframe_client::pools::{Doubt, Holder, Outlook, PoolTerms, Pools, Room, Span, Use};
+use stillframe_client::pools::{
+    Doubt, Fullest, Holder, Outlook, PoolTerms, Pools, Room, Span, Use,
+};
 use stillframe_client::wire::Problem;
 use stillframe_core::NodeId;
 use stillframe_core::roster::pools::{Cause, Pool};
@@ -211,12 +213,25 @@ pub(crate) async fn pools(
     answer((&app, visit, reader), seen, size, add_up).await
 }
 
+/// It rounds away from 100, so only a period that is just full has that.
+fn percent(it: &Fullest) -> u64 {
+    let (hundredfold, limit) = (100 * u128::from(it.sold), u128::from(it.limit.max(1)));
+    let percent = match it.sold > it.limit {
+        true => hundredfold.div_ceil(limit).max(101),
+        false => hundredfold / limit,
+    };
+    percent.try_into().unwrap_or(u64::MAX)
+}
+
 fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
     let roster = &seen.roster;
     let usage = seen.covers(pool).then(|| {
-        let Usage { periods, sold, peak, blocked, oversold } = Usage::of(seen, pool, now_seconds());
+        let Usage { periods, sold, fullest, blocked, oversold, .. } =
+            Usage::of(seen, pool, now_seconds());
         let (from, until) = periods.map(|it| it.into_inner()).unzip();
-        Use { from, until, sold, peak_percent: (100.0 * peak).round() as u64, blocked, oversold }
+        let fullest = fullest.map(|(period, sold, limit)| Fullest { period, sold, limit });
+        let peak_percent = fullest.as_ref().map_or(0, percent);
+        Use { from, until, sold, peak_percent, fullest, blocked, oversold }
     });
     let doubts = pool.doubts.iter().filter_map(|doubt| {
         let (cause, slot) = match doubt.cause {
@@ -247,4 +262,11 @@ fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
         doubts: doubts.collect(),
         usage,
     }
+}
+
+#[test]
+fn only_a_period_that_is_just_full_is_at_100_percent() {
+    let shares = [(996, 1000), (1000, 1000), (1001, 1000), (1, 0), (u64::MAX - 1, u64::MAX)];
+    let percents = shares.map(|(sold, limit)| percent(&Fullest { period: 0, sold, limit }));
+    assert_eq!(percents, [99, 100, 101, 101, 99]);
 }

@@ -72,6 +72,7 @@ struct Seat {
     /// The last roster that it has been told needs its vote.
     called_to: u32,
     position: Option<Position>,
+    heard_at: Time,
     messages: Budget,
     subscriptions: Budget,
     feed: Feed,
@@ -186,9 +187,10 @@ impl Feeder {
         self.seats.values().filter(|it| matches!(it.feed, Feed::Running(_))).count()
     }
 
-    /// What each connected guest has last said of itself. One with two seats has its newer last.
-    pub fn positions(&self) -> impl Iterator<Item = (NodeId, Position)> {
-        self.seats.values().filter_map(|it| Some((it.guest, it.position?)))
+    /// What each connected guest has last said of itself, and when anything last came from it. One with two seats has
+    /// its newer last.
+    pub fn positions(&self) -> impl Iterator<Item = (NodeId, Position, Time)> {
+        self.seats.values().filter_map(|it| Some((it.guest, it.position?, it.heard_at)))
     }
 
     /// Follows the site to its present roster, and takes what it offers there.
@@ -270,6 +272,7 @@ impl Feeder {
         if !seat.messages.try_spend(now, MESSAGE_COSTS, MESSAGE_COSTS * MESSAGES_SAVED) {
             return self.close(id);
         }
+        seat.heard_at = now;
         match message {
             Up::Ping { roster, position } => {
                 seat.position = Some(position);

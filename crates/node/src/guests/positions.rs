@@ -5,16 +5,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use stillframe_core::message::{POSITIONS_MAX, Position};
-use stillframe_core::{Feeder, NodeId, Roster};
+use stillframe_core::timing::CALL_TIMEOUT;
+use stillframe_core::{Feeder, NodeId, Roster, Time};
 
 use crate::metrics::add;
 
 /// What the feeder's guests have said of themselves, for another thread to read.
 #[derive(Clone, Default)]
-pub struct Positions(Arc<Mutex<Vec<(NodeId, Position)>>>);
+pub struct Positions(Arc<Mutex<Vec<(NodeId, Position, Time)>>>);
 
 impl Positions {
-    fn all(&self) -> MutexGuard<'_, Vec<(NodeId, Position)>> {
+    fn all(&self) -> MutexGuard<'_, Vec<(NodeId, Position, Time)>> {
         self.0.lock().expect("nothing panics under this lock")
     }
 
@@ -24,9 +25,13 @@ impl Positions {
         all.extend(feeder.positions());
     }
 
-    pub fn of_followers_in(&self, roster: &Roster) -> Vec<(NodeId, Position)> {
-        let is_followers = |(id, _): &(NodeId, Position)| roster.is_follower(*id);
-        self.all().iter().copied().filter(is_followers).take(POSITIONS_MAX).collect()
+    /// A follower pings every 2 s. The connection of one that is frozen or cut off stays open for minutes, so it is
+    /// left out once it has been silent for as long as a call may take.
+    pub fn of_followers_in(&self, roster: &Roster, now: Time) -> Vec<(NodeId, Position)> {
+        let if_heard = |&(id, position, heard_at): &(NodeId, Position, Time)| {
+            (roster.is_follower(id) && now < heard_at + CALL_TIMEOUT).then_some((id, position))
+        };
+        self.all().iter().filter_map(if_heard).take(POSITIONS_MAX).collect()
     }
 }
 
