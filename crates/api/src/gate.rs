@@ -8,7 +8,7 @@
 //! writer that this process did not give out, and an opening whose scan may lack an earlier run's value.
 //! It forgets all and does the same if a standby has written the slot, which begins a new [`Run`].
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ use crate::ticket::{Position, Ticket, Tickets, stale};
 const OPENING_GAP: Duration = Duration::from_secs(2);
 /// The gap doubles each time that a client has come again too late, up to so many times its length.
 const GAPS_MAX: u32 = 16;
-/// An opening's first sweep gets this long, and each further one twice as long. They keep the take and the rounds after it.
+/// A process's first sweep gets this long, and each further one twice as long. They keep the take and the rounds after it.
 const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where an update says that it stands among the others.
@@ -68,6 +68,8 @@ pub(crate) struct Gate {
     gap_ended: Notify,
     /// Set once a [sweep](Body::sweep) has been acknowledged.
     swept: OnceCell<()>,
+    /// The count outlasts a call, which on a far link has time for only the shortest tries.
+    sweeps_given_up: AtomicU32,
     /// Told of each update that is saved while the site has claims.
     pub saved_beside_claims: Notify,
 }
@@ -151,6 +153,7 @@ impl Gate {
             inherited,
             gap_ended,
             swept,
+            sweeps_given_up: AtomicU32::new(0),
             saved_beside_claims: Notify::new(),
         }
     }
@@ -279,15 +282,15 @@ impl Gate {
 
     /// R25: a voter's objection to one sweep stands for good, so one that takes long gives way to another, in a later round.
     async fn sweep(&self) -> Result<(), Stopped> {
-        let mut patience = SWEEP_PATIENCE;
         loop {
+            let patience = SWEEP_PATIENCE * (1 << self.sweeps_given_up.load(Ordering::SeqCst));
             let pending = self.handle.write(Body::sweep()).await?;
             if let Ok(saved) = timeout(patience, pending.answer()).await {
                 return saved.map(drop);
             }
+            self.sweeps_given_up.fetch_add(1, Ordering::SeqCst);
             // An outage must not use up the short tries, since this node's scans wait with an objection.
             self.certified_scan().await?;
-            patience *= 2;
         }
     }
 
