@@ -598,6 +598,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [repeat-denies-submission](repeat-denies-submission.md) | A repeated `submit` said that the change was not submitted |
 | [restarted-site-stays-hidden](restarted-site-stays-hidden.md) | A site that restarted with its port open was taken for hidden for a minute |
 | [site-passes-for-ready-to-upgrade](site-passes-for-ready-to-upgrade.md) | `upgrade` called a site staged or armed that would not have come through the switch |
+| [far-opening-never-ends](far-opening-never-ends.md) | On far links an opening with `keep` never ended |
 | [gap-leaves-no-time](gap-leaves-no-time.md) | An update at the very end of a light site's gap got 504, not 429 |
 | [slow-disk-is-not-listed-as-slow](slow-disk-is-not-listed-as-slow.md) | A member on a slow disk was seldom listed as slow |
 | [slow-syncs-raise-no-alert](slow-syncs-raise-no-alert.md) | Syncs of 0.8 s raised no alert |

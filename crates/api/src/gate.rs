@@ -8,7 +8,7 @@
 //! writer that this process did not give out, and an opening whose scan may lack an earlier run's value.
 //! It forgets all and does the same if a standby has written the slot, which begins a new [`Run`].
 
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use bytes::Bytes;
 use stillframe_core::Snapshot;
 use stillframe_core::crypto::{Digest, hash_of};
 use stillframe_core::lattice::{Body, Round, Seq, has_seq};
-use tokio::sync::{Mutex, MutexGuard, Notify, OnceCell};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Handle;
 use crate::chosen::{self, Chosen};
@@ -27,14 +27,13 @@ use crate::fence::{Fence, Fences};
 use crate::handle::{Pending, Purpose, Run, Saved, Stopped};
 use crate::line::Turn;
 use crate::stamp::{Inherited, Stamp, Stamps, Verdict};
+use crate::sweeps::Sweeps;
 use crate::ticket::{Position, Ticket, Tickets, stale};
 
 /// Time for a refused opening's client to scan, take a ticket and come again.
 const OPENING_GAP: Duration = Duration::from_secs(2);
 /// The gap doubles each time that a client has come again too late, up to so many times its length.
 const GAPS_MAX: u32 = 16;
-/// A process's first sweep gets this long, and each further one twice as long. They keep the take and the rounds after it.
-const SWEEP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where an update says that it stands among the others.
 #[derive(Clone, Copy)]
@@ -66,10 +65,7 @@ pub(crate) struct Gate {
     queued: Mutex<Queued>,
     inherited: Inherited,
     gap_ended: Notify,
-    /// Set once a [sweep](Body::sweep) has been acknowledged.
-    swept: OnceCell<()>,
-    /// The count outlasts a call, which on a far link has time for only the shortest tries.
-    sweeps_given_up: AtomicU32,
+    sweeps: Sweeps,
     /// Told of each update that is saved while the site has claims.
     pub saved_beside_claims: Notify,
 }
@@ -142,7 +138,7 @@ pub(crate) struct Passed<'a> {
 
 impl Gate {
     pub fn new(handle: Handle) -> Self {
-        let (fences, stamps, queued, inherited, gap_ended, swept) = Default::default();
+        let (fences, stamps, queued, inherited, gap_ended, sweeps) = Default::default();
         let tickets = Tickets::new(handle.clone());
         Self {
             handle,
@@ -152,8 +148,7 @@ impl Gate {
             queued,
             inherited,
             gap_ended,
-            swept,
-            sweeps_given_up: AtomicU32::new(0),
+            sweeps,
             saved_beside_claims: Notify::new(),
         }
     }
@@ -252,7 +247,7 @@ impl Gate {
             }
             // With no takes a sweep is only a barrier, which a voter's catching up makes needless.
             let can_sweep = self.handle.is_guest() || self.handle.roster().has_takes();
-            let lacks_sweep = can_sweep && !self.swept.initialized();
+            let lacks_sweep = can_sweep && !self.sweeps.is_done();
             // The node may know less than its client, or more than still holds.
             let mut fresh = self.certified_scan().await?;
             self.within(rank, &fresh)?;
@@ -260,7 +255,7 @@ impl Gate {
             // or never will. That stops any running copy, so no stale opening makes one.
             let is_current = rank.stamp.is_some_and(|it| it.writer == self.seq_in(&fresh));
             if replaces && is_current && lacks_sweep {
-                self.swept.get_or_try_init(|| self.sweep()).await?;
+                self.sweeps.finish(&self.handle).await?;
                 fresh = self.certified_scan().await?;
             }
             if let Some((own, reached)) = before {
@@ -278,20 +273,6 @@ impl Gate {
         }
         let Rank { fence, keeps, .. } = rank;
         Ok(Admitted { gate: self, position, ticket: rank.ticket, fence, stamp, keeps })
-    }
-
-    /// R25: a voter's objection to one sweep stands for good, so one that takes long gives way to another, in a later round.
-    async fn sweep(&self) -> Result<(), Stopped> {
-        loop {
-            let patience = SWEEP_PATIENCE * (1 << self.sweeps_given_up.load(Ordering::SeqCst));
-            let pending = self.handle.write(Body::sweep()).await?;
-            if let Ok(saved) = timeout(patience, pending.answer()).await {
-                return saved.map(drop);
-            }
-            self.sweeps_given_up.fetch_add(1, Ordering::SeqCst);
-            // An outage must not use up the short tries, since this node's scans wait with an objection.
-            self.certified_scan().await?;
-        }
     }
 
     /// Refuses a number that an earlier process may have overruled, and one that no scan has shown,

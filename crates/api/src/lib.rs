@@ -55,6 +55,7 @@ mod socket;
 mod stamp;
 mod status;
 mod stream;
+mod sweeps;
 mod ticket;
 mod totals;
 mod turns;
