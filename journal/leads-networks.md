@@ -14,3 +14,9 @@ Model testers left these untried. Real nodes ran in network namespaces on one bu
 | Updates stall when f of f+1 public sites die together | Real, with two causes: [one collector](bugs/one-collector.md), and [dead sources](bugs/dead-public-sites-asked-first.md) |
 | Packets of 576 bytes stay after a cut | A full line [no longer brings them](bugs/thin-line-carries-twice.md). After a cut they stay, by the code, for a peer whose connection was new or whose datagrams still passed. It costs about 7% more bytes, and no operation. Trying larger ones again would cost a truly narrow line 4 s each time |
 | Sites on one private network count as public | Still so. Operations find a way, but at a public site the margin counts them as relays, which is too hopeful. Counting only outsiders' dials [stalled fleets](bugs/one-path.md) |
+
+## Two margins that stay wrong
+
+**Neighbours make a hidden site public.** A node could leave out testers that have private addresses like its own, whenever those are too few for a quorum. That was not built: the verdict also chooses paths and gives out work, so neighbours would then talk through an outside relay, and all their work would fall to it. A cure needs a second verdict for the margin alone, and a message to carry it.
+
+**A broken promise makes a public site hidden.** A node that has met one peer cannot tell a tester that does not dial from a port that is closed. To demand two promises would leave the sites of a fleet with one public voter public for good.
