@@ -13,6 +13,9 @@
 //! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
 //! part before it could take the first. A value that finds no room yields to the next, so that the newest
 //! does not run out of time behind ones that it supersedes.
+//!
+//! With many updates under way, a further one is **crowded**. It yields to the next whenever there is one, and asks for a
+//! ticket only if there is none. So a node that answers slowly is sent fewer, and always the newest.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::{self, Display, Formatter};
@@ -20,6 +23,7 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::future::{Either, select};
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::wire::Issued;
@@ -27,8 +31,8 @@ use crate::{Ack, Error};
 
 /// This is far more than a node takes in a round trip.
 const LEAVING_BYTES_MAX: usize = 128 << 10;
-/// Each that follows may have to be sent twice. With more updates under way, the node may be overloaded.
-const FOLLOWING_MAX: usize = 128;
+/// With more updates under way, the node may be overloaded. None follows then, since it may have to be sent twice.
+const UNCROWDED_MAX: usize = 128;
 /// After an update has failed or could not follow, so many take tickets. Another client may be writing too.
 const CAREFUL_STEPS: u64 = 32;
 
@@ -104,11 +108,12 @@ impl Order {
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
+        let is_crowded = series.is_some() && calls.open.len() >= UNCROWDED_MAX;
         let follows = matches!(series, Some(Series::Plain))
             && calls.may_follow
             && step > calls.careful_through
             && calls.open.contains(&(step - 1))
-            && calls.open.len() < FOLLOWING_MAX;
+            && !is_crowded;
         calls.open.insert(step);
         let (own, left) = oneshot::channel();
         let turn = Turn {
@@ -121,7 +126,7 @@ impl Order {
         if let Some((_, offer)) = last.filter(|last| series.is_some_and(|it| it.follows(last.0))) {
             offer.send(ack).ok();
         }
-        (Place { order: self.clone(), step, follows }, turn, Line { earlier, next })
+        (Place { order: self.clone(), step, follows, is_crowded }, turn, Line { earlier, next })
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
@@ -158,13 +163,23 @@ impl Turn {
         Room { bytes: room.await.expect("nothing closes the semaphore"), turn: self.own.take() }
     }
 
-    /// The same, or the acknowledgment of the next in `line`, if that begins while there is no room.
-    pub async fn wait_or_yield(&mut self, bytes: usize, line: &mut Line) -> Either<Room, Ack> {
+    /// The same, or the acknowledgment of the next in `line`, if that begins while there is no room, or has begun
+    /// and this one is crowded.
+    pub async fn wait_or_yield(
+        &mut self,
+        place: &Place,
+        bytes: usize,
+        line: &mut Line,
+    ) -> Either<Room, Ack> {
         self.come().await;
-        let next = match select(pin!(self.wait(bytes)), &mut line.next).await {
-            Either::Left((room, _)) => return Either::Left(room),
-            Either::Right((Err(_), room)) => return Either::Left(room.await),
-            Either::Right((Ok(next), _)) => next,
+        let next = match place.is_crowded.then(|| line.next.try_recv()) {
+            Some(Ok(next)) => next,
+            Some(Err(TryRecvError::Closed)) => return Either::Left(self.wait(bytes).await),
+            _ => match select(pin!(self.wait(bytes)), &mut line.next).await {
+                Either::Left((room, _)) => return Either::Left(room),
+                Either::Right((Err(_), room)) => return Either::Left(room.await),
+                Either::Right((Ok(next), _)) => next,
+            },
         };
         self.own = None;
         match next.await {
@@ -179,8 +194,8 @@ impl Turn {
 pub(crate) struct Place {
     order: Arc<Order>,
     step: u64,
-    /// It should ask for no ticket before its turn has come.
     pub follows: bool,
+    is_crowded: bool,
 }
 
 /// A ticket as the node has issued it, and a step.
@@ -193,6 +208,11 @@ impl Display for Ticket {
 }
 
 impl Place {
+    /// Whether it should ask for no ticket before its turn has come.
+    pub fn may_need_no_ticket(&self) -> bool {
+        self.follows || self.is_crowded
+    }
+
     /// The update's ticket, given one that was asked for after it began. Call it only once.
     pub fn ticket(&self, issued: &Issued) -> Result<Ticket, Error> {
         let (run, number) = (issued.ticket.split_once('.'))

@@ -20,7 +20,7 @@ use crate::{Ack, Error};
 impl Client {
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     ///
-    /// While the connection is full, a value is not sent if the next update can be saved in its place.
+    /// While the connection is full, or over 128 updates are under way, a value is not sent if the next update can be saved in its place.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
         let (place, turn, mut line) = self.order.begin(self.series());
         let (client, value, deadline) = (self.clone(), value.into(), Instant::now() + self.timeout);
@@ -43,8 +43,12 @@ impl Client {
         deadline: Instant,
     ) -> Result<Ack, Error> {
         let timed_out = |_| self.transport.timed_out();
-        let own = if place.follows { None } else { Some(self.take_ticket(place, deadline).await?) };
-        let wait = timeout_at(deadline, turn.wait_or_yield(value.len(), line));
+        let own = if place.may_need_no_ticket() {
+            None
+        } else {
+            Some(self.take_ticket(place, deadline).await?)
+        };
+        let wait = timeout_at(deadline, turn.wait_or_yield(place, value.len(), line));
         let mut room = match wait.await.map_err(timed_out)? {
             Either::Left(room) => Some(room),
             Either::Right(newer) => return Ok(Ack { superseded: true, ..newer }),
