@@ -10,7 +10,7 @@ use std::time::Duration;
 use stillframe_core::Snapshot;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::backlog::{Backlog, Wait};
+use crate::backlog::{Arrival, Backlog};
 use crate::clock::since_boot;
 use crate::guard::Rights;
 use crate::ledger::{Item, Ledger, TENURE_MIN};
@@ -144,6 +144,11 @@ impl Account {
         self.ledger().has_room_to_wait()
     }
 
+    /// Whether the connection has work, and waits for the server's thread.
+    pub fn awaits_turn(&self) -> bool {
+        self.ledger().awaits_turn(self.0.id)
+    }
+
     pub fn is_memory_short(&self) -> bool {
         self.ledger().is_short()
     }
@@ -188,10 +193,13 @@ impl Account {
         self.0.unread_millis.store(unread_for.as_millis() as u32, Ordering::Relaxed);
     }
 
-    /// How the request that has just been read has waited for that.
-    pub fn note_request(&self) -> Wait {
+    /// When the request came that has just been read.
+    pub fn arrival(&self) -> Arrival {
         let millis = self.0.unread_millis.load(Ordering::Relaxed);
-        self.0.all.backlog.note(since_boot(), Duration::from_millis(millis.into()))
+        self.0
+            .all
+            .backlog
+            .arrival(since_boot().saturating_sub(Duration::from_millis(millis.into())))
     }
 
     /// For a connection that can have many requests at a time.

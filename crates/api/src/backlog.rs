@@ -4,16 +4,17 @@
 //! that far behind, and all end late. So scans are refused first, and then updates, which cost less. As in CoDel, only a
 //! queue that **stands** counts: the calls that a mere pause leaves behind are all served, if they have time left.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use stillframe_core::Time;
 
+use crate::clock::since_boot;
 use crate::failure::Failure;
 
 /// A machine that is only busy reads every request sooner.
-const LATE_AFTER: Duration = Duration::from_millis(500);
+pub(crate) const LATE_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Call {
@@ -22,8 +23,20 @@ pub(crate) enum Call {
 }
 
 /// When the first and the last late request were read, of those that each came before the one before was read.
-#[derive(Default)]
-pub(crate) struct Backlog(Mutex<(Time, Time)>);
+#[derive(Clone, Default)]
+pub(crate) struct Backlog(Arc<Mutex<(Time, Time)>>);
+
+/// When a request came.
+#[derive(Clone)]
+pub(crate) struct Arrival(Backlog, Time);
+
+impl Arrival {
+    /// Call this as the request is taken up. Once read, it may still have waited behind all others of its connection.
+    pub fn wait(self) -> Wait {
+        let now = since_boot();
+        self.0.note(now, now.saturating_sub(self.1))
+    }
+}
 
 /// How a request has waited to be read. By default, it has not.
 #[derive(Clone, Copy, Default)]
@@ -34,8 +47,11 @@ pub(crate) struct Wait {
 }
 
 impl Backlog {
-    /// Call this for each request.
-    pub fn note(&self, now: Time, unread_for: Duration) -> Wait {
+    pub fn arrival(&self, came_at: Time) -> Arrival {
+        Arrival(self.clone(), came_at)
+    }
+
+    fn note(&self, now: Time, unread_for: Duration) -> Wait {
         if unread_for < LATE_AFTER {
             return Wait::default();
         }
@@ -53,6 +69,8 @@ impl Wait {
     pub fn time_left(self, call: Call, limit: Duration) -> Result<Duration, Failure> {
         let most = match call {
             _ if !self.is_queue_standing => limit,
+            _ if !crate::on('S') => limit,
+            Call::Read if crate::on('r') => limit / 2,
             Call::Read => limit / 5,
             Call::Write => limit / 2,
         };

@@ -170,7 +170,10 @@ impl Desk {
         let extensions = request.extensions_mut();
         extensions.insert(account.clone());
         extensions.insert(held.clone());
-        extensions.insert(account.note_request());
+        extensions.insert(account.arrival());
+        if !crate::on('a') {
+            extensions.insert(account.arrival().wait());
+        }
         let is_probe = request.method().is_safe() && request.uri().path() == "/readyz";
         let router = match refusal {
             Some(refusal) => {

@@ -10,6 +10,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::app::App;
+use crate::backlog::LATE_AFTER;
 use crate::failure::Failure;
 use crate::status::diagnosis;
 
@@ -24,8 +25,12 @@ type Diagnosis = (&'static str, String);
 pub(crate) struct Diagnoses(Mutex<Option<(Instant, Diagnosis)>>);
 
 /// The error for a call that has timed out. `what` says which.
-pub(crate) async fn late(app: &App, what: String) -> Failure {
-    let found = timeout(DIAGNOSIS_WAIT, diagnose(app)).await.ok().flatten();
+pub(crate) async fn late(app: &App, deadline: Instant, what: String) -> Failure {
+    // On a thread that is this far behind, any wait would put the answer behind all other work once more.
+    let found = match deadline.elapsed() < LATE_AFTER || !crate::on('d') {
+        true => timeout(DIAGNOSIS_WAIT, diagnose(app)).await.ok().flatten(),
+        false => None,
+    };
     let (code, why) = found.unwrap_or_else(|| {
         ("timeout", "The node is too busy to say why: check its processor and log.".into())
     });

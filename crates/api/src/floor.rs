@@ -15,7 +15,7 @@ use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ArrayBuilder, HeaderBuilder, ObjectBuilder, OpenApi, RefOr, Type};
 
 use crate::app::App;
-use crate::backlog::Wait;
+use crate::backlog::{Arrival, Wait};
 use crate::chosen::{self, Chosen};
 use crate::failure::Failure;
 use crate::handle::Stopped;
@@ -84,7 +84,11 @@ impl FromRequestParts<Arc<App>> for Demand {
             return Err(Failure::bad_request(format!("a request has at most {FLOORS_MAX} floors")));
         }
         let floor = Floor { cluster: app.cluster, round: Floor::round_in(&floors, app.cluster) };
-        Ok(Self { wait: parts.extensions.remove().unwrap_or_default(), floor, stuck_at: None })
+        let wait = parts
+            .extensions
+            .remove()
+            .unwrap_or_else(|| parts.extensions.remove().map(Arrival::wait).unwrap_or_default());
+        Ok(Self { wait, floor, stuck_at: None })
     }
 }
 

@@ -66,6 +66,8 @@ pub(crate) struct Ledger {
     closing_bytes: usize,
     /// When a search last found no connection stuck.
     searched_at: Option<Instant>,
+    /// A newcomer asks often, and each search for a place goes through all.
+    none_yields_before: Option<Instant>,
 }
 
 struct Balance {
@@ -79,6 +81,7 @@ struct Balance {
     pause: Duration,
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
+    requests: u64,
     waits: usize,
     backlog: usize,
     in_line: usize,
@@ -178,7 +181,13 @@ impl Balance {
 
     fn yields_at(&self) -> Instant {
         let is_awaiting = self.waits > 0 || self.waits_for_others();
-        self.progressed + if is_awaiting { QUIET_AWAITING } else { QUIET_IDLE }
+        let is_regular = crate::on('k') && self.requests > 1;
+        self.progressed
+            + if is_awaiting || is_regular {
+                QUIET_AWAITING / if is_awaiting { 1 } else { 4 }
+            } else {
+                QUIET_IDLE
+            }
     }
 }
 
@@ -186,8 +195,13 @@ impl Ledger {
     /// Enters a new connection, if one of `places` is free or can be freed.
     pub fn admit(&mut self, places: usize, source: IpAddr, evicted: &Arc<Notify>) -> Option<u64> {
         if self.balances.len() >= places {
+            let now = Instant::now();
+            if crate::on('n') && self.none_yields_before.is_some_and(|it| now < it) {
+                return None;
+            }
             let (yields_at, id) = self.next_to_yield()?;
-            (yields_at <= Instant::now()).then(|| self.close(id))?;
+            self.none_yields_before = Some(yields_at.min(now + TENURE_MIN));
+            (yields_at <= now).then(|| self.close(id))?;
         }
         let balance = Balance {
             evicted: evicted.clone(),
@@ -198,6 +212,7 @@ impl Ledger {
             read_at: Instant::now(),
             pause: Duration::ZERO,
             shown: Vec::new(),
+            requests: 0,
             waits: 0,
             backlog: 0,
             in_line: 0,
@@ -230,6 +245,7 @@ impl Ledger {
             self.known_sources.extend(self.balances.get(&id).map(|balance| balance.source));
         }
         self.edit(id, |balance| {
+            balance.requests += 1;
             if !balance.shown.contains(&rights) {
                 balance.shown.push(rights);
             }
@@ -248,6 +264,10 @@ impl Ledger {
 
     pub fn is_open(&self, id: u64) -> bool {
         self.balances.contains_key(&id)
+    }
+
+    pub fn awaits_turn(&self, id: u64) -> bool {
+        self.balances.get(&id).is_some_and(|balance| balance.is_queued)
     }
 
     pub fn is_greedy(&self, id: u64) -> bool {

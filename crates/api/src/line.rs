@@ -3,28 +3,32 @@
 //! HTTP/2 runs each request as its own task, so a small value could otherwise overtake a large one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use tokio::sync::watch;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Poll, Waker};
 
 use crate::ticket::{Position, Tickets};
 
-/// By number, each with its position once it has been dated.
-type Waiting = watch::Sender<BTreeMap<u64, Option<Position>>>;
+/// The updates of one connection that have not yet reached the driver, by number.
+#[derive(Clone, Default)]
+pub(crate) struct Line(Arc<Mutex<BTreeMap<u64, Waiter>>>);
 
-/// The updates of one connection that have not yet reached the driver.
 #[derive(Default)]
-pub(crate) struct Line(Waiting);
+struct Waiter {
+    position: Option<Position>,
+    waker: Option<Waker>,
+}
 
 impl Line {
+    fn waiting(&self) -> MutexGuard<'_, BTreeMap<u64, Waiter>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
     pub fn join(&self) -> Turn {
-        let mut number = 0;
-        self.0.send_if_modified(|waiting| {
-            number = waiting.last_key_value().map_or(0, |(last, _)| last + 1);
-            waiting.insert(number, None);
-            false
-        });
-        Turn(Arc::new(Place { line: self.0.clone(), number }))
+        let mut waiting = self.waiting();
+        let number = waiting.last_key_value().map_or(0, |(last, _)| last + 1);
+        waiting.insert(number, Waiter::default());
+        Turn(Arc::new(Place { line: self.clone(), number }))
     }
 }
 
@@ -33,7 +37,7 @@ impl Line {
 pub(crate) struct Turn(Arc<Place>);
 
 struct Place {
-    line: Waiting,
+    line: Line,
     number: u64,
 }
 
@@ -43,23 +47,33 @@ impl Turn {
     pub fn date(&self, tickets: &Tickets) -> Position {
         let Place { line, number } = &*self.0;
         let mut own = Position::default();
-        line.send_if_modified(|waiting| {
-            for (_, position) in waiting.range_mut(..=number) {
-                own = *position.get_or_insert_with(|| tickets.next());
-            }
-            false
-        });
+        for (_, waiter) in line.waiting().range_mut(..=number) {
+            own = *waiter.position.get_or_insert_with(|| tickets.next());
+        }
         own
     }
 
     pub async fn wait(&self) {
         let Place { line, number } = &*self.0;
-        line.subscribe().wait_for(|waiting| waiting.keys().next() == Some(number)).await.ok();
+        poll_fn(|context| {
+            let mut waiting = line.waiting();
+            if waiting.keys().next() == Some(number) {
+                return Poll::Ready(());
+            }
+            waiting.entry(*number).and_modify(|it| it.waker = Some(context.waker().clone()));
+            Poll::Pending
+        })
+        .await
     }
 }
 
 impl Drop for Place {
+    /// Wakes only the first. If all looked each time, a long line would cost the square of its length.
     fn drop(&mut self) {
-        self.line.send_if_modified(|waiting| waiting.remove(&self.number).is_some());
+        let mut waiting = self.line.waiting();
+        waiting.remove(&self.number);
+        if let Some(first) = waiting.values_mut().next().and_then(|it| it.waker.take()) {
+            first.wake();
+        }
     }
 }

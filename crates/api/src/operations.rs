@@ -246,7 +246,9 @@ pub(crate) async fn fresh_view(
     app.scans.record(start.elapsed());
     let Ok(snapshot) = scanned else {
         demand.check(limit)?;
-        return Err(late(app, format!("The scan did not finish in {limit:?}.")).await);
+        return Err(
+            late(app, start + limit, format!("The scan did not finish in {limit:?}.")).await
+        );
     };
     let snapshot = snapshot?;
     chosen::check_in(&snapshot, chosen)?;
@@ -383,7 +385,7 @@ async fn save(
     let Ok(admitted) = timeout_at(deadline, admission).await else {
         drop((turn, charge));
         demand.check(limit)?;
-        return Err(late(app, format!("The update was not saved in {limit:?}.")).await);
+        return Err(late(app, deadline, format!("The update was not saved in {limit:?}.")).await);
     };
     let backlog = account.charge_backlog();
     let passed = timeout_at(deadline, admitted?.pass(value)).await.map_err(|_| {
@@ -411,7 +413,7 @@ async fn save(
         }
         Err(_) => {
             let what = format!("The update was not saved in {limit:?}, but still may be.");
-            Err(late(app, what).await)
+            Err(late(app, deadline, what).await)
         }
     }
 }

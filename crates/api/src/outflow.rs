@@ -9,7 +9,8 @@
 //!
 //! An HTTP/2 connection has a line of its own. An HTTP/1.1 client opens a connection for each call, so
 //! those share their [crowd's](Crowd). A crowd may be many clients with links of their own, so an answer that has
-//! begun holds up the rest only while memory is short.
+//! begun holds up the rest only while it waits for the node, or memory is short. Its clients may each wait for one scan,
+//! and the newest would then keep all places. So scans that are still **fresh** go in the order in which they came.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
@@ -23,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::account::Account;
 use crate::failure::Failure;
 use crate::guard::Rights;
+use crate::server::Capacity;
 
 /// How many views are sent at a time, not counting those that have stalled.
 const MOVING_MAX: usize = 4;
@@ -33,6 +35,10 @@ const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// The same for a crowd, which may be many clients. The ledger closes its connections if too many stall.
 const CROWD_MOVING_MAX: usize = 16;
 const CROWD_STALLED_AFTER: Duration = Duration::from_millis(300);
+/// A crowd's scan is fresh for so long, or for half of its patience.
+const FRESH_FOR: Duration = Duration::from_millis(500);
+/// How many fresh ones stay in a line that stands. Each takes a connection.
+const FRESH_MAX: usize = Capacity::MAX.connections / 2;
 /// A scan is **late** if the line has not been empty for this part of its patience. Earlier ones are a burst.
 const STANDING_DIVISOR: u32 = 10;
 /// A line stands once late scans have taken the places of more than this share of those that were sent.
@@ -89,8 +95,15 @@ pub(crate) struct Line {
 /// Dropping it refuses the view.
 struct Waiter {
     admission: oneshot::Sender<()>,
+    came_at: Instant,
     patience: Duration,
     account: Option<Account>,
+}
+
+impl Waiter {
+    fn is_fresh(&self, now: Instant) -> bool {
+        crate::on('f') && now - self.came_at < FRESH_FOR.min(self.patience / 2)
+    }
 }
 
 struct Sender {
@@ -112,7 +125,8 @@ enum Motion {
 impl Sender {
     fn holds_up_others(&mut self, now: Instant, stalled_after: Duration) -> bool {
         let is_harmless =
-            self.is_charged && self.account.as_ref().is_some_and(|it| !it.is_memory_short());
+            |it: &Account| !it.is_memory_short() && !(crate::on('q') && it.awaits_turn());
+        let is_harmless = self.is_charged && self.account.as_ref().is_some_and(is_harmless);
         !is_harmless && self.is_moving(now, stalled_after)
     }
 
@@ -146,15 +160,18 @@ impl Line {
         self.waiting.insert(number, waiter);
         let stands = self.late_scans * 100 > self.sent_scans * REFILLED_PERCENT;
         if stands && let Some(&last_spare) = self.waiting.keys().nth_back(STANDING_MAX) {
+            let last_fresh_spare = self.waiting.keys().nth_back(FRESH_MAX).copied();
             self.waiting.retain(|number, it| {
-                *number > last_spare || stood <= it.patience / STANDING_DIVISOR
+                *number > last_spare
+                    || stood <= it.patience / STANDING_DIVISOR
+                    || self.is_crowds && Some(*number) > last_fresh_spare && it.is_fresh(now)
             });
         }
         self.advance();
         number
     }
 
-    /// Lets in the newest views that wait, while there is room.
+    /// Lets in views that wait, while there is room.
     fn advance(&mut self) {
         while !self.waiting.is_empty()
             && self.has_room()
@@ -186,7 +203,10 @@ impl Line {
     fn pop_next(&mut self) -> Option<(u64, Waiter)> {
         let mut lasting = self.waiting.iter().filter(|(_, it)| it.patience == Duration::MAX);
         let oldest = if self.was_oldests_turn { None } else { lasting.next() };
-        let number = *oldest.or(self.waiting.last_key_value())?.0;
+        let now = Instant::now();
+        let fresh =
+            || self.waiting.iter().take_while(|_| self.is_crowds).find(|it| it.1.is_fresh(now));
+        let number = *oldest.or_else(fresh).or(self.waiting.last_key_value())?.0;
         self.was_oldests_turn = oldest.is_some();
         self.waiting.remove_entry(&number)
     }
@@ -205,8 +225,8 @@ impl Outflow {
     /// memory is too short to keep its view.
     async fn wait(self, patience: Duration) -> Option<Place> {
         let (admission, mut admitted) = oneshot::channel();
-        let number =
-            self.line().push(Waiter { admission, patience, account: self.account.clone() });
+        let (came_at, account) = (Instant::now(), self.account.clone());
+        let number = self.line().push(Waiter { admission, came_at, patience, account });
         let place = Place { outflow: self, number };
         if admitted.try_recv().is_ok() {
             return Some(place);

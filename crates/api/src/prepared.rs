@@ -9,7 +9,7 @@ use crate::handle::Handle;
 use crate::shown::{Name, Shown};
 
 /// A smaller view takes no time to encode, and a larger one too much memory to keep.
-const VIEW_BYTES: std::ops::Range<usize> = 64 << 10..4 << 20;
+pub(crate) const VIEW_BYTES: std::ops::Range<usize> = 64 << 10..4 << 20;
 
 /// The slots that the node has of a view, as they follow an answer's opening.
 pub(crate) struct Encoded {
@@ -19,17 +19,47 @@ pub(crate) struct Encoded {
     pub count: usize,
 }
 
-/// The view last encoded, in each format.
+impl Encoded {
+    fn of(format: Format, shown: Shown) -> Option<Arc<Self>> {
+        let (view, count) = (shown.name(), shown.numbers().count());
+        let mut slots = Chunks::new(format, None, shown, None);
+        VIEW_BYTES.contains(&slots.remaining()).then(|| {
+            let slots = slots.next(usize::MAX).expect("the view is not empty");
+            Arc::new(Self { view, slots, count })
+        })
+    }
+}
+
+/// The views that have been encoded, in each format.
+#[derive(Clone, Default)]
+pub(crate) struct Prepared(Arc<[Mutex<Views>; 2]>);
+
 #[derive(Default)]
-pub(crate) struct Prepared([Mutex<Option<Arc<Encoded>>>; 2]);
+struct Views {
+    newest: Option<Arc<Encoded>>,
+    /// The last other view that an answer began with, which is encoded once a second one does.
+    other: Option<(Name, Option<Arc<Encoded>>)>,
+}
 
 impl Prepared {
-    fn last(&self, format: Format) -> MutexGuard<'_, Option<Arc<Encoded>>> {
+    fn views(&self, format: Format) -> MutexGuard<'_, Views> {
         self.0[format as usize].lock().expect("nothing panics under this lock")
     }
 
     pub fn get(&self, format: Format, shown: &Shown) -> Option<Arc<Encoded>> {
-        self.last(format).clone().filter(|encoded| encoded.view == shown.name())
+        let (views, name) = (self.views(format), shown.name());
+        let other = views.other.iter().flat_map(|it| &it.1);
+        views.newest.iter().chain(other).find(|encoded| encoded.view == name).cloned()
+    }
+
+    /// For an answer that begins now. Late ones have views that are no longer the newest, and would each encode theirs.
+    pub fn share(&self, format: Format, shown: &Shown) -> Option<Arc<Encoded>> {
+        self.get(format, shown).or_else(|| {
+            let (other, name) = (&mut self.views(format).other, shown.name());
+            let is_second = crate::on('e') && other.take().is_some_and(|it| it.0 == name);
+            let encoded = is_second.then(|| Encoded::of(format, shown.clone())).flatten();
+            other.insert((name, encoded)).1.clone()
+        })
     }
 
     /// Runs `scan`, and until it ends encodes each view that is the node's newest.
@@ -60,13 +90,8 @@ impl Prepared {
         if self.get(format, &shown).is_some() {
             return;
         }
-        *self.last(format) = None;
-        let (view, count) = (shown.name(), shown.numbers().count());
-        let mut slots = Chunks::new(format, None, shown, None);
-        let length = slots.remaining();
-        if VIEW_BYTES.contains(&length) {
-            let slots = slots.next(usize::MAX).expect("the view is not empty");
-            *self.last(format) = Some(Arc::new(Encoded { view, slots, count }));
-        }
+        let newest = &mut self.views(format).newest;
+        *newest = None;
+        *newest = Encoded::of(format, shown);
     }
 }

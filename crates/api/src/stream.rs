@@ -22,7 +22,7 @@ use crate::failure::Failure;
 use crate::follower::{Follower, Item, Terms};
 use crate::handle::{Handle, Interest};
 use crate::outflow::{Outflow, Place};
-use crate::prepared::{Encoded, Prepared};
+use crate::prepared::{Encoded, Prepared, VIEW_BYTES};
 use crate::sent::Held;
 use crate::shown::Shown;
 
@@ -85,26 +85,17 @@ impl Reader {
     ) -> Outgoing {
         let beyond = preamble.proof.as_ref().and_then(|proof| proof.beyond.as_ref());
         let charge = beyond.map(|text| self.account.charge_beyond(text.len()));
-        let (length, chunks) = match prepared.get(self.format, &shown) {
-            Some(encoded) if held.is_none() && beyond.is_none() => {
-                let opening = opening(self.format, preamble, encoded.count);
-                let (length, slots) =
-                    (opening.len() + encoded.slots.len(), Arc::downgrade(&encoded));
-                let (reader, charge) = (self.clone(), self.account.charge_view(&shown.snapshot));
-                // An answer that waits keeps no encoded view, since those share no memory.
-                let slots = lazy(move |_| {
-                    let _charge = charge;
-                    match slots.upgrade() {
-                        Some(encoded) => reader.slices(encoded).left_stream(),
-                        None => reader.chunks(None, shown, None).1.right_stream(),
-                    }
-                });
-                (length, stream::iter([opening.into()]).chain(slots.flatten_stream()).left_stream())
-            }
-            _ => {
-                let (length, chunks) = self.chunks(Some(preamble), shown, held);
-                (length, chunks.right_stream())
-            }
+        let is_whole = held.is_none() && beyond.is_none();
+        let (length, chunks) = match prepared.get(self.format, &shown).filter(|_| is_whole) {
+            Some(it) => self.shared(preamble, shown, (it.count, it.slots.len()), prepared),
+            None => match self.chunks(Some(preamble), shown.clone(), held) {
+                (length, _) if is_whole && VIEW_BYTES.contains(&length) => {
+                    let count = shown.numbers().count();
+                    let bytes = length - opening(self.format, preamble, count).len();
+                    self.shared(preamble, shown, (count, bytes), prepared)
+                }
+                (length, chunks) => (length, chunks.boxed()),
+            },
         };
         let outflow = self.outflow_for(length);
         Outgoing { format: self.format, length, chunks: holding(charge, chunks).boxed(), outflow }
@@ -180,6 +171,30 @@ impl Reader {
     /// The line that an answer of that length must pass.
     fn outflow_for(&self, length: usize) -> Option<Outflow> {
         (length > UNQUEUED_BYTES_MAX).then(|| self.account.outflow())
+    }
+
+    /// A whole view with `count` slots in so many `bytes`, which other answers may have encoded by the time that it begins.
+    fn shared(
+        &self,
+        preamble: &Preamble,
+        shown: Shown,
+        (count, bytes): (usize, usize),
+        prepared: &Prepared,
+    ) -> (usize, BoxStream<'static, Bytes>) {
+        let (opening, prepared) = (opening(self.format, preamble, count), prepared.clone());
+        let (reader, charge) = (self.clone(), self.account.charge_view(&shown.snapshot));
+        // An answer that waits keeps no encoded view, since those share no memory.
+        let slots = lazy(move |_| {
+            let _charge = charge;
+            match prepared.share(reader.format, &shown) {
+                Some(encoded) => reader.slices(encoded).left_stream(),
+                None => reader.chunks(None, shown, None).1.right_stream(),
+            }
+        });
+        (
+            opening.len() + bytes,
+            stream::iter([opening.into()]).chain(slots.flatten_stream()).boxed(),
+        )
     }
 
     fn slices(&self, encoded: Arc<Encoded>) -> impl Stream<Item = Bytes> + use<> {

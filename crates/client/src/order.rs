@@ -36,6 +36,10 @@ const UNCROWDED_MAX: usize = 128;
 /// After an update has failed or could not follow, so many take tickets. Another client may be writing too.
 const CAREFUL_STEPS: u64 = 32;
 
+static CROWD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+    std::env::var("CROWD").map_or(UNCROWDED_MAX, |it| it.parse().unwrap())
+});
+
 pub(crate) struct Order {
     calls: Mutex<Calls>,
     leaving: Arc<Semaphore>,
@@ -108,7 +112,7 @@ impl Order {
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
-        let is_crowded = series.is_some() && calls.open.len() >= UNCROWDED_MAX;
+        let is_crowded = series.is_some() && calls.open.len() >= *CROWD;
         let follows = matches!(series, Some(Series::Plain))
             && calls.may_follow
             && step > calls.careful_through

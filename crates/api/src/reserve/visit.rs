@@ -100,7 +100,7 @@ impl<'a> Visit<'a> {
             async { app.handle.certified(self.demand.scan(app, chosen, &mut None).await?).await };
         let Ok(fresh) = timeout_at(deadline, scan).await else {
             self.demand.check(self.limit)?;
-            return Err(late(app, format!("No scan finished in {:?}.", self.limit)).await);
+            return Err(late(app, deadline, format!("No scan finished in {:?}.", self.limit)).await);
         };
         let mut last = app.reservations.scanned.lock().unwrap_or_else(PoisonError::into_inner);
         let sight = Sight::of(&app.handle, fresh?, last.as_ref()).ok_or_else(|| {
@@ -240,7 +240,7 @@ impl<'a> Visit<'a> {
             Err(_) => {
                 let what =
                     format!("The call did not end in {limit:?}. Repeat it with the id {id:?}.");
-                Err(late(app, what).await)
+                Err(late(app, self.start + limit, what).await)
             }
         }
     }
