@@ -54,6 +54,7 @@ mod guest;
 pub mod ids;
 mod kernel;
 pub mod lattice;
+pub mod lock;
 mod log;
 mod marks;
 pub mod members;

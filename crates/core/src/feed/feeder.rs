@@ -386,7 +386,6 @@ impl Feeder {
 
     fn answer(&mut self, seats: &mut BTreeMap<SeatId, Seat>) {
         let Some(gateway) = self.gateway.take() else { return };
-        // The tray must be free again before the desk is locked, since the node locks them in the other order.
         let reports = self.tray.lock().take_reports();
         let newest = gateway.newest_roster();
         let marks = gateway.board.desk().marks.clone();

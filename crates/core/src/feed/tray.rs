@@ -1,10 +1,11 @@
 //! What a node or a follower and its feeder leave for each other. No answer rests on it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use stillframe_kernel::lock::{Guard, Lock, Rank, Ranked};
 use stillframe_kernel::{Contents, Held, Nonce};
 
 use super::difference::Difference;
@@ -54,7 +55,11 @@ pub(crate) struct Tray {
 }
 
 #[derive(Clone)]
-pub(crate) struct SharedTray(Arc<Mutex<Tray>>);
+pub(crate) struct SharedTray(Arc<Lock<Tray>>);
+
+impl Ranked for Tray {
+    const RANK: Rank = Rank::Tray;
+}
 
 impl SharedTray {
     pub fn at_voter(roster: Arc<Roster>) -> Self {
@@ -76,11 +81,12 @@ impl SharedTray {
         let (waker, on_change, reports, awaited, entries) = Default::default();
         let offer = Offer::empty(roster);
         let tray = Tray { offer, waker, on_change, reports, awaited, entries, recent_max };
-        Self(Arc::new(tray.into()))
+        Self(Arc::new(Lock::new(tray)))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, Tray> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    #[track_caller]
+    pub fn lock(&self) -> Guard<'_, Tray> {
+        self.0.lock()
     }
 }
 

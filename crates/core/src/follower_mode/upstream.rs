@@ -93,6 +93,7 @@ impl Upstream {
             views.dedup_by_key(|it| it.height());
             let mut tray = board.voters_tray.lock();
             views.into_iter().for_each(|it| tray.offer_snapshot(it, Default::default()));
+            drop(tray);
             Feeder::for_voters(board.clone(), base.cx.tuning.clone(), base.cx.entropy())
         });
         feeder.handle_voter(from.into(), from);
