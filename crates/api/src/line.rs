@@ -77,3 +77,22 @@ impl Drop for Place {
         }
     }
 }
+
+#[cfg(test)]
+#[tokio::test]
+async fn an_update_that_leaves_wakes_only_the_next() {
+    use futures_util::StreamExt;
+
+    let (line, looks) = (Line::default(), &std::cell::Cell::new(0));
+    let turns = Vec::from_iter((0..100).map(|_| line.join()));
+    let updates = turns.into_iter().rev().map(async |turn| {
+        let mut wait = std::pin::pin!(turn.wait());
+        let look = |context: &mut std::task::Context| {
+            looks.set(looks.get() + 1);
+            wait.as_mut().poll(context)
+        };
+        poll_fn(look).await;
+    });
+    futures_util::stream::FuturesUnordered::from_iter(updates).count().await;
+    assert!(looks.get() < 200, "{} looks", looks.get());
+}

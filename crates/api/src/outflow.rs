@@ -318,6 +318,7 @@ mod tests {
     use futures_util::future::join_all;
 
     use super::*;
+    use crate::account::Accounts;
 
     async fn filled(outflow: &Outflow) -> Vec<Place> {
         join_all((0..MOVING_MAX).map(|_| outflow.clone().join())).await
@@ -405,6 +406,29 @@ mod tests {
         }
         sleep(Duration::from_millis(1500)).await;
         assert!(outflow.line().waiting.len() <= STANDING_MAX);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_whose_clients_each_wait_for_one_scan_has_none_refused() {
+        let crowd = ([127, 0, 0, 1].into(), None, true);
+        let outflow = Outflow { line: Crowds::default().line_of(crowd), account: None };
+        let client = async |_| {
+            for _ in 0..20 {
+                assert!(sent(outflow.clone()).await, "a scan was refused");
+            }
+        };
+        join_all((0..150).map(client)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowds_views_hold_up_others_while_they_wait_for_the_node() {
+        let account = Accounts::new(1).admit([127, 0, 0, 1].into()).await;
+        let sending = join_all((0..CROWD_MOVING_MAX).map(|_| account.outflow().join())).await;
+        sending.iter().for_each(Place::note_progress);
+        let turn = account.charge_turn();
+        assert!(account.outflow().join().now_or_never().is_none());
+        drop(turn);
+        assert!(account.outflow().join().now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]
