@@ -144,11 +144,6 @@ impl Account {
         self.ledger().has_room_to_wait()
     }
 
-    /// Whether the connection has work, and waits for the server's thread.
-    pub fn awaits_turn(&self) -> bool {
-        self.ledger().awaits_turn(self.0.id)
-    }
-
     pub fn is_memory_short(&self) -> bool {
         self.ledger().is_short()
     }

@@ -1,7 +1,7 @@
 //! Counts the time for which a call lay unread towards its timeout, and sheds calls while the server cannot catch up.
 //!
 //! A node that is short of processor time reads requests seconds after they came. Served in full, they would keep it
-//! that far behind, and all end late. So scans are refused first, and then updates, which cost less. As in CoDel, only a
+//! that far behind, and all end late. So a call that has lost half of its time is refused. As in CoDel, only a
 //! queue that **stands** counts: the calls that a mere pause leaves behind are all served, if they have time left.
 
 use std::sync::{Arc, Mutex};
@@ -15,12 +15,6 @@ use crate::failure::Failure;
 
 /// A machine that is only busy reads every request sooner.
 pub(crate) const LATE_AFTER: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy)]
-pub(crate) enum Call {
-    Read,
-    Write,
-}
 
 /// When the first and the last late request were read, of those that each came before the one before was read.
 #[derive(Clone, Default)]
@@ -66,14 +60,8 @@ impl Backlog {
 
 impl Wait {
     /// What is left of the call's `limit`, unless it is refused.
-    pub fn time_left(self, call: Call, limit: Duration) -> Result<Duration, Failure> {
-        let most = match call {
-            _ if !self.is_queue_standing => limit,
-            _ if !crate::on('S') => limit,
-            Call::Read if crate::on('r') => limit / 2,
-            Call::Read => limit / 5,
-            Call::Write => limit / 2,
-        };
+    pub fn time_left(self, limit: Duration) -> Result<Duration, Failure> {
+        let most = if self.is_queue_standing { limit / 2 } else { limit };
         if self.unread_for.is_zero() || self.unread_for < most {
             return Ok(limit - self.unread_for);
         }
@@ -90,12 +78,12 @@ impl Wait {
 mod tests {
     use super::*;
 
-    /// The milliseconds left to a read and a write, for each request that comes and is read at those times.
-    fn left<const N: usize>(requests: [(u64, u64); N]) -> [[Option<u128>; 2]; N] {
+    /// The milliseconds left to each request that comes and is read at those times.
+    fn left<const N: usize>(requests: [(u64, u64); N]) -> [Option<u128>; N] {
         let (backlog, ms) = (Backlog::default(), Duration::from_millis);
         requests.map(|(came_at, read_at)| {
             let wait = backlog.note(ms(read_at), ms(read_at - came_at));
-            [Call::Read, Call::Write].map(|it| Some(wait.time_left(it, ms(5000)).ok()?.as_millis()))
+            Some(wait.time_left(ms(5000)).ok()?.as_millis())
         })
     }
 
@@ -103,14 +91,12 @@ mod tests {
     fn after_each_pause_every_call_is_served_in_the_time_that_it_has_left() {
         let pauses = [(1000, 7000), (3000, 7001), (6900, 7002), (7100, 11_100), (8000, 11_101)];
         let expected = [None, Some(999), Some(5000), Some(1000), Some(1899)];
-        assert_eq!(left(pauses), expected.map(|it| [it; 2]));
+        assert_eq!(left(pauses), expected);
     }
 
     #[test]
-    fn a_standing_queue_sheds_reads_and_then_writes_until_it_has_drained() {
-        let [_, short, long, longer, drained] =
-            left([(1000, 2000), (1900, 2800), (2700, 4200), (4000, 7000), (7000, 7100)]);
-        assert_eq!([short, long], [[Some(4100); 2], [None, Some(3500)]]);
-        assert_eq!([longer, drained], [[None; 2], [Some(5000); 2]]);
+    fn a_standing_queue_sheds_calls_that_have_lost_half_their_time_until_it_has_drained() {
+        let requests = [(1000, 2000), (1900, 2800), (2700, 4200), (4000, 7000), (7000, 7100)];
+        assert_eq!(left(requests), [Some(4000), Some(4100), Some(3500), None, Some(5000)]);
     }
 }

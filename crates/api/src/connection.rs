@@ -171,9 +171,6 @@ impl Desk {
         extensions.insert(account.clone());
         extensions.insert(held.clone());
         extensions.insert(account.arrival());
-        if !crate::on('a') {
-            extensions.insert(account.arrival().wait());
-        }
         let is_probe = request.method().is_safe() && request.uri().path() == "/readyz";
         let router = match refusal {
             Some(refusal) => {

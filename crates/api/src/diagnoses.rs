@@ -27,7 +27,7 @@ pub(crate) struct Diagnoses(Mutex<Option<(Instant, Diagnosis)>>);
 /// The error for a call that has timed out. `what` says which.
 pub(crate) async fn late(app: &App, deadline: Instant, what: String) -> Failure {
     // On a thread that is this far behind, any wait would put the answer behind all other work once more.
-    let found = match deadline.elapsed() < LATE_AFTER || !crate::on('d') {
+    let found = match deadline.elapsed() < LATE_AFTER {
         true => timeout(DIAGNOSIS_WAIT, diagnose(app)).await.ok().flatten(),
         false => None,
     };

@@ -10,7 +10,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use crate::Vitals;
 use crate::account::{Account, Accounts, source_of};
 use crate::connection::{Port, converse};
 use crate::lobby::Lobby;
@@ -93,13 +92,6 @@ impl Entrance {
             let _door = self.door.lock().await;
             let stream = self.lobby().pop(source).expect("a line's only one is not shed");
             self.left_lobby.notify_one();
-            // After a long wait most callers have gone, and each would take the place of one that has not.
-            if crate::on('g')
-                && self.lobby().length_of(source) >= BATCH as usize
-                && Vitals::of(&stream).is_closing
-            {
-                continue;
-            }
             let account = self.accounts.admit(source).await;
             let socket = Socket::new(stream, account.clone(), self.queues.clone());
             let connection = Box::pin(connect(socket, self.port.clone(), account.clone()));

@@ -84,10 +84,7 @@ impl FromRequestParts<Arc<App>> for Demand {
             return Err(Failure::bad_request(format!("a request has at most {FLOORS_MAX} floors")));
         }
         let floor = Floor { cluster: app.cluster, round: Floor::round_in(&floors, app.cluster) };
-        let wait = parts
-            .extensions
-            .remove()
-            .unwrap_or_else(|| parts.extensions.remove().map(Arrival::wait).unwrap_or_default());
+        let wait = parts.extensions.remove().map(Arrival::wait).unwrap_or_default();
         Ok(Self { wait, floor, stuck_at: None })
     }
 }

@@ -43,6 +43,8 @@ const VIEW_BYTES_USUAL: usize = HELD_BYTES_SOFT / 4;
 
 /// How long a connection must be quiet before it gives its place to a new one.
 const QUIET_IDLE: Duration = Duration::from_millis(250);
+/// One that a client keeps in a pool. If a newcomer took its place between two calls, that client would only dial again.
+const QUIET_REUSED: Duration = Duration::from_millis(1500);
 const QUIET_AWAITING: Duration = Duration::from_secs(6);
 /// How long a connection keeps its place while its kind floods the port, whatever it does.
 pub(crate) const TENURE_MIN: Duration = Duration::from_millis(100);
@@ -66,8 +68,6 @@ pub(crate) struct Ledger {
     closing_bytes: usize,
     /// When a search last found no connection stuck.
     searched_at: Option<Instant>,
-    /// A newcomer asks often, and each search for a place goes through all.
-    none_yields_before: Option<Instant>,
 }
 
 struct Balance {
@@ -81,8 +81,8 @@ struct Balance {
     pause: Duration,
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
-    requests: u64,
     waits: usize,
+    answered: u64,
     backlog: usize,
     in_line: usize,
     chunks: usize,
@@ -180,14 +180,14 @@ impl Balance {
     }
 
     fn yields_at(&self) -> Instant {
-        let is_awaiting = self.waits > 0 || self.waits_for_others();
-        let is_regular = crate::on('k') && self.requests > 1;
-        self.progressed
-            + if is_awaiting || is_regular {
-                QUIET_AWAITING / if is_awaiting { 1 } else { 4 }
-            } else {
-                QUIET_IDLE
-            }
+        let quiet = if self.waits > 0 || self.waits_for_others() {
+            QUIET_AWAITING
+        } else if self.answered > 1 && !self.has_answer() {
+            QUIET_REUSED
+        } else {
+            QUIET_IDLE
+        };
+        self.progressed + quiet
     }
 }
 
@@ -195,13 +195,8 @@ impl Ledger {
     /// Enters a new connection, if one of `places` is free or can be freed.
     pub fn admit(&mut self, places: usize, source: IpAddr, evicted: &Arc<Notify>) -> Option<u64> {
         if self.balances.len() >= places {
-            let now = Instant::now();
-            if crate::on('n') && self.none_yields_before.is_some_and(|it| now < it) {
-                return None;
-            }
             let (yields_at, id) = self.next_to_yield()?;
-            self.none_yields_before = Some(yields_at.min(now + TENURE_MIN));
-            (yields_at <= now).then(|| self.close(id))?;
+            (yields_at <= Instant::now()).then(|| self.close(id))?;
         }
         let balance = Balance {
             evicted: evicted.clone(),
@@ -212,8 +207,8 @@ impl Ledger {
             read_at: Instant::now(),
             pause: Duration::ZERO,
             shown: Vec::new(),
-            requests: 0,
             waits: 0,
+            answered: 0,
             backlog: 0,
             in_line: 0,
             chunks: 0,
@@ -245,7 +240,6 @@ impl Ledger {
             self.known_sources.extend(self.balances.get(&id).map(|balance| balance.source));
         }
         self.edit(id, |balance| {
-            balance.requests += 1;
             if !balance.shown.contains(&rights) {
                 balance.shown.push(rights);
             }
@@ -264,10 +258,6 @@ impl Ledger {
 
     pub fn is_open(&self, id: u64) -> bool {
         self.balances.contains_key(&id)
-    }
-
-    pub fn awaits_turn(&self, id: u64) -> bool {
-        self.balances.get(&id).is_some_and(|balance| balance.is_queued)
     }
 
     pub fn is_greedy(&self, id: u64) -> bool {
@@ -374,7 +364,10 @@ impl Ledger {
         let is_open = self.edit(id, |balance| {
             balance.progressed = Instant::now();
             match item {
-                Item::Wait => balance.waits -= 1,
+                Item::Wait => {
+                    balance.waits -= 1;
+                    balance.answered += 1;
+                }
                 Item::Backlog => balance.backlog -= 1,
                 Item::InLine => balance.in_line -= 1,
                 Item::Turn => balance.is_queued = false,
@@ -536,6 +529,23 @@ mod tests {
             ledger.set_greedy(writer, is_greedy);
             (0..500).for_each(|_| _ = connect(&mut ledger, Item::Chunk(192 << 10)));
             assert!(ledger.is_open(writer) && ledger.held <= HELD_BYTES_MAX);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_is_used_again_keeps_its_place_for_longer() {
+        for calls in [1, 2] {
+            let mut ledger = Ledger::default();
+            let id = connect(&mut ledger, Item::Bytes(0));
+            for _ in 0..calls {
+                ledger.add(id, Item::Wait);
+                ledger.release(id, Item::Wait);
+            }
+            let mut admits = || ledger.admit(1, [127, 0, 0, 1].into(), &Arc::default()).is_some();
+            tokio::time::advance(QUIET_REUSED / 2).await;
+            assert_eq!(admits(), calls == 1);
+            tokio::time::advance(QUIET_REUSED / 2).await;
+            assert!(admits());
         }
     }
 

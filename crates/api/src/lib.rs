@@ -70,9 +70,3 @@ pub use handle::{Command, Handle, Inbox, Invitation, Purpose, channel};
 pub use server::{Capacity, Server, serve};
 pub use settings::{ServeError, Settings, TlsFiles};
 pub use vitals::Vitals;
-
-/// For measuring: `OFF` has a letter for each change that is left out.
-pub(crate) fn on(letter: char) -> bool {
-    static OFF: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    !OFF.get_or_init(|| std::env::var("OFF").unwrap_or_default()).contains(letter)
-}

@@ -21,7 +21,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::ahead::{self, Wish};
 use crate::app::App;
-use crate::backlog::Call;
 use crate::body::unbuffered;
 use crate::chosen::{self, Chosen};
 use crate::diagnoses::late;
@@ -172,7 +171,7 @@ pub(crate) async fn update(
         None => {}
     }
     let rank = Rank { ticket, fence: fence.map(|fence| fence.0), stamp, keeps: keep };
-    let limit = demand.wait.time_left(Call::Write, timeout_ms.0)?;
+    let limit = demand.wait.time_left(timeout_ms.0)?;
     let (ack, snapshot) = save(&app, upload, limit, rank, &mut demand).await?;
     Ok((demand.naming(snapshot.round()), Json(ack)))
 }
@@ -203,7 +202,7 @@ pub(crate) async fn scan(
     by_pass: Option<axum::Extension<crate::pass::ByPass>>,
     reader: Reader,
 ) -> Result<(Naming, Response), Failure> {
-    let (proof, limit) = (query.proof, demand.wait.time_left(Call::Read, query.timeout_ms.0)?);
+    let (proof, limit) = (query.proof, demand.wait.time_left(query.timeout_ms.0)?);
     let (chosen, limit) = match by_pass {
         // The operator's commands need only the certificate.
         Some(_) => (chosen::none(), limit),
@@ -283,7 +282,7 @@ pub(crate) async fn update_then_scan(
     reader: Reader,
     upload: Upload,
 ) -> Result<(Naming, Response), Failure> {
-    let limit = demand.wait.time_left(Call::Write, query.timeout_ms.0)?;
+    let limit = demand.wait.time_left(query.timeout_ms.0)?;
     let (chosen, limit) = chosen::read(&app.handle, query.slots.as_deref(), limit).await?;
     let UpdateThenScanQuery {
         timeout_ms,

@@ -9,7 +9,7 @@
 //!
 //! An HTTP/2 connection has a line of its own. An HTTP/1.1 client opens a connection for each call, so
 //! those share their [crowd's](Crowd). A crowd may be many clients with links of their own, so an answer that has
-//! begun holds up the rest only while it waits for the node, or memory is short. Its clients may each wait for one scan,
+//! begun holds up the rest only while memory is short. Its clients may each wait for one scan,
 //! and the newest would then keep all places. So scans that are still **fresh** go in the order in which they came.
 
 use std::collections::{BTreeMap, HashMap};
@@ -102,7 +102,7 @@ struct Waiter {
 
 impl Waiter {
     fn is_fresh(&self, now: Instant) -> bool {
-        crate::on('f') && now - self.came_at < FRESH_FOR.min(self.patience / 2)
+        now - self.came_at < FRESH_FOR.min(self.patience / 2)
     }
 }
 
@@ -125,8 +125,7 @@ enum Motion {
 impl Sender {
     fn holds_up_others(&mut self, now: Instant, stalled_after: Duration) -> bool {
         let is_harmless =
-            |it: &Account| !it.is_memory_short() && !(crate::on('q') && it.awaits_turn());
-        let is_harmless = self.is_charged && self.account.as_ref().is_some_and(is_harmless);
+            self.is_charged && self.account.as_ref().is_some_and(|it| !it.is_memory_short());
         !is_harmless && self.is_moving(now, stalled_after)
     }
 
@@ -318,7 +317,6 @@ mod tests {
     use futures_util::future::join_all;
 
     use super::*;
-    use crate::account::Accounts;
 
     async fn filled(outflow: &Outflow) -> Vec<Place> {
         join_all((0..MOVING_MAX).map(|_| outflow.clone().join())).await
@@ -418,17 +416,6 @@ mod tests {
             }
         };
         join_all((0..150).map(client)).await;
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_crowds_views_hold_up_others_while_they_wait_for_the_node() {
-        let account = Accounts::new(1).admit([127, 0, 0, 1].into()).await;
-        let sending = join_all((0..CROWD_MOVING_MAX).map(|_| account.outflow().join())).await;
-        sending.iter().for_each(Place::note_progress);
-        let turn = account.charge_turn();
-        assert!(account.outflow().join().now_or_never().is_none());
-        drop(turn);
-        assert!(account.outflow().join().now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

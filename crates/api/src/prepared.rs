@@ -1,4 +1,5 @@
-//! Encodes the newest view while a scan waits for its quorum, since the scan will mostly return it.
+//! Encodes the newest view while a scan waits for its quorum, since the scan will mostly return it. Late scans share
+//! the encoding of theirs.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -56,7 +57,7 @@ impl Prepared {
     pub fn share(&self, format: Format, shown: &Shown) -> Option<Arc<Encoded>> {
         self.get(format, shown).or_else(|| {
             let (other, name) = (&mut self.views(format).other, shown.name());
-            let is_second = crate::on('e') && other.take().is_some_and(|it| it.0 == name);
+            let is_second = other.take().is_some_and(|it| it.0 == name);
             let encoded = is_second.then(|| Encoded::of(format, shown.clone())).flatten();
             other.insert((name, encoded)).1.clone()
         })
@@ -94,4 +95,25 @@ impl Prepared {
         *newest = None;
         *newest = Encoded::of(format, shown);
     }
+}
+
+#[test]
+fn late_answers_with_one_view_share_its_encoding() {
+    use stillframe_core::crypto::Digest;
+    use stillframe_core::lattice::Version;
+    use stillframe_core::{Roster, Snapshot};
+
+    let roster = Roster::stand_in(4, 1).0;
+    let [old, new] = [1, 2].map(|seq| {
+        let (mut snapshot, value) = (Snapshot::genesis(&roster), vec![1; 60_000]);
+        snapshot.view.set(0, Version { seq, digest: Digest::of(&value) });
+        snapshot.values.set(0, Some(value.into()));
+        snapshot.certificate.ballot.view = snapshot.view.hash();
+        Shown::new(snapshot.into(), &[], &roster)
+    });
+    let prepared = Prepared::default();
+    prepared.prepare(Format::Json, new.clone());
+    let [first, second, third] = [(); 3].map(|()| prepared.share(Format::Json, &old));
+    assert!(first.is_none() && Arc::ptr_eq(&second.unwrap(), &third.unwrap()));
+    assert!(prepared.get(Format::Json, &new).is_some());
 }

@@ -26,7 +26,6 @@ use self::question::{Question, TotalQuery};
 use self::upkeep::Upkeep;
 use crate::account::Account;
 use crate::app::App;
-use crate::backlog::Call;
 use crate::body::{endless, of_length};
 use crate::chosen;
 use crate::clock::since_boot;
@@ -81,7 +80,7 @@ pub(crate) async fn total(
         return Err(Failure::bad_request("interval_ms is for /v1/total/watch"));
     }
     let mut question = query.question()?;
-    question.limit = demand.wait.time_left(Call::Read, question.limit)?;
+    question.limit = demand.wait.time_left(question.limit)?;
     let after = query.after.map(|round| (round, Instant::now()));
     let (round, text) = answer(&app, &question, after, &mut demand, &account).await?;
     Ok((demand.naming(round), of_length(JSON, text.len(), slices(text, account))))

@@ -6,9 +6,6 @@ use std::time::Duration;
 /// The kernel's first state of congestion in which it resends. The next, and last, follows a timeout.
 const TCP_CA_RECOVERY: u8 = 3;
 
-/// The kernel's state of a connection that neither end has begun to close.
-const TCP_ESTABLISHED: u8 = 1;
-
 /// A full link can lose a packet this many times in a row, which takes about 6 s.
 const TIMEOUTS_MAX: u8 = 4;
 
@@ -28,7 +25,6 @@ pub struct Vitals {
     pub received_bytes: u64,
     /// Whether it is resending what was lost.
     pub is_resending: bool,
-    pub is_closing: bool,
 }
 
 impl Vitals {
@@ -57,7 +53,6 @@ impl Vitals {
             timeouts: info.tcpi_retransmits,
             received_segment_bytes: info.tcpi_rcv_mss,
             is_resending: info.tcpi_ca_state >= TCP_CA_RECOVERY,
-            is_closing: info.tcpi_state > TCP_ESTABLISHED,
             received_bytes: info.tcpi_bytes_received,
         }
     }

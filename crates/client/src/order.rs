@@ -31,14 +31,12 @@ use crate::{Ack, Error};
 
 /// This is far more than a node takes in a round trip.
 const LEAVING_BYTES_MAX: usize = 128 << 10;
-/// With more updates under way, the node may be overloaded. None follows then, since it may have to be sent twice.
-const UNCROWDED_MAX: usize = 128;
+/// Each that follows may have to be sent twice. With more updates under way, the node may be overloaded.
+const FOLLOWING_MAX: usize = 128;
+/// This is half of the requests that a node takes on one connection.
+const CROWDED_FROM: usize = 512;
 /// After an update has failed or could not follow, so many take tickets. Another client may be writing too.
 const CAREFUL_STEPS: u64 = 32;
-
-static CROWD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("CROWD").map_or(UNCROWDED_MAX, |it| it.parse().unwrap())
-});
 
 pub(crate) struct Order {
     calls: Mutex<Calls>,
@@ -112,12 +110,12 @@ impl Order {
         calls.steps += 1;
         let step = calls.steps;
         calls.waiting.insert(step);
-        let is_crowded = series.is_some() && calls.open.len() >= *CROWD;
+        let is_crowded = series.is_some() && calls.open.len() >= CROWDED_FROM;
         let follows = matches!(series, Some(Series::Plain))
             && calls.may_follow
             && step > calls.careful_through
             && calls.open.contains(&(step - 1))
-            && !is_crowded;
+            && calls.open.len() < FOLLOWING_MAX;
         calls.open.insert(step);
         let (own, left) = oneshot::channel();
         let turn = Turn {

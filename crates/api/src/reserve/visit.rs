@@ -19,7 +19,6 @@ use utoipa::IntoParams;
 use super::clerk::{Answer, Clerk, Sight};
 use super::patience;
 use crate::app::App;
-use crate::backlog::Call;
 use crate::chosen::{self, Chosen};
 use crate::diagnoses::late;
 use crate::failure::Failure;
@@ -64,7 +63,7 @@ impl<'a> Visit<'a> {
 
     /// For a client's call. A sale rests on it, so it is shed as late as an update.
     pub fn admit(app: &'a App, demand: Demand, limit: Duration) -> Result<Self, Failure> {
-        let limit = demand.wait.time_left(Call::Write, limit)?;
+        let limit = demand.wait.time_left(limit)?;
         Ok(Self::new(app, demand, limit))
     }
 

@@ -1,8 +1,6 @@
 //! Calls that lie unread while the node gets no processor time. The server shares the test's thread, so a sleep stops it.
 
-use std::io::Write;
 use std::iter::from_fn;
-use std::net::Shutdown;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -35,29 +33,11 @@ async fn a_call_that_has_time_left_after_a_pause_is_served() {
 }
 
 #[tokio::test]
-async fn callers_that_have_left_a_long_line_are_not_heard() {
-    let mut node = Served::start(1).await;
-    let put = |value: &str| {
-        let mut stream = std::net::TcpStream::connect(node.address).unwrap();
-        let head =
-            "PUT /v1/slot?timeout_ms=600000 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4";
-        stream.write_all(format!("{head}\r\n\r\n{value}").as_bytes()).unwrap();
-        stream
-    };
-    let gone = Vec::from_iter((0..60).map(|_| put("gone")));
-    gone.iter().for_each(|it| it.shutdown(Shutdown::Write).unwrap());
-    let _staying = Vec::from_iter((0..40).map(|_| put("here")));
-    for _ in 0..40 {
-        assert_eq!(node.next_update().await.1, "here");
-    }
-}
-
-#[tokio::test]
 async fn a_call_whose_timeout_is_long_past_is_answered_without_asking_why() {
     let mut node = Served::start(1).await;
-    let mut stream = send(node.address, "GET /v1/scan?timeout_ms=3000", b"").await;
+    let mut stream = send(node.address, "GET /v1/scan?timeout_ms=8000", b"").await;
     node.next_scan().await;
-    sleep(Duration::from_millis(3600));
+    sleep(Duration::from_millis(8600));
     let mut answer = String::new();
     stream.read_to_string(&mut answer).await.unwrap();
     assert!(answer.starts_with("HTTP/1.1 504") && answer.contains("too busy"), "{answer}");

@@ -20,7 +20,7 @@ use crate::{Ack, Error};
 impl Client {
     /// Writes this node's slot, and returns once the value, or a newer one, is saved.
     ///
-    /// While the connection is full, or over 128 updates are under way, a value is not sent if the next update can be saved in its place.
+    /// While the connection is full, or 512 updates are under way, a value is not sent if the next update can be saved in its place.
     pub async fn update(&self, value: impl Into<Bytes>) -> Result<Ack, Error> {
         let (place, turn, mut line) = self.order.begin(self.series());
         let (client, value, deadline) = (self.clone(), value.into(), Instant::now() + self.timeout);
