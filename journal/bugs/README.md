@@ -308,6 +308,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [rating-follows-the-pools](rating-follows-the-pools.md) | A listed rating that equalled the pool's own rose with it |
 | [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
+| [restart-renews-old-value](restart-renews-old-value.md) | A restart gave an old value the date of the lost one |
 | [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |
