@@ -309,6 +309,8 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
 | [restart-renews-old-value](restart-renews-old-value.md) | A restart gave an old value the date of the lost one |
+| [read-only-site-cannot-begin](read-only-site-cannot-begin.md) | `begin` failed at a promoted site that can write only to `data/` |
+| [far-guest-is-never-ready](far-guest-is-never-ready.md) | An idle guest on a far link was never ready |
 | [reused-id-hides-a-sale](reused-id-hides-a-sale.md) | The ledger took two bids with one id for one |
 | [second-seal-ignored](second-seal-ignored.md) | A peer's valid seal was taken for a repeat of its invalid one |
 | [series-step-hides-lasting-value](series-step-hides-lasting-value.md) | A series with a step skipped a value that lasted |

@@ -107,6 +107,8 @@ pub struct Guest {
     /// When it last began a poll that also serves watches, and the last poll that was served.
     own_poll_at: Option<Time>,
     served_at: Option<Time>,
+    /// How long that poll took.
+    poll_took: Duration,
     wants_poll: bool,
     /// Until then, it polls only for a call that waits.
     rests_until: Time,
@@ -149,6 +151,7 @@ impl Guest {
             held: BTreeMap::new(),
             own_poll_at: None,
             served_at: None,
+            poll_took: Duration::ZERO,
             wants_poll: false,
             rests_until: Time::ZERO,
             unserved_since: None,
@@ -391,7 +394,7 @@ impl Guest {
                 self.given_up.1 = 0;
             }
             self.unserved_since.take_if(|_| poll.is_some());
-            self.served_at = self.served_at.max(poll.map(|job| job.began_at));
+            self.date_status(now, poll.map(|job| job.began_at));
         } else if let Some(job) = self.jobs[SCANS].as_mut().filter(|_| lane == SCANS) {
             job.ask_singly(now, &mut self.links, link);
         }

@@ -10,20 +10,33 @@ use crate::io::Standing;
 use crate::stall::Wait;
 use crate::{Salvage, Snapshot, Status, Time};
 
-/// A status rests on a poll that began at most this long ago, or waits about as long for a new one.
-const RECENT: Duration = Duration::from_secs(1);
+/// The bounds of [`Guest::recent`]. The upper one leaves a status within a call's default timeout.
+const RECENT: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 impl Guest {
+    /// Notes that the poll which began at `began_at` has just been served.
+    pub(super) fn date_status(&mut self, now: Time, began_at: Option<Time>) {
+        if let Some(at) = began_at.filter(|_| began_at > self.served_at) {
+            (self.served_at, self.poll_took) = (began_at, now.saturating_sub(at));
+        }
+    }
+
+    /// A status rests on a poll that began at most this long ago, or waits as long for a new one.
+    /// It follows the last poll, since on a far link every one would otherwise count as late.
+    fn recent(&self) -> Duration {
+        (self.poll_took * 2).clamp(RECENT[0], RECENT[1])
+    }
+
     /// Has a poll begin unless one was served just now. Returns until when [`Guest::status`] is worth
     /// waiting for, which is sooner once that poll has been served.
     pub fn refresh_status(&mut self, now: Time) -> Time {
         let open_since = self.polling_since();
-        if self.is_retired || self.served_at.is_some_and(|at| now < at + RECENT) {
+        if self.is_retired || self.served_at.is_some_and(|at| now < at + self.recent()) {
             return now;
         }
         self.wants_poll |= open_since.is_none();
         self.rests_until = now;
-        open_since.unwrap_or(now) + RECENT
+        open_since.unwrap_or(now) + self.recent()
     }
 
     fn polling_since(&self) -> Option<Time> {
@@ -45,7 +58,7 @@ impl Guest {
     /// Between an idle guest's polls, the last one stands.
     fn has_quorum(&self, now: Time) -> bool {
         let since = self.unserved_since.or(self.polling_since());
-        let is_late = since.is_some_and(|at| now >= at + RECENT);
+        let is_late = since.is_some_and(|at| now >= at + self.recent());
         self.served_at.is_some_and(|at| now < at + DATE_HOLDS_FOR || !is_late)
     }
 

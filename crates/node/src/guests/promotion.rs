@@ -46,9 +46,7 @@ pub(super) fn prepare(
     proof: Option<&Certificate>,
 ) -> Result<()> {
     unvoted.map_or(Ok(()), |it| it.begin_log(folder, keys, later))?;
-    let begin = |folder: &Folder| {
-        roster_file::save(folder, later, proof)?;
-        folder.note_begun(later)
-    };
-    begin(folder).or_else(|error| begin(&folder.annex()).map_err(|_| error))
+    let save = |folder: &Folder| roster_file::save(folder, later, proof);
+    save(folder).or_else(|error| save(&folder.annex()).map_err(|_| error))?;
+    folder.note_begun(later)
 }

@@ -235,9 +235,9 @@ impl Guest {
     }
 
     fn note_served(&mut self, now: Time) {
-        let mut served_at = self.served_at;
-        self.follow(now, |it, cx| served_at = served_at.max(it.take_served(cx)));
-        self.served_at = served_at;
+        let mut began_at = None;
+        self.follow(now, |it, cx| began_at = it.take_served(cx));
+        self.date_status(now, began_at);
     }
 
     pub(super) fn advance_fed(&mut self, now: Time) {
