@@ -19,7 +19,7 @@ from .changes import Changes
 from .manual import Manual
 from .plans import HOUR, PLANS, Plan
 from .roles import Roles
-from .rolling import Rolling
+from .rolling import RollAndBack, Rolling
 from .sites import Fleet
 from .wide import Admission, Wide
 
@@ -27,6 +27,7 @@ CASES = cases.CASES | guards.GUARDS | terms.TERMS
 OPERATORS: dict[str, type[Changes]] = {
     "manual": Manual,
     "rolling": Rolling,
+    "roll-and-back": RollAndBack,
     "roles": Roles,
     "wide": Wide,
     "admission": Admission,

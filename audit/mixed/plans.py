@@ -279,5 +279,14 @@ PLANS = {
     "rolling": Plan(
         "", upgrades=True, from_release=True, gap=0.3, needs="granted, verified, roster version, downgrade"
     ),
+    "roll-and-back": Plan(
+        "",
+        followers=3,
+        bidders=1,
+        archives=1,
+        upgrades=True,
+        gap=0.3,
+        needs="at follower, bid granted, ledger rows, kept, downgrade",
+    ),
 }
 HOUR = Plan("", light=4, observers=2)

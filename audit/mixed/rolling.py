@@ -25,12 +25,15 @@ def has_version_9(site: Site) -> bool:
 
 
 class Rolling(Changes):
-    def storms(self) -> None:
+    def begin_calm(self) -> None:
         for site in self.live():
             self.await_ready(site)
         self.wait(SETTLE_SECONDS)
         self.ready_since = dict.fromkeys(self.live(), now())
         self.wait(JUDGED_SECONDS)
+
+    def storms(self) -> None:
+        self.begin_calm()
         kept = self.one("light")
         others = [site for site in self.live() if site is not kept]
         old = int(re.findall(r"Wire version: (\d+)", self.roster("show").stdout)[0])
@@ -125,3 +128,14 @@ class Rolling(Changes):
     def await_ready(self, site: Site) -> None:
         if not self.until(partial(site.answers, "/readyz"), READY_SECONDS):
             self.record.complain("stall", f"{site.name} is not ready")
+
+
+class RollAndBack(Rolling):
+    """Between two releases of one wire version: to the next, back, and to the next again."""
+
+    def storms(self) -> None:
+        self.begin_calm()
+        for is_next in True, False, True:
+            self.roll(self.rng.sample(self.live(), len(self.live())), is_next)
+        for site in list(self.ready_since):
+            self.end_calm(site)
