@@ -165,7 +165,7 @@ fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
     let (all, mut last): (_, (NodeId, Seq)) =
         (Bytes::from(Vec::<u8>::deserialize_reader(reader)?), (0, 0));
     let (count, mut rest) = postcard::take_from_bytes(&all).map_err(Error::other)?;
-    budget::collect(count, || {
+    let cells = budget::collect(count, || {
         let ((step, rise, kind, bytes), after): (Row, _) =
             postcard::take_from_bytes(rest).map_err(Error::other)?;
         rest = after;
@@ -179,7 +179,18 @@ fn read_cells(reader: &mut impl Read) -> Result<Vec<Cell>> {
             _ => return Err(Error::other("a cell is of no known kind")),
         };
         Ok(Cell { cell: last.0, seq: last.1, body })
-    })
+    })?;
+    // A packed cell keeps all these bytes in memory, and only the cells' own count against a view's room.
+    rest.is_empty().then_some(cells).ok_or_else(|| Error::other("bytes follow the last cell"))
+}
+
+#[test]
+fn nothing_may_follow_the_last_cell() {
+    let is_read = |padding| {
+        let cell = [1, 0, 0, 2, 1, b'x'].into_iter().chain(vec![0; padding]);
+        read_cells(&mut &borsh::to_vec(&Vec::from_iter(cell)).unwrap()[..]).is_ok()
+    };
+    assert_eq!([0, 1].map(is_read), [true, false]);
 }
 
 #[test]

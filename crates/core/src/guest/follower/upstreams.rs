@@ -43,6 +43,8 @@ const VAIN_DIAL_COSTS: Duration = Duration::from_secs(5);
 
 /// A view is unpacked once it has all come, which takes one hand-over between threads, or after this many pieces.
 const PIECES_MAX: usize = 8;
+/// Or once they take this much memory, since nothing has checked them and a liar's can have megabytes each.
+const PIECES_BYTES_MAX: usize = 1 << 20;
 
 /// A view takes more work than an answer does.
 fn lag_slack(gateways: &Gateways) -> Duration {
@@ -236,7 +238,8 @@ impl Upstreams {
         *arriving =
             (arriving.0 + cx.now - arriving.1.unwrap_or(cx.now), (!is_last).then_some(cx.now));
         pieces.push(cells);
-        (is_last || pieces.len() == PIECES_MAX).then_some(())?;
+        let bytes: usize = pieces.iter().flatten().map(|it| size_of::<Cell>() + it.bytes()).sum();
+        (is_last || pieces.len() == PIECES_MAX || bytes > PIECES_BYTES_MAX).then_some(())?;
         *lent = stream.views().cloned().collect();
         let (stream, cells) = (std::mem::take(stream), pieces.drain(..).flatten().collect());
         Some(ViewUnpacking {
