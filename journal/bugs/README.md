@@ -713,3 +713,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [second-try-overtaken](second-try-overtaken.md) | A thin voter gave up a connection whose slow handshake had just ended |
 | [paced-rivals-after-relays-die](paced-rivals-after-relays-die.md) | Voters got rival cuts in different orders as their ways mended, and paused between vouches |
 | [feeder-and-node-deadlock](feeder-and-node-deadlock.md) | A voter's feeder and its rounds could lock each other for good |
+| [far-follower-never-serves](far-follower-never-serves.md) | A follower at round trips of 2.7 s closed every handshake |
+| [unchecked-pieces-fill-follower](unchecked-pieces-fill-follower.md) | A lying upstream could fill a follower's memory with pieces of a view |

@@ -224,6 +224,11 @@ impl Links {
         }
     }
 
+    /// Counts the link's silence from `now`.
+    pub fn extend(&mut self, now: Time, id: LinkId) {
+        self.open.iter_mut().filter(|link| link.id == id).for_each(|link| link.heard_at = now);
+    }
+
     pub fn note_busy(&mut self, now: Time, id: LinkId) {
         self.open.iter_mut().filter(|link| link.id == id).for_each(|link| link.busy_at = Some(now));
     }

@@ -238,15 +238,20 @@ impl Guest {
         self.follower.iter_mut().for_each(|it| it.note_closed(link));
     }
 
-    /// More of a message has come. On a thin link one value can take many seconds.
+    /// A handshake has begun, or more of a message has come. On a thin link one value can take many seconds.
     pub fn handle_part(&mut self, now: Time, link: LinkId) {
-        self.links.note_heard(now, link);
+        match self.is_fed() {
+            // A follower waits in no crowd's line, so a voter that hangs must not slow its search.
+            true => self.links.extend(now, link),
+            false => self.links.note_heard(now, link),
+        }
     }
 
     /// So many more bytes of a [`ToGuest::Change`] have come. On a thin link one can take many seconds.
     pub fn handle_part_of_change(&mut self, now: Time, link: LinkId, bytes: usize) {
         self.links.note_heard(now, link);
         self.jobs.iter_mut().flatten().for_each(|job| job.add_news(now, link, bytes));
+        self.follower.iter_mut().for_each(|it| it.note_part_of_change(now, link, &self.links));
     }
 
     /// `now` must have been read after the message came.

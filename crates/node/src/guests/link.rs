@@ -163,10 +163,13 @@ impl Dialler {
         voter: &Callee,
     ) -> Result<TlsStream<TcpStream>> {
         let connect = self.routes.connect(address);
-        let Some(pace) = &self.pace else { return self.shake_hands(connect.await?, voter).await };
-        let socket = pace.connect(connect).await?;
+        let socket = match &self.pace {
+            Some(pace) => pace.connect(connect).await?,
+            None => connect.await?,
+        };
         // The dial may be old by now, but its handshake needs all its time.
         self.arrivals.try_send((id, Arrival::Part)).ok();
+        let Some(pace) = &self.pace else { return self.shake_hands(socket, voter).await };
         pace.shake_hands(self.shake_hands(socket, voter)).await
     }
 

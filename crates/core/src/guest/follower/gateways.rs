@@ -9,6 +9,7 @@ use stillframe_kernel::Nonce;
 
 use super::gauge::Echo;
 use super::heats::Heats;
+use super::news::News;
 use super::standard::Standard;
 use super::upstreams::Upstreams;
 use super::{Context, LinkId};
@@ -91,6 +92,7 @@ pub(super) struct Gateways {
     pub lateness: Lateness,
     /// The same for the thread that unpacks views. That has a low priority, so a full processor shows there first.
     pub unpacking_lateness: Lateness,
+    pub news: News,
     dial_at: Time,
     dials: u32,
     replacements: Budget,
@@ -290,7 +292,7 @@ impl Gateways {
         if self.left_mute.is_none_or(|count| count >= LIARS_IN_A_ROW) {
             self.shunned_until.clear();
         }
-        (self.are_mute, self.left_mute) = (false, Some(0));
+        (self.are_mute, self.left_mute, self.news) = (false, Some(0), News::default());
     }
 
     /// `link` was the first to answer a poll, and `took` so long. That counts against it if others have done much better.
@@ -381,6 +383,7 @@ impl Gateways {
 
     /// A dial that goes unanswered is followed by ever more, to any voter.
     fn dial(&mut self, cx: &mut Context, allowed_at: Time) {
+        let allowed_at = allowed_at.max(self.news.may_dial_at(cx.links));
         if !cx.is_due(allowed_at.max(self.dial_at).max(cx.links.may_dial_at())) {
             return;
         }
@@ -400,6 +403,7 @@ impl Gateways {
         // Handshakes wait behind a view, and would only add to that.
         self.dials += u32::from(!self.ready.is_empty()) * if self.is_receiving { 4 } else { 1 };
         self.dial_at = cx.now + doubled(self.handshake(), self.dials / 4, ANSWER_WAIT_MAX);
+        self.news.note_dial(cx.now, cx.links);
         cx.is_due(self.dial_at);
     }
 

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `host` | what it needs of the guest or the voter that runs it |
 //! | `gateways` | keeps the two links, and replaces one that fails |
+//! | `news` | keeps dials out of the way of a long change of the roster |
 //! | `upstreams` | whom it takes views from, and when it moves |
 //! | `unpacking` | the work on a view that another thread can do |
 //! | `gauge` | whether a late upstream leaves a long link idle |
@@ -25,9 +26,12 @@ mod gateways;
 mod gauge;
 mod heats;
 mod host;
+mod news;
 mod polls;
 mod scope;
 mod standard;
+#[cfg(all(test, feature = "stand-in"))]
+mod tests;
 mod unpacking;
 mod upstreams;
 
@@ -153,6 +157,10 @@ impl Follower {
 
     pub fn note_closed(&mut self, link: LinkId) {
         self.closed.push(link);
+    }
+
+    pub fn note_part_of_change(&mut self, now: Time, link: LinkId, links: &Links) {
+        self.gateways.news.note_part(now, link, links);
     }
 
     /// When its oldest open poll began.
