@@ -29,6 +29,23 @@ With no note at all, a process that is over 3 s old when it first sees a value d
 - The folder was copied before the slot's last value.
 - The roster changed while the site was off, after a power cut or since it last ran 0.5.0.
 
-**Left.** A process with no note that catches up within 3 s still takes its first view for old, or every new spare would fail its first update. A disk image of a holder that still runs looks just like that holder after a power cut.
-
 **Tests.** `waiting_update_replaces_a_holders_value`, `early_update_replaces_standbys_across_a_change`, `a_value_above_the_note_is_old_only_under_the_folders_own_take`, `a_take_of_this_process_hides_no_value_from_the_floor_on`, `a_take_is_its_own_only_to_the_folder_that_signed_it`.
+
+## Four more ways
+
+Each was then shown on real processes, with 200 for both calls. The first two had been left on purpose, the third was a lead, and a model tester found the last.
+
+| The folder | Why the spare's value passed for old | Now | Script |
+|---|---|---|---|
+| Is a disk image of the running spare | The note had the same inode and birth time, so the spare's take was its own | The note's name has the boot and the device too | `disk_image_replaces_spares_value` |
+| Is new or read-only, and catches up within 3 s | With no note, the first view counts as old | **Open** | `new_folder_replaces_spares_value` |
+| Outlived a restore of every `data/` | The note was above the seqs that the fleet used again | A note at or above the process's floor is dropped, with the updates that wait | `set_back_hides_spares_value` |
+| Signed a take that never landed | The spare's take had the same seq | The note has the take's digest | `lost_take_hides_spares_value` |
+
+**Cost.** An image looks just like its original after a power cut, so the two now fare alike. If the cut cost the note a value, an update that comes before the node has caught up gets 504, and early tickets are void. A crash or a clean reboot costs nothing.
+
+**The attempt at a new folder.** With the 3 s set to none, the script holds. But a process with no note cannot tell a value from before its start from one of a moment later, since no entry has a time.
+So the first update of each new spare, and of a node on a new disk, failed with no other copy running. Three fault tests demand that it is saved: `an_early_value_gives_way_only_to_one_from_another_folder`, `a_displaced_voters_updates_end_and_leave_the_standbys_value` and `a_take_adds_no_round_to_those_in_which_a_voter_catches_up`.
+That would fail a call after an ordinary fault, to order two calls that overlap at two running copies. It was committed and taken back. Left to try: to open the client port only once such a process has caught up.
+
+**Also left,** by reading. A copy of a running spare of 0.5.0 takes that spare's take for its own, as that release notes nothing else. And a fleet that was set back can pass the note again while an update waits.

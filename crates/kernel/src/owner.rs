@@ -132,8 +132,11 @@ impl Owner {
     }
 
     /// R24: a guest learns its floor only after it has taken its first fresh view.
-    pub fn note_floor(&mut self, floor: Option<Round>) {
-        self.heritage.note_floor(floor);
+    pub fn note_floor(&mut self, tenure: Tenure, round: Round) {
+        if self.heritage.note_floor(tenure.floor) && tenure.roster.has_takes() {
+            self.drop_values();
+            tenure.effects.push_back(Effect::Overtaken { round });
+        }
     }
 
     /// Whether a second entry must follow the last, which only begins to take the slot (R23, G7).
@@ -325,10 +328,10 @@ impl Owner {
         }
         let round = snapshot.round();
         // A voter may have learnt its floor since the last view, or reach it with this one.
-        self.heritage.note_floor(*floor);
-        let is_overtaken =
-            self.heritage.note_view(now, view, round, *slot) && self.hold.writes_from().is_none();
-        self.heritage.note_floor(*floor);
+        let is_new = self.heritage.note_floor(*floor)
+            | self.heritage.note_view(now, view, round, *slot)
+            | self.heritage.note_floor(*floor);
+        let is_overtaken = is_new && self.hold.writes_from().is_none();
         let effect = match foreign {
             Some(seq) if !is_taking && is_from(self.first_floor, seq) => {
                 Some(Effect::Displaced { seq, round })

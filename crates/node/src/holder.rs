@@ -23,11 +23,13 @@ const NOTE_FILE: &str = "slot.note";
 /// The last take. Release 0.5.0 reads this too. It may replace it with an even seq up to which it has seen its slot,
 /// and then keeps the take in the second file.
 const TAKE_FILES: [&str; 2] = ["holder", "take"];
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Record {
     known: Seq,
     take: Seq,
+    digest: Option<Digest>,
     /// Names the file that the take was first written to. The original of a copy may still hold the slot with it.
     home: Digest,
 }
@@ -55,11 +57,11 @@ impl NoteFile {
         self.file.write_all_at(&encode(&(record, hash_of("slot note", &(self.cluster, record)))), 0)
     }
 
-    /// A name that no copy of the file has.
+    /// A name that no copy of the file has. It ends with this boot, since a disk image shares all else.
     fn name(&self) -> Option<Digest> {
-        let it = self.file.metadata().ok()?;
+        let (boot, it) = (fs::read(BOOT_ID).ok()?, self.file.metadata().ok()?);
         let born = it.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        Some(hash_of("slot note's file", &(it.ino(), born.map(|it| it.as_nanos()))))
+        Some(hash_of("slot note's file", &(boot, it.dev(), it.ino(), born.map(|it| it.as_nanos()))))
     }
 }
 
@@ -92,23 +94,25 @@ impl HolderNote {
         if let Some(seq) = holder.filter(|it| *it > record.take) {
             record.known = record.known.max(seq);
             if is_take(&seq) {
-                (record.take, record.home) = (seq, here.unwrap_or_default());
+                (record.take, record.digest, record.home) = (seq, None, here.unwrap_or_default());
             }
         }
         record.known = record.known.max(outer.map_or(0, |it| it.known));
         let take = Some(record.take).filter(|it| is_take(it) && here == Some(record.home));
+        let digest = take.and(record.digest);
         let is_found = inner.is_some() || outer.is_some() || holder.is_some();
 
         let ((wakes_writer, wakes), unwritten) =
             (mpsc::sync_channel(1), Arc::<Mutex<SlotNote>>::default());
         let newest = unwritten.clone();
-        let last = is_found.then_some(SlotNote { known: record.known, take });
+        let last = is_found.then_some(SlotNote { known: record.known, take, digest });
         std::thread::spawn(move || {
             for note in wakes.into_iter().map(|()| *newest.lock()) {
                 let new_take = note.take.filter(|it| *it != record.take);
                 record.known = note.known;
                 if let Some(take) = new_take {
-                    (record.take, record.home) = (take, here.unwrap_or_default());
+                    (record.take, record.digest) = (take, note.digest);
+                    record.home = here.unwrap_or_default();
                 }
                 files.iter().flatten().for_each(|it| _ = it.write(record));
                 if let Some(take) = new_take {
@@ -151,7 +155,8 @@ mod tests {
     use super::*;
     use crate::testing::configs;
 
-    const NOTE: SlotNote = SlotNote { known: 20, take: Some(11) };
+    const NOTE: SlotNote = SlotNote { known: 20, take: Some(11), digest: Some(Digest([7; 32])) };
+    const NO_TAKE: SlotNote = SlotNote { take: None, digest: None, ..NOTE };
 
     fn open(folder: &Folder) -> HolderNote {
         HolderNote::open(folder, &configs(&[([127, 0, 0, 1], 1).into()])[0].roster)
@@ -177,7 +182,7 @@ mod tests {
             fs::copy(own.data().join(name), copy.data().join(name)).unwrap();
         }
         let notes = [own, copy].map(|it| open(&it).get());
-        assert_eq!(notes, [Some(NOTE), Some(SlotNote { take: None, ..NOTE })]);
+        assert_eq!(notes, [Some(NOTE), Some(NO_TAKE)]);
     }
 
     #[test]
@@ -185,7 +190,7 @@ mod tests {
         let (_dir, folder) = noted();
         fs::remove_dir_all(folder.data()).unwrap();
         let note = open(&folder);
-        assert_eq!((note.get(), note.rank()), (Some(SlotNote { take: None, ..NOTE }), None));
+        assert_eq!((note.get(), note.rank()), (Some(NO_TAKE), None));
     }
 
     #[test]

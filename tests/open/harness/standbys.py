@@ -1,6 +1,7 @@
 """Cases in which a copy of a site's folder runs in its place."""
 
 import shutil
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -68,4 +69,28 @@ def early_update(
         original.host.drop()
     shown = value(sites[0].view(), 3)
     is_wrong = shown != (b"early" if CONTROL else b"later")
+    return is_wrong, f"the update got {early.result()}, and the slot has {shown!r}"
+
+
+def light_pair() -> tuple[Site, Site, Site]:
+    """A lone voter, its light site, and a place for that site's spare. None runs yet."""
+    home, line, spare = (Line(it) for it in range(3))
+    voter, site = on_lines([home], light=[line])
+    return voter, site, Site(2, spare.host)
+
+
+def update_beside_spare(voter: Site, site: Site, spare: Site) -> Verdict:
+    """The site starts while it is cut off, and gets an update. Its running spare saves another, and the line is back."""
+    site.host.drop("ip daddr != 127.0.0.1")
+    site.start()
+    reach(lambda: site.call("GET", "/readyz")[0], "the site answers")
+    with ThreadPoolExecutor() as threads:
+        early = threads.submit(put, site, "early")
+        time.sleep(0.3)
+        if not CONTROL:
+            spare.save(b"later")
+        site.host.drop()
+    shown = value(voter.view(), site.number)
+    unrivalled = b"early" if early.result() == 200 else b"before"
+    is_wrong = shown != (unrivalled if CONTROL else b"later")
     return is_wrong, f"the update got {early.result()}, and the slot has {shown!r}"

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::lattice::{Round, Seq, View, seq_of, take_of};
+use crate::crypto::Digest;
+use crate::lattice::{Entry, Round, Seq, View, seq_of, take_of};
+use crate::roster::number_at;
 use crate::{NodeId, Time};
 
 /// With no note, a process that is no older than this takes what its slot holds for older still.
@@ -15,8 +17,10 @@ pub struct SlotNote {
     /// there is from a later call.
     pub known: Seq,
     /// The last take that was signed in this very folder. Its process has ended, so its values are old too, even
-    /// those that `known` lacks after a power cut.
+    /// those that `known` lacks after a crash.
     pub take: Option<Seq>,
+    /// That take's digest, since it may never have landed, and a spare's can have its seq. Release 0.5.0 noted none.
+    pub digest: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -24,9 +28,13 @@ pub(super) struct Heritage {
     note: SlotNote,
     /// The note's take as it was at the start, and whether the highest view shows that.
     inherited: Option<Seq>,
+    digest: Option<Digest>,
     is_inherited_shown: bool,
-    /// That of the highest view so far.
+    /// The note's value as it was at the start, until the floor is known.
+    found: Option<Seq>,
+    /// That of the highest view so far, and the seq of the slot's value there.
     round: Round,
+    value: Seq,
     /// Whether a value above the note counts as another's. With no note, that begins once the process has caught
     /// up, or is no longer young.
     is_wary: bool,
@@ -40,6 +48,8 @@ impl Heritage {
         Self {
             note,
             inherited: note.take,
+            digest: note.digest,
+            found: Some(note.known),
             is_wary: found.is_some(),
             young_until,
             ..Self::default()
@@ -50,8 +60,8 @@ impl Heritage {
         self.is_wary.then_some(self.note)
     }
 
-    pub fn note_own_take(&mut self, seq: Seq) {
-        self.note.take = Some(seq);
+    pub fn note_own_take(&mut self, take: Entry) {
+        (self.note.take, self.note.digest) = (Some(take.seq), Some(take.digest));
     }
 
     pub fn note_value(&mut self, seq: Seq) {
@@ -59,20 +69,30 @@ impl Heritage {
     }
 
     /// The first fresh view is two rounds below the `floor`, and a take that it lacks lets nobody write below that.
-    pub fn note_floor(&mut self, floor: Option<Round>) {
-        let Some(floor) = floor.filter(|floor| self.round + 2 >= *floor) else { return };
+    /// Says whether the note has hidden a value that may be from a later call.
+    pub fn note_floor(&mut self, floor: Option<Round>) -> bool {
+        let Some(floor) = floor.filter(|floor| self.round + 2 >= *floor) else { return false };
         self.is_wary = true;
-        if self.inherited.take().is_some() && self.is_inherited_shown {
+        let inherited = self.inherited.take();
+        // The fleet has been set back behind the note, whose seqs it will use again.
+        let is_ahead = |seq| seq >= seq_of(floor) && number_at(seq) == number_at(seq_of(floor));
+        if self.found.take().is_some_and(is_ahead) {
+            self.note = SlotNote { known: self.value, ..SlotNote::default() };
+            return self.value > 0;
+        }
+        if inherited.is_some() && self.is_inherited_shown {
             self.note_value(seq_of(floor) - 1);
         }
+        false
     }
 
     /// Takes in a view of `round`, and says whether it brings a value that may be from a later call.
     pub fn note_view(&mut self, now: Time, view: &View, round: Round, slot: NodeId) -> bool {
         let [value, take] = [slot, take_of(slot)].map(|cell| view.version(cell).seq);
-        let is_inherited = self.inherited == Some(take);
+        let is_inherited = self.inherited == Some(take)
+            && self.digest.is_none_or(|it| it == view.version(take_of(slot)).digest);
         if round >= self.round {
-            (self.round, self.is_inherited_shown) = (round, is_inherited);
+            (self.round, self.value, self.is_inherited_shown) = (round, value, is_inherited);
         }
         self.is_wary |= self.young_until.is_some_and(|it| now > it);
         let is_new = value > self.note.known;
@@ -84,11 +104,9 @@ impl Heritage {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::crypto::Digest;
-    use crate::lattice::Entry;
 
     /// The take of the folder's last process, and the last of its values that reached the note.
-    const LAGGING: SlotNote = SlotNote { known: 30, take: Some(21) };
+    const LAGGING: SlotNote = SlotNote { known: 30, take: Some(21), digest: None };
 
     /// Whether that view, which has these seqs in the slot's take and value, overtakes the updates that wait.
     fn overtakes(heritage: &mut Heritage, seconds: u64, round: Round, seqs: [Seq; 2]) -> bool {
@@ -108,6 +126,15 @@ mod tests {
     }
 
     #[test]
+    fn a_spares_take_with_the_seq_of_the_folders_own_hides_no_value() {
+        let is_new = |take: &[u8]| {
+            let note = SlotNote { digest: Some(Digest::of(take)), ..LAGGING };
+            overtakes(&mut Heritage::new(Some(note), Time::ZERO), 0, 50, [21, 40])
+        };
+        assert_eq!([b"value", b"other"].map(|it| is_new(it)), [false, true]);
+    }
+
+    #[test]
     fn a_take_of_this_process_hides_no_value_from_the_floor_on() {
         let is_new = |value| {
             let mut heritage = Heritage::new(Some(LAGGING), Time::ZERO);
@@ -116,6 +143,18 @@ mod tests {
             overtakes(&mut heritage, 0, 60, [seq_of(55) + 1, value])
         };
         assert_eq!([seq_of(51), seq_of(52)].map(is_new), [false, true]);
+    }
+
+    #[test]
+    fn a_note_that_is_ahead_of_the_fleet_hides_no_value() {
+        let found = |(known, value)| {
+            let mut heritage =
+                Heritage::new(Some(SlotNote { known, ..SlotNote::default() }), Time::ZERO);
+            assert!(!overtakes(&mut heritage, 0, 50, [21, value]));
+            (heritage.note_floor(Some(52)), heritage.note().unwrap().known)
+        };
+        let notes = [(seq_of(51), 40), (seq_of(52), 40), (seq_of(52), 0)];
+        assert_eq!(notes.map(found), [(false, seq_of(51)), (true, 40), (false, 0)]);
     }
 
     #[test]

@@ -167,7 +167,7 @@ impl Owner {
             self.hold.note_signed(entry);
         }
         match kind {
-            Kind::Take => self.heritage.note_own_take(seq),
+            Kind::Take => self.heritage.note_own_take(entry),
             Kind::Value | Kind::Both => self.heritage.note_value(seq),
             Kind::Claims => {}
         }
