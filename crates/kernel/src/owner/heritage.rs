@@ -8,7 +8,7 @@ use crate::roster::number_at;
 use crate::{NodeId, Time};
 
 /// With no note, a process that is no older than this takes what its slot holds for older still.
-const YOUNG_FOR: Duration = Duration::ZERO;
+const YOUNG_FOR: Duration = Duration::from_secs(3);
 
 /// What a folder keeps of its slot for its next process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,7 +94,7 @@ impl Heritage {
         if round >= self.round {
             (self.round, self.value, self.is_inherited_shown) = (round, value, is_inherited);
         }
-        self.is_wary |= self.young_until.is_some_and(|it| now >= it);
+        self.is_wary |= self.young_until.is_some_and(|it| now > it);
         let is_new = value > self.note.known;
         self.note_value(value);
         is_new && self.is_wary && !is_inherited
