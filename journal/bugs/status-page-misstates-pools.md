@@ -11,7 +11,7 @@
 | A calendar's periods were numbers, and a light site showed dashes with no reason | The row prints what it is given |
 | "Mill L" found none of 132 sites in Mill Lane, and the whole name listed only 8 | A lone letter must be a whole word, and the list has 8 places |
 
-**Fix.** `/v1/pools` gives the fullest period with its own sales and limit, and the table shows those in place of the sum. The share is rounded away from 100%. The status warns of each oversold or blocked pool, from the figures that the metrics already keep.
+**Fix.** `/v1/pools` gives the fullest period with its own sales and limit, and the table shows those in place of the sum. The share is 100% only for a period that is just full. The status warns of each oversold or blocked pool, from the figures that the metrics already keep.
 Periods of a calendar are times, and a light site says why it has no figures. After another word, a letter matches the start of a word, and a button lists every match.
 
 **Cost.** A node whose status is asked for adds up its pools at most once a second, and only if a claim has changed.

@@ -1,5 +1,6 @@
 //! Read the pools, and what is free in them.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use axum::extract::rejection::PathRejection;
@@ -213,14 +214,14 @@ pub(crate) async fn pools(
     answer((&app, visit, reader), seen, size, add_up).await
 }
 
-/// It rounds away from 100, so only a period that is just full has that.
+/// Only a period that is just full is at 100.
 fn percent(it: &Fullest) -> u64 {
-    let (hundredfold, limit) = (100 * u128::from(it.sold), u128::from(it.limit.max(1)));
-    let percent = match it.sold > it.limit {
-        true => hundredfold.div_ceil(limit).max(101),
-        false => hundredfold / limit,
-    };
-    percent.try_into().unwrap_or(u64::MAX)
+    let nearest = (100.0 * it.sold as f64 / it.limit.max(1) as f64).round() as u64;
+    match it.sold.cmp(&it.limit) {
+        Ordering::Less => nearest.min(99),
+        Ordering::Equal => 100,
+        Ordering::Greater => nearest.max(101),
+    }
 }
 
 fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
@@ -266,7 +267,7 @@ fn terms_of(seen: &Seen, pool: &Pool, me: NodeId) -> PoolTerms {
 
 #[test]
 fn only_a_period_that_is_just_full_is_at_100_percent() {
-    let shares = [(996, 1000), (1000, 1000), (1001, 1000), (1, 0), (u64::MAX - 1, u64::MAX)];
+    let shares = [(996, 1000), (1000, 1000), (1001, 1000), (1, 0), (601, 500)];
     let percents = shares.map(|(sold, limit)| percent(&Fullest { period: 0, sold, limit }));
-    assert_eq!(percents, [99, 100, 101, 101, 99]);
+    assert_eq!(percents, [99, 100, 101, 101, 120]);
 }
