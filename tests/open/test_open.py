@@ -16,6 +16,7 @@ PANIC_BY_DESIGN = {
     "a_roster_is_not_entered_without_proof",
     "nor_on_a_ballot_that_names_it_and_has_no_quorum",
     "a_roster_is_not_entered_twice",
+    "one_thread_shows_an_order_that_could_deadlock_two",
     "a_roster_is_not_entered_on_an_unnamed_certificate_alone",
 }
 
