@@ -22,14 +22,15 @@ def case() -> Verdict:
     guest.start()
     reach(lambda: shows_mark(guest), "the guest shows the mark")
     guest.kill()
+    (guest.dir / "evidence").unlink()
     if not CONTROL:
         turn_forgetful(voters[GATEWAY])
         reach(voters[GATEWAY].is_ready, "the liar is ready")
     shown = []
     for call in [("GET", "/v1/scan"), ("POST", "/v1/update-then-scan", b"value")]:
-        guest.kill()
-        (guest.dir / "evidence").unlink(missing_ok=True)
         guest.start()
         view = reach(partial(guest.ask, *call), "the guest answers")
         shown.append(bool(view["slots"][LIGHT].get("equivocated")))
+        guest.kill()
+        (guest.dir / "evidence").unlink(missing_ok=True)
     return not all(shown), f"its first views show the mark: {shown}"
