@@ -31,4 +31,55 @@ No seed or time limit changed. The four rows with a **No** were then changed as 
 A second model reader checked the rolling upgrade's way back, which is now refused while a seller is off. The new step demands that refusal, and success once the seller is back. It is as strict for the new rule, and covers less:
 no light site is off through a completed way back, and none writes its claims anew at a start.
 
-Three of a tester's scripts on reused ids now restart the site first, since a running site no longer grants an id that it has just forgotten. One of them no longer skips a run with missed views. Those had no second reader.
+Three of a tester's scripts on reused ids now restart the site first, since a running site no longer grants an id that it has just forgotten. One of them no longer skips a run with missed views. The reading below covers the restart, but not the skip.
+
+## A last reading
+
+Another model reader, which wrote none of the changes, listed every assertion and test of 0.5.0 that is changed or gone, in unit tests and `tests/open` too. It left out what the table above and [the reading for overload](checks-changed-for-overload.md) have judged.
+It found that the checks which that reading asked for are back: the light site's rate under version 8, the voter's grant under both versions, the hubs' bound of 1 s, and the further seeds. It ran only the one script that it changed.
+
+### Checks of the release
+
+| The check | What changed | As strict? |
+|---|---|---|
+| `guest_loses_a_mark_with_its_folder` | It must now hold, for update-then-scan too. But it no longer demanded that the file which it deletes exists | **Weaker in its set-up, and restored.** It holds in three runs of three, and shows its bug on 0.5.0 |
+| Mixed seed 673 under version 8 | It left `seeds_with_voters_that_return_together_pass` | **Weaker, and it stays so.** The old form fails. It is an expected failure with the same seed and limit, and a known issue |
+| `a_standing_queue_sheds_reads_and_then_writes_until_it_has_drained` | A scan is now shed at half of its timeout, as an update is, and not at a fifth. The same five requests have exact results | Yes, for the new rule, which the manual gives. The old form cannot hold beside it |
+| `known_issue_takes_are_slow_in_a_large_crowded_fleet` | Four seeds in place of one, which now meets the limit by 0.02 s. The load and the limit are the same | Yes. The bug stays listed, and all four must pass before it can go |
+| `known_issue_an_update_at_the_very_end_of_a_gap_times_out` | Plain. The timeout is 60 s and not 1, and the pause is renewed, so 10 ms are still left | Stricter. It must now get 429, however late the request comes |
+| `known_issue_takes_time_out_on_slow_processors_after_a_blackout` | Plain, with the same seeds and limit | Stricter |
+| `known_issue_an_opening_replaces_an_entry_that_lands_after_its_barrier` | Its name now says that it runs under version 8, as it always did | Yes |
+| The bounds on how far two known issues could grow, for forging relays and a thin follower among liars | Gone | Stricter. The tighter bound beside each must now hold |
+| `tests/open/cases.toml` | Four scripts went from open to fixed. None went the other way, and none is gone | Stricter |
+| The harness of early updates | It has new options, whose defaults give the old steps | Yes |
+| `test_the_known_issues_name_just_the_expected_failures` | It excepts one more test that must panic, for the order of locks | Yes. That panic is the rule, and no bug |
+| `test_the_table_of_pools_shows_their_use` | Exact cells for the new columns | Yes |
+| Unit tests of tickets, ages, packed fields and the roster's file, and the bound on a guest's messages | New arguments, types or names, with the same expected values | Yes |
+| `enter-twice` and the other reworded lines of `scripts/weaken` | They follow the code. `claims-starve-values` names another test of the same rule | Yes, as read. `note-stands-still` is coarser: it breaks a function, and no longer one call of it |
+
+### Checks that are newer than the release
+
+| The check | What changed | As strict? |
+|---|---|---|
+| The four scripts on promotions, and four on reused ids | They share their steps. A site must lose its saved ids before it can forget one | Yes. Their waits and verdicts are the same |
+| The page's eleven expected failures | Plain tests with exact texts. The frozen follower is in an idle fleet, and the test does not time the 10 s | Stricter. Each of the eleven has its case |
+| The slow disk that was at times not listed | Plain, with one more speed | Stricter |
+| `of_a_crowd_of_small_updates_only_the_first_and_the_newest_are_sent` | Under 600 of 1,000, where its first form had 200 | Yes, for the new rule: a crowd begins at 512 updates, and not at 128 |
+
+### The assumptions
+
+One row is reworded. It said that scans list "known losses" after a disaster, and now says what that list misses, and that a liar's salvage can add to it.
+The program is as it was, and the specification of 0.5.0 said so. But **for a user it is a weaker statement**: the reference said that each listed value is known to be gone. It is a correction and no fix, and the reference now has it too.
+Six other rows left that page for the known issues, so they count as bugs again. That is stricter.
+
+### The testers' loads, adapted once more
+
+These copies follow the new rules, and are not part of the project. Each rule is in the manual. Three are demanded as well as allowed: a give-back leaves a past period, such a period has nothing free, and a replaced key's value is not added.
+Only a lost folder now excuses a forgotten id, and such a grant still fails the run. Four excuses were wider than their rules:
+
+| The excuse | What it can hide |
+|---|---|
+| A reservation with no id stands for a missing one, by the largest amount and not the sum, and even if no list is full | One of two lost reservations in a period |
+| `partial` excuses the present period, and any period at a site whose clock can be set | A give-back that keeps too little there. The tester's load had no such check at all |
+| Any disaster in a run ends the demand that a give-back leaves a past period | A lowered past before that disaster, or long after it |
+| Any answer `given_back` lets its bid be listed as `kept` | A bid that is for sale though its give-back overtook it |
