@@ -38,7 +38,8 @@ def changed(items: tuple[int, ...], slot: int, by: int) -> tuple[int, ...]:
 
 @plant("lost")
 def stale_scan_a_microsecond_after_an_ack(c: Checker) -> None:
-    update = next(u for u in c.acks[50:] if all(v.end > u.end + 1 or v.seqs[u.node] < u.seq for v in c.views))
+    later = c.acks[len(c.acks) // 2 :]
+    update = next(u for u in later if all(v.end > u.end + 1 or v.seqs[u.node] < u.seq for v in c.views))
     add_scan(c, just_before(c, update), update.end + 1)
 
 
