@@ -42,7 +42,7 @@ Three more of the search's tests failed, since a give-back no longer took effect
 | No excuse for a rival's dropped period | Any restart then refuses the repeat of a true grant, once a neighbour's list is full |
 | The rival keeps a period listed while it is overbooked | A liar could overbook every period, and so fill its rivals' lists |
 | A rival does not count on a give-back that is below its slot's take | Power that was given back stays unsold after each restart, until the site writes claims again |
-| The next process waits until no claims from before its take can land | This would end it at the root, but needs the voters' word before a first write of claims. It is the one to try next |
+| The next process waits until no claims from before its take can land | This would end it at the root, but needs the voters' word before a first write of claims. [The wait has been built](bugs/late-claims-are-hidden.md), and the poll has not |
 
 **A repeat could raise the amounts of dropped periods** after a restart, under a fast clock. A bid that loses its first period now gets a fingerprint of all that it asked for, and a repeat must match that (`a_fast_clock_lets_no_repeat_raise_a_dropped_period`).
 It takes 10 bytes, as a dropped span of a pool that cannot exist, which 0.5.0 carries on and counts for nothing. A bid that 0.5.0 has cut has none, so its repeat is refused, and `bids` shows the rest as `kept`. Checking the room instead would not do, since the site no longer knows its own other bids there.

@@ -70,6 +70,8 @@ pub(crate) struct Owner {
     signed_update: u64,
     certified_seq: Seq,
     is_held: bool,
+    /// Under any roster.
+    has_signed_claims: bool,
     hold: Hold,
     heritage: Heritage,
     takeover: Takeover,

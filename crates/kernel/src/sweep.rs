@@ -3,7 +3,7 @@
 //! A value is **late** once a view has a higher take of its slot. No voter vouches for such a value, but it may have
 //! been sealed before, and then lives for as long as that seal is renewed (R9). Voters must renew it, since it may
 //! be in a lock. So the holder waits until only a renewal can be live, and asks a quorum whether they have made one.
-//! That **sweep** is a poll whose nonce names a round.
+//! That **sweep** is a poll whose nonce names a round. Claims can be late too, but no poll asks for those.
 
 use std::collections::BTreeMap;
 
@@ -58,9 +58,7 @@ impl Sweep {
 }
 
 fn is_late(entry: &Entry, view: &View) -> bool {
-    entry.seq < view.version(take_of(entry.slot)).seq
-        && entry.cell() == entry.slot
-        && view.is_raised_by(entry)
+    entry.seq < view.version(take_of(entry.slot)).seq && view.is_raised_by(entry)
 }
 
 /// What a member's polls and answers need to know of sweeps.
@@ -109,14 +107,15 @@ impl Sweeps {
 }
 
 impl Kernel {
-    /// Whether [`Kernel::vouch`] refuses this entry, as a value from before its slot's last take.
+    /// Whether [`Kernel::vouch`] refuses this entry, as one from before its slot's last take.
     pub fn is_late(&self, entry: &Entry) -> bool {
         is_late(entry, &self.snapshot().view)
     }
 
     /// It must run before the vouch for a renewal in `round` leaves.
     pub(crate) fn note_renewal(&self, round: Round, filled: &Filled) {
-        for entry in filled.batch().entries().iter().filter(|it| self.is_late(it)) {
+        let values = filled.batch().entries().iter().filter(|it| it.cell() == it.slot);
+        for entry in values.filter(|it| self.is_late(it)) {
             let mut sweeps = self.witness.sweeps();
             let last = sweeps.renewed.entry(entry.slot).or_insert((round, *entry));
             *last = (round.max(last.0), *entry.max(&last.1));

@@ -19,8 +19,18 @@ impl Owner {
     /// The first round in which it may sign: its floor (R11), or that in which its take has settled.
     pub(super) fn first_round(&self, floor: Option<Round>, snapshot: &Snapshot) -> Option<Round> {
         // R25: a sweep also waits until a seal from before the take can be live only by a renewal.
-        let wait = if self.waiting_sweeps.is_empty() { 0 } else { LIVE_ROUNDS };
+        let is_free = self.waiting_sweeps.is_empty() && !self.may_hide_claims(snapshot);
+        let wait = if is_free { 0 } else { LIVE_ROUNDS };
         floor.map(|floor| self.hold.first_round(&snapshot.view).map_or(floor, |it| it + wait))
+    }
+
+    /// R25: whether its first claims wait, and could hide a give-back or a mark that the last holder has signed.
+    /// A slot that shows no claims has had neither.
+    fn may_hide_claims(&self, snapshot: &Snapshot) -> bool {
+        let has_claims = |take: &Entry| !Body::of(snapshot.claims(take.slot).1).claims.is_empty();
+        !self.has_signed_claims
+            && self.waiting.len() > self.waiting_values.len()
+            && self.hold.take().is_some_and(has_claims)
     }
 
     /// R1: one entry a round, while the roster has seqs.
@@ -169,7 +179,7 @@ impl Owner {
         match kind {
             Kind::Take => self.heritage.note_own_take(entry),
             Kind::Value | Kind::Both => self.heritage.note_value(seq),
-            Kind::Claims => {}
+            Kind::Claims => self.has_signed_claims = true,
         }
         // G7: another copy of a light site could still erase these claims, so nothing may be granted yet.
         let is_unsafe = kind == Kind::Both

@@ -29,7 +29,7 @@ fn with_holder(copies: u8, values: u8, left: Left) -> State {
 
 #[test]
 fn a_second_copy_erases_no_grant_of_the_holder() {
-    let left = Left { rounds: 6, takes: 1, writes: 3, ..Left::default() };
+    let left = Left { rounds: 9, takes: 1, writes: 3, ..Left::default() };
     assert_eq!(with_holder(2, 0, left).search().grants, 2);
 }
 
@@ -48,7 +48,7 @@ fn three_copies_sign_no_seq_twice_and_never_all_stop() {
 
 #[test]
 fn a_holder_that_loses_its_disk_erases_no_grant() {
-    let left = Left { rounds: 8, takes: 1, writes: 3, restarts: 1, changes: 0 };
+    let left = Left { rounds: 11, takes: 1, writes: 3, restarts: 1, changes: 0 };
     assert_eq!(with_holder(1, 1, left).search().grants, 2);
 }
 
@@ -143,8 +143,8 @@ fn an_early_value_gives_way_only_to_one_from_another_folder() {
         let mut state = State::new(NEW, 2, 1, Left { restarts: 1, ..Left::PLENTY });
         state.run(0, 8);
         state.must(Step::Restart(0, has_disk));
-        state.run(1, if has_standby { 8 } else { 0 });
-        state.run(0, 8);
+        state.run(1, if has_standby { 11 } else { 0 });
+        state.run(0, 11);
         assert_eq!(state.copy(0).saved.is_empty(), state.copy(0).overtaken > 0);
         state.copy(0).saved.is_empty()
     };

@@ -1,17 +1,34 @@
-//! A dead process's last value, which a liar holds up while the next process sweeps (R25).
+//! A dead process's last entry, which a liar holds up while the next process takes over (R25).
 
 use stillframe_core::NodeId;
 use stillframe_core::io::Standing;
-use stillframe_core::lattice::{Published, Seal, Warrant};
+use stillframe_core::lattice::{Published, Seal, Warrant, take_of};
 use stillframe_core::message::Subject;
 use stillframe_sim::process::Pid;
 use stillframe_sim::{Verdict, ms};
 
-use crate::script::{Script, carries_entry_of, cluster_of_writers, entries_of, is, vouches_of};
+use crate::script::{
+    Script, carries_entry_of, cluster, cluster_of_writers, entries_of, in_order, is, sent_by,
+    votes_of, vouches_of,
+};
 
 /// X has signed a value that only B has, and has restarted.
 fn after_a_late_value() -> (Script, [Pid; 4], Published) {
-    let (mut script, cast @ [_, x, ..]) = cluster_of_writers();
+    after_a_late_entry(cluster_of_writers())
+}
+
+/// The same with claims, of which the slot has earlier ones.
+fn after_late_claims() -> (Script, [Pid; 4], Published) {
+    let (mut script, all) = cluster();
+    script.clients.claimers.extend(all);
+    script.take_slots(&all).unwrap();
+    script.wait(ms(200));
+    after_a_late_entry(in_order(script))
+}
+
+fn after_a_late_entry(
+    (mut script, cast @ [_, x, ..]): (Script, [Pid; 4]),
+) -> (Script, [Pid; 4], Published) {
     // Its seq must still be in the window once the restart and the sweep have used up their rounds.
     script.urge(x, 60);
     script.forget();
@@ -129,4 +146,58 @@ fn a_voter_that_may_have_forgotten_a_renewal_objects() {
     assert!(script.clients.answer(sweep).is_none());
     script.cancel(sweep);
     script.finish(&[x, y, z]);
+}
+
+#[test]
+fn no_voter_vouches_for_claims_from_before_a_take() {
+    let (mut script, [b, x, y, z], late) = after_late_claims();
+    script.take_over(b);
+    let claim = script.update(x);
+    carry_round(&mut script, [b, x, y, z], &mut None);
+    assert!(script.snapshot().view.version(take_of(x as NodeId)).seq > late.seq);
+    let cut = script.cut_of(std::slice::from_ref(&late));
+    script.propose(b, &[x, y, z], cut);
+    script.wait(ms(2000));
+    assert!([x, y, z].iter().all(|pid| vouches_of(&script, *pid).all(|it| *it != cut)));
+    script.unblock();
+    script.answer(claim);
+    script.finish(&[x, y, z]);
+}
+
+/// B has X's late claims sealed beside its take, and shows them once X has signed claims that would hide them.
+fn hold_claims_until_they_are_hidden(renews: bool) {
+    let (mut script, cast @ [b, x, y, z], late) = after_late_claims();
+    script.take_over(b);
+    let first = script.seal(b, &[y, z], std::slice::from_ref(&late));
+    let mut renewed = renews.then(|| first.clone());
+    script.update(x);
+    carry_round(&mut script, cast, &mut renewed);
+    script.forget();
+    let has_signed = |script: &Script| sent_by(script, x).any(|it| carries_entry_of(it, x));
+    for _ in 0..9 {
+        script.wait(ms(300));
+        if !has_signed(&script) {
+            carry_round(&mut script, cast, &mut renewed);
+        }
+    }
+    assert!(has_signed(&script), "X has signed no claims");
+    let seals = [renewed.unwrap_or(first), script.seal(b, &[y, z], &[])];
+    let (ballot, _) = script.ballot(&seals);
+    seals.iter().for_each(|seal| script.show(b, &[y, z], seal));
+    script.wait(ms(1000));
+    assert!(votes_of(&script, y).all(|it| *it != ballot), "claims land that will be hidden");
+    script.unblock();
+    script.finish(&[x, y, z]);
+}
+
+#[test]
+fn a_new_process_signs_claims_only_once_the_last_ones_have_lapsed() {
+    hold_claims_until_they_are_hidden(false);
+}
+
+/// `journal/bugs/late-claims-are-hidden.md` says why this is expected to fail.
+#[test]
+#[should_panic(expected = "claims land that will be hidden")]
+fn known_issue_a_liar_renews_late_claims_until_they_are_hidden() {
+    hold_claims_until_they_are_hidden(true);
 }
