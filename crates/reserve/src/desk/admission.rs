@@ -31,8 +31,11 @@ impl Desk {
             match (!waits).then(|| self.admit(&arrival, seen)) {
                 Some(Ok(())) if is_claim => new.extend(is_new.then_some(name)),
                 Some(Ok(())) => self.refuse_overtaken(&arrival.request, &mut waiting),
-                // The calls before it may make room.
-                Some(Err(outcome)) if outcome != Outcome::Full || !self.is_busy() || !may_wait => {
+                // The calls before it may make room. C3: or it may repeat a claim that rivals still count.
+                Some(Err(outcome))
+                    if self.withdrawal.is_none()
+                        && (outcome != Outcome::Full || !self.is_busy() || !may_wait) =>
+                {
                     self.answer(arrival.call, outcome);
                 }
                 _ => {
