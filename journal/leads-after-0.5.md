@@ -7,10 +7,8 @@ Model testers tried the release, and then its fixes. Their finds are in [bugs/](
 - Demoted sites keep their voting keys, so followers can hold a quorum of an earlier roster's. The manual lets any number of followers be hostile.
 - A lower `--ahead` or `--periods` weakens the check of a later `--free-from`.
 - A cancellation at a full list may be pushed out by later ones, and 0.5.0 ignores one that is listed under a hash.
-- `verify` may reject a true ledger in which an id's reuse is the first change after a disaster. The ledger may miss an unseen reuse of an id whose bid a disaster had restored.
 - A paused copy of a follower writes itself a sound log (H18) after its original has voted. The tester found no harm within f faults, and the fleet stalled in two tries beyond them.
 - A site that a restart retires starts as an old voter until `begin` has run there.
-- An archive misses a set-back if the slot's seq has caught up, and would then count a bid twice.
 - An archive that was away may mark a correct site `doubtful`. A liar that erases its list just before it is caught may get no such mark.
 - `history values` checks only checksums, and not each view's certificate.
 - A follower that 0.5.0 moved gets its old region back if it becomes a light site again.

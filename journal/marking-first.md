@@ -20,7 +20,7 @@ The desk answers once the write with the mark is acknowledged (C2). So a process
 
 - **A change of the roster between the judgment and the mark.** The search of orders at once had a site sell 6 under a rating that had just fallen to 4. By reading, a standby could also have withdrawn the claim meanwhile. Such a bid is now judged again.
 - **The receipt.** A rival can ask while the mark is saved, so the answering view may have no room. The clerk keeps the view that had.
-- **A dead process's mark can land late,** and be hidden by its successor, which then withdraws the claim. A ledger that sees the claim undecided again forgets that mark. One that misses that view keeps a sale that nobody made, which takes a held-up entry and a gap at once.
+- **A dead process's mark can land late,** and be hidden by its successor, which then withdraws the claim. A ledger that sees the claim undecided again forgets that mark. One that misses that view kept a sale that nobody made, and [now marks it](bugs/ledger-keeps-what-was-undone.md).
 - **A light site's value came between the two writes,** and used the credit that was meant for the mark. Its values now wait for two entries of claims, and a voter's for one as before.
 
 ## Cost

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
+use redb::{ReadOnlyTable, ReadableTable, Table, TableDefinition, WriteTransaction};
 use stillframe_core::NodeId;
 use stillframe_reserve::Seen;
 use stillframe_reserve::ledger::{Account, Balance, Key, Miss, ReleasedAccount, is_listed};
@@ -88,13 +88,13 @@ impl Posting {
         })
     }
 
-    /// Brings the `changed` accounts up to the view at `time`.
+    /// Brings the `changed` accounts up to the view at `time`, from the one `before`.
     pub fn post(
         &mut self,
         tables: &WriteTransaction,
         changed: &BTreeSet<Key>,
         seen: &Seen,
-        time: u64,
+        [before, time]: [u64; 2],
         follows: bool,
     ) -> Result<()> {
         for keys in Vec::from_iter(changed).chunks(POSTED_MAX) {
@@ -102,7 +102,8 @@ impl Posting {
             let stored = tables.open_table(ACCOUNTS)?;
             for &&key in keys {
                 let (pool, block, slot) = block_of(key);
-                for view in self.account(&stored, key)?.observe(key, seen, time, follows) {
+                for view in self.account(&stored, key)?.observe(key, seen, [before, time], follows)
+                {
                     *self.proofs.entry((pool, block, slot, view)).or_default() |=
                         bit_of(key.period);
                 }
@@ -242,15 +243,24 @@ pub fn accounts(
     }))
 }
 
-/// The times of all views that prove the account.
-pub fn proofs(index: &Reading, key: Key, account: &Account) -> Result<BTreeSet<u64>> {
-    let (mut proofs, name) =
-        (account.proofs(), |view| (key.pool, key.period / BLOCK, key.slot, view));
-    for row in index.0.open_table(PROOFS)?.range(name(0)..=name(u64::MAX))? {
-        let (name, bits) = row?;
-        proofs.extend((bits.value() & bit_of(key.period) != 0).then(|| name.value().3));
+/// The proofs that accounts have handed over. Opening their table takes longer than reading a row.
+pub struct Proofs(ReadOnlyTable<(u16, u64, u32, u64), u128>);
+
+impl Proofs {
+    pub fn open(index: &Reading) -> Result<Self> {
+        Ok(Self(index.0.open_table(PROOFS)?))
     }
-    Ok(proofs)
+
+    /// The times of all views that prove the account.
+    pub fn of(&self, key: Key, account: &Account) -> Result<BTreeSet<u64>> {
+        let (mut proofs, name) =
+            (account.proofs(), |view| (key.pool, key.period / BLOCK, key.slot, view));
+        for row in self.0.range(name(0)..=name(u64::MAX))? {
+            let (name, bits) = row?;
+            proofs.extend((bits.value() & bit_of(key.period) != 0).then(|| name.value().3));
+        }
+        Ok(proofs)
+    }
 }
 
 /// The sum of each site's accounts in some periods of a pool.

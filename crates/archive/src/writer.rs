@@ -16,7 +16,7 @@ use stillframe_reserve::ledger::{Absence, changed, missed, unmarked};
 
 use crate::cursor::{Cursor, Kept};
 use crate::index::{GAPS, HEIGHTS, KEPT_FROM, KNOWN_UNTIL, Place, SEGMENTS, TIMES, VIEWS, pack};
-use crate::notes::{ANSWERED, SHOWN};
+use crate::notes::{ANSWERED, Note, SHOWN};
 use crate::retention::{Retention, delete_expired};
 use crate::segment::{Cause, Head, encode_record};
 use crate::store::Store;
@@ -34,7 +34,7 @@ pub struct Writer {
     pub place: Option<Place>,
     /// That view and its claims, unless they could not be read.
     last: Option<(Kept, Arc<Seen>)>,
-    /// The time of a later view, which was shown and is gone.
+    /// The time of a later view, which was shown and is gone. In a copy of a folder it stands for any.
     pub lost: Option<u64>,
     open: Option<OpenSegment>,
     posting: ledger::Posting,
@@ -95,6 +95,11 @@ impl Writer {
         self.lost = Some(shown.unwrap_or(guess)).filter(|it| *it > last);
         if self.lost.is_some() {
             tracing::error!("the newest views are missing or damaged: put a copy in their place");
+        } else if self.place.is_some() && SHOWN.is_copy(&self.store.dir) {
+            tracing::warn!(
+                "this folder is a copy, and lacks any views that were shown after it was made"
+            );
+            self.lost = Some(last + 1);
         }
         if shown.is_none() {
             SHOWN.write_and_sync(&self.store.dir, guess)?;
@@ -227,9 +232,10 @@ impl Writer {
         // After a failed sync, the cache may show bytes that the disk will never have.
         let synced = open.file.sync_data().inspect_err(|_| drop(open.file.set_len(open.synced)));
         synced.with_context(|| format!("cannot write {}", path.display()))?;
-        open.synced = place.end;
+        let is_new = std::mem::replace(&mut open.synced, place.end) == 0;
         self.store.index.commit(staged)?;
-        SHOWN.write(&self.store.dir, place.time)
+        let note = if is_new { Note::renew } else { Note::write };
+        note(&SHOWN, &self.store.dir, place.time)
     }
 
     fn begin_segment(&self, name: u64) -> Result<OpenSegment> {
@@ -269,7 +275,8 @@ impl Writer {
 
         let (seen, rupture) = (self.claims_in(&view)?, self.break_before(&view));
         let earlier = self.last.as_ref().map(|(_, seen)| &**seen);
-        self.posting.post(tables, &changed(earlier, &seen), &seen, time, rupture.is_none())?;
+        let times = [self.place.map_or(time, |it| it.time), time];
+        self.posting.post(tables, &changed(earlier, &seen), &seen, times, rupture.is_none())?;
         let absence = (gap.is_some() || rupture.is_some() || earlier.is_none()).then(|| Absence {
             since: gap.map_or(self.place.map_or(0, |it| it.time), |(from, _)| from) / 1000,
             is_set_back: rupture == Some(Cause::SetBack),

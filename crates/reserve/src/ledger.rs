@@ -6,6 +6,7 @@
 mod account;
 mod misses;
 mod replay;
+mod undone;
 
 use std::collections::BTreeSet;
 

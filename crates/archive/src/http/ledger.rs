@@ -23,7 +23,7 @@ use super::{App, default_timeout};
 use crate::clock;
 use crate::coverage::{Misses, not_kept};
 use crate::index::Reading;
-use crate::ledger::{accounts, balances, proofs};
+use crate::ledger::{Proofs, accounts, balances};
 use crate::store::{Progress, Store};
 
 /// Over a year in periods of five minutes.
@@ -108,6 +108,7 @@ pub async fn ledger(
         store.index.read(|index| {
             // They are read with each batch, since periods may expire between two.
             let misses = Misses::read(index, &pool, from..=last)?;
+            let proofs = Proofs::open(index)?;
             for period in next.period..=last {
                 // A site that has only a miss there gets a row too.
                 let missed = misses.slots_in(period).map(|slot| (slot, (Account::default(), true)));
@@ -124,7 +125,7 @@ pub async fn ledger(
                     } else if key >= next {
                         let mut amounts = amounts(account.balance());
                         amounts.partial |= is_missed || may_have_changed(&progress, key);
-                        let proofs = proofs(index, key, &account)?.into_iter().map(Time).collect();
+                        let proofs = proofs.of(key, &account)?.into_iter().map(Time).collect();
                         let site = SiteAmounts { slot, amounts };
                         add_row(rows, &pool.terms.name, LedgerRow { period, site, proofs })?;
                     }

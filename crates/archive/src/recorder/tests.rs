@@ -264,7 +264,7 @@ fn lose_index(rig: &mut Rig, part: fn(&[Place]) -> u64, files: &[&str]) -> Vec<u
     store.save_roster(rig.roster.clone()).unwrap();
     let torn = [&whole[..], &[0x55; 100]].concat();
     fs::write(store.segment_path(1000), &torn[..part(&rig.places()) as usize]).unwrap();
-    files.iter().for_each(|it| _ = fs::copy(old.dir.join(it), store.dir.join(it)).unwrap());
+    files.iter().for_each(|it| fs::rename(old.dir.join(it), store.dir.join(it)).unwrap());
     // The second start has an index again.
     for _ in 0..2 {
         rig.recorder =

@@ -87,6 +87,8 @@ impl Line {
         if is_blank {
             return;
         }
+        // A later view is no proof that it was listed before it was merged, nor one that has no amount for it.
+        let keeps_proof = self.is_final || claim.is_unknown;
         let is_granted = claim.is_granted || claim.is_granted_unless_unsure && !self.is_final;
         (self.standing, self.is_final) = (Standing::Listed, claim.stage.since().is_none());
         self.granted = self.granted.or(is_granted.then_some(view));
@@ -94,15 +96,17 @@ impl Line {
         // A refused id may be tried again with another amount, between two views.
         let amount = claim.first.unwrap_or(claim.amount);
         let is_whole = claim.stage != Stage::GivenBack || claim.first.is_some();
-        if self.kept.is_none() && is_whole || amount > self.claimed.0 {
+        let is_news = amount != self.claimed.0 || !keeps_proof;
+        if self.kept.is_none() && is_whole && is_news || amount > self.claimed.0 {
             self.claimed = (amount, view);
         }
         // A disaster can undo a give-back, which its caller still keeps to.
         if is_decided && self.kept.is_none_or(|(kept, _)| claim.amount < kept) {
             self.kept = Some((claim.amount, view));
         }
+        // It may as well be a new claim, whose id was forgotten and used again unseen.
         if self.is_exceeded_by(claim) {
-            self.standing = Standing::Restored;
+            (self.standing, self.was_missed) = (Standing::Restored, true);
         }
     }
 
@@ -182,7 +186,8 @@ pub struct Account {
     closed: Option<ViewName>,
     /// The last view that it was shown.
     last: Option<ViewName>,
-    /// The sum of the claims that left the list undecided.
+    /// The sum of the claims that left the list undecided, or at least of those that wait. Release 0.5.0 called
+    /// those undecided.
     withdrawn: Amount,
     is_doubtful: bool,
 }
@@ -231,7 +236,7 @@ impl From<ReleasedAccount> for Account {
 }
 
 impl Account {
-    /// Takes in what `seen` shows. `follows` is false if a disaster came between it and the last view,
+    /// Takes in what `seen` shows, whose name is `view`. `follows` is false if a disaster came since the view `before`,
     /// so that a claim which is gone may be lost, and not refused.
     ///
     /// Returns more views that prove it, which [`Account::proofs`] will not list.
@@ -239,7 +244,7 @@ impl Account {
         &mut self,
         key: Key,
         seen: &Seen,
-        view: ViewName,
+        [before, view]: [ViewName; 2],
         follows: bool,
     ) -> Vec<ViewName> {
         let place = (key.pool, key.period);
@@ -266,13 +271,16 @@ impl Account {
                     is_untold: bid.is_marked_first,
                     tag,
                     stage: bid.stage,
-                    amount,
+                    // One that has stepped back was not granted, and its caller may have been refused.
+                    amount: if bid.stage.counts() { amount } else { 0 },
                     first,
                     outlives_period,
                     is_unknown,
                 },
             )
         }));
+        let waiting = claims.at(place).filter(|it| !it.1.stage.counts()).map(|it| it.2);
+        self.withdrawn = self.withdrawn.max(sum(waiting));
         // What a disaster brings back counts by what had left the list before it, so both sides are proofs.
         let both_sides = self.last.replace(view).map(|last| [last, view]).into_iter().flatten();
         let mut proofs = Vec::from_iter(both_sides.clone().filter(|_| !follows));
@@ -284,7 +292,8 @@ impl Account {
         self.unlist(&listed, follows);
         // Two claims with one id may look the same in the views that prove their amounts.
         if self.list(&listed, view, follows) || has_lost_mark {
-            proofs.extend(both_sides);
+            // Without the view before, an earlier disaster would seem to have brought the first claim back.
+            proofs.extend(both_sides.chain([before]));
         }
         let merged = claims.merged.get(&place).map_or(0, |it| it.amount);
         self.note_merged(merged, view, |it| !it.is_listed() || !listed.contains_key(&it.tag));

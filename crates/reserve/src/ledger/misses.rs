@@ -9,6 +9,7 @@ use stillframe_kernel::roster::pools::{Cause, Doubt, Pool};
 use stillframe_kernel::roster::{Edit, FIRST_WIRE_VERSION};
 
 use super::listers;
+use super::undone::{has_gone_back, undone};
 use crate::claims::Claims;
 use crate::held::Held;
 use crate::{Bid, Name, Period, Place, Seen, Stage};
@@ -48,7 +49,12 @@ pub fn missed(
     for slot in listers(earlier, seen) {
         let old = step.old(slot);
         let Some(new) = seen.listed(slot).filter(|new| !std::ptr::eq(old, *new)) else { continue };
-        let ends = step.unclear_ends(slot, old, new);
+        let is_comparable = step.has_same_writer(slot);
+        let mut ends = if is_comparable { undone(old, new) } else { BTreeSet::new() };
+        // A restore shows in no seq once the slot has caught up.
+        let is_set_back =
+            is_comparable && !step.has_restart() && (!ends.is_empty() || has_gone_back(old, new));
+        ends.append(&mut step.unclear_ends(slot, old, new));
         for pool in seen.roster.pools().of(slot).map(|it| it.number) {
             // The site could change nothing in the past that it had dropped, unless that has been cleared.
             let past = past(old, pool).filter(|it| {
@@ -62,7 +68,7 @@ pub fn missed(
             let ends = ends.chunk_by(|a, b| a + 1 == *b).map(|it| it[0]..=it[it.len() - 1]);
             let lapses = step.lapses(old, new).into_iter();
             let lapses = lapses.map(|it| (it.0, end_in_pool(seen, (slot, pool), it, now)));
-            let ranges = lapses.chain(step.unaccounted(slot, pool, old, new));
+            let ranges = lapses.chain(step.unaccounted((slot, pool), old, new, is_set_back));
             let ranges = ranges.map(|(first, last)| clip(first)..=last).chain(ends);
             let miss = |periods| Miss { pool, slot, periods, doubt: None };
             misses.extend(ranges.filter(|it| !it.is_empty()).map(miss));
@@ -196,15 +202,30 @@ impl<'a> Step<'a> {
         misses
     }
 
+    fn has_restart(&self) -> bool {
+        let roster = &self.seen.roster;
+        roster.restarted_by(roster.number()) >= Some(self.first_new)
+    }
+
+    fn has_new_key(&self, slot: NodeId) -> bool {
+        let mut doubts = self.seen.roster.pools().of(slot).flat_map(|it| self.doubts(it));
+        doubts.any(|(_, it)| it.cause == Cause::Key(slot))
+    }
+
+    /// Whether one key has written both of the site's lists under wire version 9, so that the later accounts for
+    /// all of the earlier.
+    fn has_same_writer(&self, slot: NodeId) -> bool {
+        self.earlier.is_some_and(|it| it.needs_version_9(slot))
+            && !self.passes_version_8
+            && !self.has_new_key(slot)
+    }
+
     /// Whether the site's count of turns has only risen, so that it dates what was forgotten.
     fn has_steady_turns(&self, old: &Claims, new: &Claims) -> bool {
-        let roster = &self.seen.roster;
         old.forgotten.turns <= new.forgotten.turns
-            && self.absence.is_none_or(|it| {
-                !it.is_set_back
-                    && !self.passes_version_8
-                    && roster.restarted_by(roster.number()) < Some(self.first_new)
-            })
+            && self
+                .absence
+                .is_none_or(|it| !it.is_set_back && !self.passes_version_8 && !self.has_restart())
     }
 
     /// The periods in which the site says that it has forgotten a bid that may have changed on the way.
@@ -219,10 +240,10 @@ impl<'a> Step<'a> {
     /// All of a site's periods, if it may have forgotten something in an absence without saying so.
     fn unaccounted(
         &self,
-        slot: NodeId,
-        pool: u16,
+        (slot, pool): (NodeId, u16),
         old: &Claims,
         new: &Claims,
+        is_set_back: bool,
     ) -> Option<(Period, Period)> {
         let absence = self.absence?;
         let is_crowded = |it: &Seen| it.is_crowded_under_version_8(slot);
@@ -232,7 +253,7 @@ impl<'a> Step<'a> {
             .is_some_and(|it| it.needs_version_9(slot) || self.seen.needs_version_9(slot));
         let may_have_lacked_room = self.earlier.into_iter().chain([self.seen]).any(is_crowded)
             || self.passes_version_8 && (has_switched || old.dropped != new.dropped);
-        (absence.is_set_back || may_have_lacked_room).then_some(())?;
+        (is_set_back || absence.is_set_back || may_have_lacked_room).then_some(())?;
         let dropped = spans(new, pool).iter().copied().filter(|it| !spans(old, pool).contains(it));
         let listed = old.periods(pool).chain(new.periods(pool)).map(|it| (it, it));
         listed.chain(dropped).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
@@ -258,8 +279,7 @@ impl<'a> Step<'a> {
     /// The places in which a bid's period was dropped or its id used again, and the lists do not say what it held.
     fn unclear_ends(&self, slot: NodeId, old: &Claims, new: &Claims) -> BTreeSet<Place> {
         // A new key's list does not say what the last one dropped at its very end.
-        let mut doubts = self.seen.roster.pools().of(slot).flat_map(|it| self.doubts(it));
-        let has_new_key = doubts.any(|(_, it)| it.cause == Cause::Key(slot));
+        let has_new_key = self.has_new_key(slot);
         let mut places = BTreeSet::new();
         for (name, bid, is_recent) in self.given_back(old, new) {
             let before = old.bids.get(name);

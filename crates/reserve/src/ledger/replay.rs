@@ -22,7 +22,7 @@ pub fn replay<'a>(
             let follows =
                 earlier.is_none_or(|it| (restart(it.0), it.1) == (restart(seen), set_backs));
             for key in changed_in(slot, earlier.map(|it| it.0), seen).filter(&is_wanted) {
-                accounts.entry(key).or_default().observe(key, seen, 0, follows);
+                accounts.entry(key).or_default().observe(key, seen, [0; 2], follows);
             }
         }
     }

@@ -38,7 +38,7 @@ impl Books {
         let claims = &book.encode(Encoding::Compact).unwrap();
         seen.read(KEY.slot, 4, Some(Body { claims, ..Body::default() }), self.last.as_ref());
         if changed(self.last.as_ref(), &seen).contains(&KEY) {
-            self.account.observe(KEY, &seen, 0, std::mem::replace(&mut self.follows, true));
+            self.account.observe(KEY, &seen, [0; 2], std::mem::replace(&mut self.follows, true));
         }
         self.last = Some(seen);
         let Balance { given_back, kept, undecided, .. } = self.account.balance();
@@ -79,11 +79,16 @@ fn a_bid_that_is_first_seen_given_back_still_shows_what_it_claimed() {
 #[test]
 fn a_refused_claim_leaves_nothing_and_may_be_tried_with_another_amount() {
     let mut books = Books::new();
-    assert_eq!(books.show(0, &[(1, 400, Waiting(1))]), [0, 0, 400]);
+    assert_eq!(books.show(0, &[(1, 400, Asked(1))]), [0, 0, 400]);
+    assert_eq!(books.show(0, &[(1, 400, Waiting(1))]), [0, 0, 0]);
+    assert_eq!(books.account.undecided(), 0..=400);
     assert_eq!(books.show_book(Claims::default()), [0, 0, 0]);
     assert!(books.account.is_empty());
     books.show(0, &[(1, 400, Asked(1))]);
     assert_eq!(books.show(0, &[(1, 300, Granted)]), [0, 300, 0]);
+    books.show(0, &[(1, 300, Granted), (2, 50, Waiting(1))]);
+    assert_eq!(books.show(0, &[(1, 300, Granted), (2, 50, Granted)]), [0, 350, 0]);
+    assert!(!books.account.balance().is_partial);
 }
 
 #[test]
@@ -143,7 +148,7 @@ fn a_liars_amounts_overflow_nothing_and_are_called_doubtful() {
     let mut books = Books::new();
     books.show(0, &[(1, RATING, Granted)]);
     assert!(!books.account.balance().is_doubtful);
-    let shown = books.show(0, &[(2, Amount::MAX, Granted), (3, 9, Waiting(0))]);
+    let shown = books.show(0, &[(2, Amount::MAX, Granted), (3, 9, Asked(0))]);
     assert_eq!(shown, [0, Amount::MAX, 9]);
     assert!(books.account.balance().is_doubtful);
 }
@@ -156,7 +161,7 @@ fn what_a_site_lists_becomes_doubtful_once_its_key_is_caught_lying() {
     caught.disbelieve(KEY.slot);
     assert_eq!(changed(books.last.as_ref(), &caught), [KEY].into());
     assert!(changed(Some(&caught), &caught).is_empty());
-    books.account.observe(KEY, &caught, 1, true);
+    books.account.observe(KEY, &caught, [0, 1], true);
     assert_eq!(
         books.account.balance(),
         Balance { kept: 5, is_doubtful: true, ..Balance::default() }
@@ -170,7 +175,7 @@ fn what_a_site_has_listed_becomes_doubtful_once_its_slot_turns_void() {
     let mut void = Seen::new(books.roster.clone(), 1).unwrap();
     void.read(KEY.slot, 5, None, None);
     assert_eq!(changed(books.last.as_ref(), &void), [KEY].into());
-    books.account.observe(KEY, &void, 1, true);
+    books.account.observe(KEY, &void, [0, 1], true);
     assert!(books.account.balance().is_doubtful);
 }
 

@@ -10,11 +10,12 @@ use stillframe_reserve::Outcome::{self, Granted};
 use stillframe_reserve::ledger::{
     Absence, Account, Balance, Key, Miss, ViewName, changed, missed, replay,
 };
-use stillframe_reserve::{Amount, Keep, Period, Seen};
+use stillframe_reserve::{Amount, Keep, Name, Period, Request as Asked, Seen};
 
+use crate::selling::{market, take};
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Rekey, Retire, Version};
-use crate::world::Step::{self, Backup, Change, Clock, Crash};
+use crate::world::Step::{self, Backup, Certify, Change, Clock, Crash, Hear, Sign, Surface};
 use crate::world::{Call, Request, World};
 use crate::{bid, cancel, give_back, keep, legs, reserve};
 
@@ -38,7 +39,8 @@ impl Ledger {
         let follows = last.is_none_or(|it| restart(it) == restart(&seen));
         for key in changed(last, &seen) {
             let (account, proofs) = self.accounts.entry(key).or_default();
-            proofs.extend(account.observe(key, &seen, name as ViewName, follows));
+            let names = [name.saturating_sub(1), name].map(|it| it as ViewName);
+            proofs.extend(account.observe(key, &seen, names, follows));
         }
         let absence = Absence { since: self.now, ..Absence::default() };
         let absence = (std::mem::take(&mut self.is_away) || !follows).then_some(absence);
@@ -352,4 +354,144 @@ fn under_wire_version_8_what_stays_of_a_claim_is_kept_unless_it_was_seen_unsure(
         assert_eq!([kept, undecided], if has_crashed { [0, 250] } else { [250, 0] });
         ledger.check_proofs(5..6);
     }
+}
+
+/// The ledger has seen a mark of site 0 that landed after its process had died. The next one has signed a list without it.
+fn after_a_late_mark() -> (Fleet, Ledger) {
+    let (mut fleet, mut ledger) = (market(), Ledger::default());
+    take(&mut fleet, [bid(0, 1, &[(0, 5, &[600])]), Sign(0), Certify(0), Hear(0), Sign(0)]);
+    ledger.look(&fleet);
+    take(&mut fleet, [Crash(0), cancel(0, 2), Sign(0), Surface(0)]);
+    (fleet, ledger)
+}
+
+#[test]
+fn a_bid_whose_late_mark_was_hidden_unseen_is_not_called_sold() {
+    for next in [cancel(0, 3), cancel(0, 1), bid(0, 1, &[(0, 5, &[400])])] {
+        let (mut fleet, mut ledger) = after_a_late_mark();
+        ledger.look(&fleet);
+        assert_eq!(ledger.balance(0, 5).kept, 600);
+        fleet.finish();
+        fleet.call(next.clone());
+        ledger.look(&fleet);
+        assert_eq!(ledger.amounts(0, 5), None, "{next:?}");
+    }
+}
+
+/// Site 0 gives a bid back, and forgets it.
+fn sell_and_forget(fleet: &mut Fleet, ledger: &mut Ledger) {
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[500])])), Granted);
+    fleet.take(Backup);
+    ledger.look(fleet);
+    fleet.call(cancel(0, 1));
+    ledger.look(fleet);
+    forget(fleet);
+}
+
+fn forget(fleet: &mut Fleet) {
+    let uneven = Vec::from_iter((0..400).map(|it| 200 + it % 2));
+    let is_listed = |it: &Fleet| it.world.view.seen().bid(0, Name::of_bid(0, "bid-1")).is_some();
+    for id in 100.. {
+        assert_eq!(
+            fleet.call(bid(0, id, &[(0, 50, &uneven[..if id < 110 { 400 } else { 1 }])])),
+            Granted
+        );
+        fleet.call(cancel(0, id));
+        if !is_listed(fleet) {
+            // A process with no folder knows nothing of the id.
+            fleet.take(Crash(0));
+            return;
+        }
+    }
+}
+
+fn plain_market() -> Fleet {
+    Fleet::of(World::with_bids(3, Terms::new("line", 1000, 600)))
+}
+
+#[test]
+fn an_id_that_is_used_again_just_after_a_disaster_has_proofs() {
+    let (mut fleet, mut ledger) = (plain_market(), Ledger::default());
+    sell_and_forget(&mut fleet, &mut ledger);
+    ledger.look(&fleet);
+    take(&mut fleet, [Backup, Change(Disaster, Some(0))]);
+    ledger.look(&fleet);
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[300])])), Granted);
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), Some([800, 300]));
+    ledger.check_proofs(5..6);
+}
+
+#[test]
+fn an_id_that_is_used_again_in_the_gap_of_a_disaster_is_marked() {
+    for (is_backed_up, amount) in [(false, 300), (true, 300), (true, 500)] {
+        let (mut fleet, mut ledger) = (plain_market(), Ledger::default());
+        if is_backed_up {
+            sell_and_forget(&mut fleet, &mut ledger);
+        } else {
+            assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[500])])), Granted);
+        }
+        ledger.look(&fleet);
+        fleet.take(Change(Disaster, Some(0)));
+        if is_backed_up {
+            fleet.call(cancel(0, 1));
+            forget(&mut fleet);
+        }
+        assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[amount])])), Granted);
+        ledger.look(&fleet);
+        assert_eq!(ledger.amounts(0, 5), None, "{is_backed_up} {amount}");
+    }
+}
+
+#[test]
+fn a_restore_that_the_ledger_has_missed_counts_no_bid_twice() {
+    let (mut fleet, mut ledger) = (plain_market(), Ledger::default());
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[500])])), Granted);
+    let backup = fleet.world.view.slots.clone();
+    sell_and_forget(&mut fleet, &mut ledger);
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), Some([500, 0]));
+    std::sync::Arc::make_mut(&mut fleet.world.view).slots = backup;
+    ledger.is_away = true;
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), None);
+}
+
+#[test]
+fn a_restore_that_the_ledger_has_missed_hides_no_second_use_of_an_id() {
+    let (mut fleet, mut ledger) = (plain_market(), Ledger::default());
+    let backup = fleet.world.view.slots.clone();
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[300])])), Granted);
+    ledger.look(&fleet);
+    std::sync::Arc::make_mut(&mut fleet.world.view).slots = backup;
+    fleet.take(Crash(0));
+    assert_eq!(fleet.call(bid(0, 1, &[(0, 5, &[500])])), Granted);
+    ledger.is_away = true;
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), None);
+}
+
+#[test]
+fn an_undecided_bid_that_was_merged_before_a_disaster_brought_it_back_has_proofs() {
+    let (mut fleet, mut ledger) = (plain_market(), Ledger::default());
+    let sell = |fleet: &mut Fleet, id: u32, period, amount| {
+        let request = Asked::bid(0, &format!("{id:0200}"), legs(&[(0, period, &[amount])]));
+        let call = Call { site: 0, period, id, request: Request::Any(request) };
+        assert_eq!(fleet.call(Step::Call(call)), Granted);
+    };
+    sell(&mut fleet, 0, 5, 500);
+    take(&mut fleet, [Change(Rekey(0), Some(300)), Backup]);
+    ledger.look(&fleet);
+    let old = Name::of_bid(0, &"0".repeat(200));
+    for id in 1.. {
+        sell(&mut fleet, id, 300, 1);
+        ledger.look(&fleet);
+        if fleet.world.view.seen().bid(0, old).is_none() {
+            break;
+        }
+    }
+    fleet.take(Change(Disaster, Some(600)));
+    ledger.look(&fleet);
+    assert_eq!(ledger.balance(0, 5).undecided, 500);
+    ledger.check_proofs(5..6);
 }
