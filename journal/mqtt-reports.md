@@ -32,4 +32,11 @@ Now over 64 KiB of live messages between two answers to pings end every value, a
 
 Hanging up was not tried: it would lose the rest of a harmless burst, and fetch all retained copies outside their budget.
 
-**What is left.** A drop behind less than that, or behind retained copies, goes unnoticed if it leaves no retained copy. The present value is then the last that came, with its true time.
+Retained copies fill the same queue, which [was missed at first](bugs/mqtt-drop-behind-retained-copies.md).
+
+## A very short queue
+
+A drop behind less than that goes unnoticed if it leaves no retained copy. The present value is then the last that came, with its true time. It takes a broker whose queue has been set far below its default.
+`known_issue_a_drop_from_a_very_short_queue_goes_unnoticed` first asserts that the bridge gets the same packets whether or not the message was published. So the only cure is to end every value in both cases.
+
+A topic whose retained copy is older than its live messages shows no present value after a fetch, until its next message. That was listed as a wrong answer, and is none: both messages are shown, and the bridge cannot know which is newer.

@@ -9,7 +9,6 @@ Every open bug should have [a test that is expected to fail](../docs/dev/testing
 | Under version 8, a full list loses a claim's first amount, or a period that it had set aside ([archive](../docs/archive.md), [reservations](../docs/reservations.md)) | Not tried, and not among the known issues |
 | The archive lacks the very view of a sale, or shows a grant as `undecided` after a crash | Each is a race. Not tried |
 | An archive believes its node's first roster, and can leave a view out ([archive](../docs/archive.md)). A total has no bounds or age by default ([totals](../docs/totals.md)). A watch can be stale for 10 s | The manual states them as the design, so they are not among the known issues |
-| The bridge misses a dropped message, or loses a topic's present value on a busy link | It needs a broker whose queue fills at the right moment. Not tried |
 | Those that need 0.4.1 or an earlier release: a light site's forged value in a roll, a guest that was off at the switch, a folder or a seller after going back, a thin voter in a roll, a receipt of 0.4.0, an upgrade during a restart, saturated weights | The check of open bugs builds no old release. Only the folder, the thin voter and the receipt have rows |
 | 100,000 homes beside 600 sites, their restart, mass admissions, 65,000 slots, 1,200 voters or more | They need a large fleet. `late_homes` has two of their causes |
 | Guests' calls that stall with the least caps | Only 23 seeds in 100,000 show it, and any change to the core gives those another course |

@@ -16,6 +16,7 @@ use url::Url;
 use crate::link::{BAD_LOGIN, Endpoint, Link, Login, SILENCE_MAX, client_id};
 use crate::mailbox::Mailbox;
 use crate::session::{Output, Session};
+use crate::table::Table;
 use crate::value::now_ms;
 use crate::{Trouble, filter, listing};
 
@@ -90,7 +91,8 @@ impl Broker {
                     Output::Message(topic, payload, arrival) => {
                         mailbox.put(&topic, &payload, arrival)
                     }
-                    Output::Flooded => mailbox.outdate(),
+                    Output::Flooded => mailbox.change(Table::outdate),
+                    Output::Crowded => mailbox.change(Table::end_present_values),
                     Output::Silent => note!(
                         "No message has come yet. If one should have, check --topic, and that the broker lets this user read it."
                     ),

@@ -46,8 +46,8 @@ impl Mailbox {
         self.news.notify_one();
     }
 
-    pub fn outdate(&self) {
-        self.state().table.outdate();
+    pub fn change(&self, change: fn(&mut Table)) {
+        change(&mut self.state().table);
         self.news.notify_one();
     }
 

@@ -29,6 +29,8 @@ pub(crate) enum Output {
     Message(String, Bytes, Arrival),
     /// Any message so far may have been replaced by one that the broker has dropped.
     Flooded,
+    /// So may any live one, behind retained copies. Fetching those again would only fill the queue again.
+    Crowded,
     /// Retained copies may be missing, and cannot be fetched by name.
     Unlisted,
     /// A connection's first tick has brought no message. Mosquitto grants a filter that it forbids, and sends nothing.
@@ -45,10 +47,10 @@ pub(crate) struct Session {
     has_broken_silence: bool,
     backlog: Backlog,
     has_had_backlog: bool,
-    /// The live messages since the last answer to a ping.
+    /// The messages since the last answer to a ping, and the live ones among them.
     unanswered: Queue,
-    /// The id of a request whose answer comes behind all that a flood has queued.
-    probe: Option<u16>,
+    unanswered_live: Queue,
+    probe: Option<Probe>,
     needs_refetch: bool,
     has_refetched_this_tick: bool,
     /// What retained copies have cost, less what has been earned since.
@@ -59,6 +61,13 @@ pub(crate) struct Session {
     /// The listed names that have yet to be fetched.
     due: Vec<String>,
     batch: Option<Batch>,
+}
+
+/// A request whose answer comes behind all that a flood has queued.
+struct Probe {
+    id: u16,
+    /// Live messages alone were a flood.
+    is_live: bool,
 }
 
 /// Names that are subscribed to, until the broker has granted that. MQTT does not order the answers
@@ -95,16 +104,18 @@ impl Session {
             }
             Packet::PingResp => {
                 self.backlog.note_answer();
-                if std::mem::take(&mut self.unanswered).is_flood() {
+                if self.unanswered.is_flood() {
                     self.begin_probe();
                 } else if self.probe.is_none() {
                     self.refetch();
                 }
+                (self.unanswered, self.unanswered_live) = Default::default();
             }
-            Packet::UnsubAck(answer) if self.probe == Some(answer.pkid) => {
-                self.probe = None;
-                self.report_flood();
-                self.refetch();
+            Packet::UnsubAck(answer) => {
+                if let Some(probe) = self.probe.take_if(|it| it.id == answer.pkid) {
+                    self.report_flood(probe.is_live);
+                    self.refetch();
+                }
             }
             _ => {}
         }
@@ -147,8 +158,9 @@ impl Session {
         self.owed_bytes =
             if is_live { self.owed_bytes.saturating_sub(bytes) } else { self.owed_bytes + bytes };
         self.has_had_oversized |= !is_live && message.payload.len() > VALUE_BYTES_MAX;
+        self.unanswered.add(bytes);
         if is_live {
-            self.unanswered.add(bytes);
+            self.unanswered_live.add(bytes);
         }
         if let Some(was_live) = self.backlog.note_message(bytes, is_live) {
             self.has_had_backlog = true;
@@ -172,15 +184,17 @@ impl Session {
     /// The full queue may have held more than has been read. Pings have no ids, so its end is found
     /// by giving up a name that was never subscribed to.
     fn begin_probe(&mut self) {
-        self.report_flood();
+        let is_live =
+            self.unanswered_live.is_flood() || self.probe.as_ref().is_some_and(|it| it.is_live);
+        self.report_flood(is_live);
         let request = Unsubscribe { pkid: self.next_id(), topics: vec![client_id()] };
-        self.probe = Some(request.pkid);
+        self.probe = Some(Probe { id: request.pkid, is_live });
         self.outputs.push(Output::Send(Packet::Unsubscribe(request)));
     }
 
-    fn report_flood(&mut self) {
-        self.needs_refetch = true;
-        self.outputs.push(Output::Flooded);
+    fn report_flood(&mut self, is_live: bool) {
+        self.needs_refetch |= is_live;
+        self.outputs.push(if is_live { Output::Flooded } else { Output::Crowded });
     }
 
     /// Asks for the retained copies again, if a backlog calls for that and the budget allows it.

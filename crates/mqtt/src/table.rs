@@ -48,6 +48,8 @@ impl Table {
                 // Unless the broker has dropped some, every message since the first subscription came live.
                 let live = old.and_then(|it| it.live.as_ref());
                 if live.is_some() && (!after_backlog || live == payload.as_ref()) {
+                    let is_retained = live == payload.as_ref();
+                    self.topics.entry(name.into()).and_modify(|it| it.is_retained = is_retained);
                     return Ok(());
                 }
                 // A `before` with no time is an earlier retained copy, which this one replaces.
@@ -72,6 +74,17 @@ impl Table {
     /// Moves every topic's message under `before`.
     pub fn outdate(&mut self) {
         self.rewrite(|topic| topic.to_earlier());
+    }
+
+    /// Moves every present value under `before`, and leaves the retained copies.
+    pub fn end_present_values(&mut self) {
+        self.rewrite(|topic| match &topic.live {
+            Some(live) => {
+                let retained = topic.is_retained.then(|| live.clone());
+                Some(Topic { retained, ..topic.to_earlier()? })
+            }
+            None => Some(topic),
+        });
     }
 
     /// Takes what an earlier run has left. The result is the same before and after any messages.

@@ -37,6 +37,9 @@ pub(crate) struct Topic {
     /// An earlier run has left `before` in the slot.
     #[serde(skip)]
     pub is_inherited: bool,
+    /// The broker has sent `live` again, as its retained copy.
+    #[serde(skip)]
+    pub is_retained: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -168,6 +168,7 @@ impl World {
                 Output::Send(packet) => self.to_broker.push_back(packet),
                 Output::Message(name, bytes, arrival) => _ = self.table.put(&name, &bytes, arrival),
                 Output::Flooded => self.outdate(),
+                Output::Crowded => self.table.end_present_values(),
                 Output::Subscribed => self.is_connected = true,
                 Output::Unlisted => self.is_unlisted = true,
                 Output::List => self.is_listing = true,

@@ -163,6 +163,47 @@ fn a_queue_that_drops_every_answer_ends_the_present_value_too() {
 }
 
 #[test]
+fn a_drop_behind_retained_copies_ends_the_present_value() {
+    let mut world = World::default();
+    let settings = 0..QUEUE_PACKETS_MAX - 2;
+    settings.for_each(|it| world.publish(&format!("setting{it}"), &"x".repeat(400), true));
+    world.cut();
+    world.broker_reads();
+    world.publish("breaker", "on", false);
+    world.publish("breaker", "off", false);
+    world.settle();
+    assert_eq!(world.shown("breaker"), [None, Some("on"), None]);
+    assert!(world.shown("setting7")[2].is_some() && world.fetched["setting7"] == 1);
+}
+
+#[test]
+fn a_present_value_that_retained_copies_end_keeps_its_own_copy() {
+    let mut world = after(&[("on", true)]);
+    for it in 0..90 {
+        world.publish(&format!("setting{it}"), &"x".repeat(1000), true);
+        (it < 40).then(|| world.settle());
+    }
+    world.settle();
+    assert_eq!(world.shown("mode"), [None, Some("on"), Some("on")]);
+}
+
+/// The bridge gets the same packets whether or not `off` was published: see `journal/mqtt-reports.md`.
+#[test]
+#[should_panic(expected = "an earlier message is present")]
+fn known_issue_a_drop_from_a_very_short_queue_goes_unnoticed() {
+    let [calm, mut world] = [false, true].map(|is_switched_off| {
+        let mut world = after(&[("on", false)]);
+        world.queue_shortfall = QUEUE_PACKETS_MAX - 10;
+        (0..10).for_each(|_| world.publish("photo", &"x".repeat(10_000), false));
+        is_switched_off.then(|| world.publish("mode", "off", false));
+        world
+    });
+    assert_eq!(calm.to_bridge, world.to_bridge);
+    world.settle();
+    assert_eq!(world.shown("mode")[0], None, "an earlier message is present");
+}
+
+#[test]
 fn bursts_that_each_fit_the_slot_end_no_present_value() {
     let mut world = after(&[("on", false)]);
     for _ in 0..10 {
