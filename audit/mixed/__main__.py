@@ -48,6 +48,9 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
                 counts["failed"] += 1
     counts.update(f"bid {it.get('reason', 'granted')}" for it in events["bid"] if it["status"] == 200)
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
+    counts.update(f"proof at {it['role']}" for it in events["scan"] if "has_proof" in it and "slots" in it)
+    counts["full list"] = sum("too_many_claims" in it.get("error", "") for it in events["bid"])
+    counts["list in a give-back"] = sum("races" in it and "bids" in it for it in events["bid-list"])
     counts["all slots"] = sum("slots" in it and it.get("asks_all", 0) for it in events["scan"])
     with_no_disk = {site.name for site in fleet.sites if site.has_no_disk}
     counts["marks with no disk"] = sum(

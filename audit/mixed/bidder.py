@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 import time
 from typing import TYPE_CHECKING, Any
 
@@ -15,7 +16,7 @@ if TYPE_CHECKING:
 # What the record keeps of each kind of answer, and under what name.
 ANSWERS = {
     "bid": {"granted": "granted", "reason": "reason", "short": "short"},
-    "bid-back": {"legs": "left", "kept": "total"},
+    "bid-back": {"legs": "left", "kept": "total", "partial": "partial"},
     "bid-list": {"bids": "bids"},
     "bid-range": {"free": "free"},
 }
@@ -33,7 +34,7 @@ class Bidder:
         if self.load.fleet.mood.value >= Mood.AT_REST:
             return
         self.bids = [it for it in self.bids if it["legs"][0]["from"] >= period() - 1]
-        acts = {self.look: 1, self.list_bids: 1, self.bid: 3, self.cancel: 0.3}
+        acts = {self.look: 1, self.list_bids: 1, self.bid: 3, self.cancel: 0.3, self.withdraw: 0.5}
         acts |= {self.repeat: 1.5, self.give_back: 3} if self.bids else {}
         acts = {self.look: 1} if self.site.role == "observer" else acts
         self.rng.choices(list(acts), list(acts.values()))[0]()
@@ -60,7 +61,7 @@ class Bidder:
             amounts[1] *= self.rng.random() < 0.8
             first = period() + self.rng.randrange(OPEN_PERIODS - 2)
             legs.append({"pool": pool, "from": first, "amounts": amounts[: self.rng.choice([1, 3, 3])]})
-        return {"id": os.urandom(4).hex(), "legs": legs}
+        return {"id": os.urandom(100 if self.load.plan.full_lists else 4).hex(), "legs": legs}
 
     def send(self, bid: Event) -> None:
         self.call("bid", "/v1/bids", bid, **bid)
@@ -88,8 +89,22 @@ class Bidder:
         self.send_back(bid := self.new_bid(), {})
         self.send(bid)
 
-    def list_bids(self) -> None:
-        self.call("bid-list", "/v1/bids", open_from=period())
+    def withdraw(self) -> None:
+        """The site lists its bids while one that may be undecided is being given back."""
+        bid = self.new_bid()
+        calls = [
+            threading.Thread(target=self.send, args=[bid], daemon=True),
+            threading.Thread(target=self.send_back, args=[bid, {}], daemon=True),
+        ]
+        for call in calls:
+            call.start()
+            time.sleep(self.rng.uniform(0, 0.05))
+        self.list_bids(races=True)
+        for call in calls:
+            call.join()
+
+    def list_bids(self, **fields: Any) -> None:
+        self.call("bid-list", "/v1/bids", open_from=period(), **fields)
 
     def look(self) -> None:
         pool, first = self.rng.choice(BID_POOLS), period()

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from ..market import LIMIT, RATING
-from .claims import DOUBTS, NO_ROOM, Calls, Claims, give_backs, least, most
-from .record import Event, Events
+from .claims import DOUBTS, NO_ROOM, Calls, Claims, give_backs, least, may_have_effect, most
+from .record import PERIOD_SECONDS, Event, Events
 
 KINDS = "bid", "bid-back", "bid-list", "bid-range"
 Place = tuple[str, int]  # A pool and a period.
@@ -28,7 +28,9 @@ def as_claim(call: Event, place: Place, amount: int) -> Event:
     keeps = call["keeps"]
     elsewhere = keeps.get("keep", amount if "legs" in keeps else 0)
     claim = call | {"kind": "give-back", "keep": amounts(keeps.get("legs", [])).get(place, elsewhere)}
-    return claim | ({"kept": amounts(call["left"]).get(place, 0)} if "left" in call else {})
+    # An answer that is partial says nothing of the periods that it leaves out.
+    kept = amounts(call["left"]).get(place, None if call.get("partial") else 0) if "left" in call else None
+    return claim | ({} if kept is None else {"kept": kept})
 
 
 class Bids:
@@ -102,7 +104,8 @@ class Bids:
             yield "bid-kept", left
         for place, amount, calls in self.calls(call["id"]):
             ceiling = min(as_claim(call, place, amount)["keep"], most(calls, call))
-            floor = least(calls, call) if call["end"] < self.doubts_from else 0
+            is_past = call.get("partial") and place[1] < call["end"] // PERIOD_SECONDS
+            floor = least(calls, call) if call["end"] < self.doubts_from and not is_past else 0
             if not floor <= left.get(place, 0) <= ceiling:
                 yield "bid-kept", (place, calls)
 
@@ -116,6 +119,8 @@ class Bids:
         for bid in self.of_slot[call["slot"]]:
             row = listed.get(bid, {"legs": [], "state": ""})
             legs = held(row["legs"])
+            if row.get("state") in ("granted", "kept") and not self.may_be_granted(bid, call, row["state"]):
+                yield "bid-ungranted", row
             for place, amount, calls in self.calls(bid):
                 if place[1] < call["open_from"]:
                     continue
@@ -126,6 +131,15 @@ class Bids:
                     yield "bid-listed", (place, calls)
                 if legs and holds != amount and not give_backs(calls, call["end"]):
                     yield "bid-whole", (place, calls)
+
+    def may_be_granted(self, bid: str, by: Event, state: str) -> bool:
+        """A give-back can come between a grant and its answer. It then leaves what the list calls `kept`."""
+        calls = next((calls for _, _, calls in self.calls(bid)), [])
+        asks = [it for it in calls if it["kind"] == "reserve" and it["start"] < by["end"]]
+        keeps = state == "kept" and any(it.get("keep") for _, _, calls in self.calls(bid) for it in calls)
+        return not asks or any(
+            it.get("granted", may_have_effect(it)) or (keeps and it["reason"] == "given_back") for it in asks
+        )
 
     def free(self, call: Event) -> Violations:
         for at, free in enumerate(call["free"]):

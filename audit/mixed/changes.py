@@ -10,7 +10,7 @@ from ..market import LIMIT, RATING
 from .archivist import read_ledgers
 from .faults import SETTLE_SECONDS, Faults
 from .record import OPEN_PERIODS, now, period
-from .sites import Done, Mood, Site, must
+from .sites import BID_POOLS, Done, Mood, Site, must
 
 QUICK_FAULTS = {"kill", "restart", "pause", "cut", "wipe", "blackout", "power", "image", "rebind"}
 OVERTIME_SECONDS, CATCH_UP_SECONDS = 120, 30
@@ -22,6 +22,10 @@ class Changes(Faults):
     def storms(self) -> None:
         faults = [*self.plan.faults.split(), "mend", "heal", "heal"]
         deck: list[str] = []
+        if self.plan.full_lists:
+            for pool in BID_POOLS:
+                self.sign("pool", pool, f"--periods={OPEN_PERIODS + 2}")
+            self.submit()
         drawn = 0
         for left in reversed(range(self.plan.storms)):
             end = now() + self.plan.storm_seconds

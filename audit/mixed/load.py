@@ -168,11 +168,11 @@ class Load:
 
     def scan(self) -> None:
         event = self.begin()
-        if event["client"] != "http" or self.rng.random() > 0.01:
+        if event["client"] != "http" or self.rng.random() > self.plan.proofs:
             reply = self.clients[event["client"]].call("scan", event["ms"], self.slots(event))
             return self.finish("scan", event, reply)
         reply = self.http.call("scan", event["ms"], self.slots(event), more="&proof=true")
-        self.finish("scan", event, reply)
+        self.finish("scan", event | {"has_proof": True}, reply)
         if reply[0] == 200 and reply[1]["round"]:
             self.verify(reply[1])
 

@@ -29,6 +29,8 @@ class Plan:
     from_release: bool = False  # The first program is the last release.
     traders: int = 1  # A site's programs that reserve. They share their claims, and so race on them.
     bidders: int = 0  # The same for bids, which have two pools of their own.
+    full_lists: bool = False  # Bids have long ids, and their pools keep few periods listed.
+    proofs: float = 0.01  # The share of the scans over bare HTTP that ask for a proof.
     wide: bool = False  # Most slots are never written, so the rest stand for a whole view.
     main_slots: bool = False  # Followers are mostly asked only for the slots of voters and followers.
     totals: bool = False  # Values are JSON, and each site asks for totals of them.
@@ -165,6 +167,19 @@ PLANS = {
         gap=0.25,
         needs="bid granted, bid limit, bid given_back, lies, roster rekey",
     ),
+    "full-lists": Plan(
+        "restart pause cut blackout rekey_light rekey_light retire_light",
+        voters=4,
+        followers=1,
+        light=4,
+        traders=0,
+        bidders=3,
+        full_lists=True,
+        archives=1,
+        gap=0.2,
+        storm_seconds=40,
+        needs="bid granted, full list, list in a give-back, ledger rows, roster rekey",
+    ),
     "history": Plan(
         "power power restart pause cut wipe wipe_guest move kill_archive pause_archive drop_index",
         voters=4,
@@ -252,8 +267,9 @@ PLANS = {
         lying_followers=1,
         main_slots=True,
         totals=True,
+        proofs=0.5,
         gap=0.3,
-        needs="at follower, lies",
+        needs="proof at follower, lies",
     ),
     "roles": Plan(
         "follow follow promote promote add_follower rekey_follower retire_follower old_role old_role "

@@ -127,7 +127,8 @@ def list_a_refused_bid(events: Events) -> None:
     ids = Counter(it["id"] for it in events["bid"])
     bid = next(it for it in events["bid"] if it.get("reason") == "limit" and ids[it["id"]] == 1)
     times = {"start": bid["end"] + 1e-6, "end": bid["end"] + 2e-6}
-    events["bid-list"].append(bid | times | {"open_from": 0, "bids": [bid | {"reservation": False}]})
+    listed = bid | {"reservation": False, "state": "granted"}
+    events["bid-list"].append(bid | times | {"open_from": 0, "bids": [listed]})
 
 
 def keep_too_much(events: Events) -> None:
@@ -187,7 +188,7 @@ BID_PLANTS: Plants = {
     "bid-oversold": oversell_one_period,
     "bid-granted-again": grant_a_bid_again,
     "bid-whole bid-unlisted": list_half_a_bid,
-    "bid-listed": list_a_refused_bid,
+    "bid-listed bid-ungranted": list_a_refused_bid,
     "bid-kept": keep_too_much,
     "bid-repeat": lambda it: after_a_grant(it, "bid", granted=False, reason="contested"),
     "bid-false-reason": lambda it: after_a_grant(it, "bid", granted=False, reason="given_back"),
