@@ -715,3 +715,9 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [feeder-and-node-deadlock](feeder-and-node-deadlock.md) | A voter's feeder and its rounds could lock each other for good |
 | [far-follower-never-serves](far-follower-never-serves.md) | A follower at round trips of 2.7 s closed every handshake |
 | [unchecked-pieces-fill-follower](unchecked-pieces-fill-follower.md) | A lying upstream could fill a follower's memory with pieces of a view |
+| [late-claims-are-hidden](late-claims-are-hidden.md) | A new process hid a dead one's last give-back or mark |
+| [ledger-keeps-what-was-undone](ledger-keeps-what-was-undone.md) | The ledger believed a list that could not follow from the last |
+| [disaster-fails-true-ledger](disaster-fails-true-ledger.md) | A ledger's proofs lacked a view across a disaster |
+| [refused-claim-stays-undecided](refused-claim-stays-undecided.md) | The ledger counted a claim that had stepped back |
+| [refused-repeat-still-counts](refused-repeat-still-counts.md) | A repeat was refused before its claim's withdrawal was saved |
+| [mqtt-drop-behind-retained-copies](mqtt-drop-behind-retained-copies.md) | The bridge missed a drop behind retained copies |
