@@ -721,3 +721,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [refused-claim-stays-undecided](refused-claim-stays-undecided.md) | The ledger counted a claim that had stepped back |
 | [refused-repeat-still-counts](refused-repeat-still-counts.md) | A repeat was refused before its claim's withdrawal was saved |
 | [mqtt-drop-behind-retained-copies](mqtt-drop-behind-retained-copies.md) | The bridge missed a drop behind retained copies |
+| [refused-bid-keeps-its-mark](refused-bid-keeps-its-mark.md) | A bid that a new roster refused stayed granted |
+| [way-back-forgets-ids](way-back-forgets-ids.md) | The way back to wire version 8 forgot given-back ids |
+| [missed-grant-stays-undecided](missed-grant-stays-undecided.md) | A grant that an archive missed had no mark |
+| [hung-disk-stops-selling](hung-disk-stops-selling.md) | The clerk waited for a hung disk |

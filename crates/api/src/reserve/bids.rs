@@ -166,7 +166,7 @@ pub(crate) async fn bids(
     let size = LISTED_BYTES_A_BYTE * fresh.snapshot.claims(slot).1.len();
     let make = async || {
         let held = match app.reservations.clerk.get() {
-            Some(clerk) => clerk.holdings(fresh.into()).await,
+            Some(clerk) => visit.in_time(clerk.holdings(fresh.into())).await?,
             None => fresh.seen.holdings(slot, now_seconds()),
         };
         let roster = app.handle.roster();

@@ -6,42 +6,77 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use stillframe_reserve::{DEPARTED_MAX, Desk};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 
 const FILE: &str = "departed";
 const EARLIER_FILE: &str = "departed.earlier";
+/// Calls wait so long for the disk, and then go on without it until it is done.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct DepartedFile {
     folder: Option<PathBuf>,
     /// How many records [`FILE`] has.
     count: usize,
+    /// What the disk has been given last, until that is done.
+    job: Option<JoinHandle<Done>>,
+    /// The records that wait behind it.
+    unsaved: Vec<Vec<u8>>,
 }
+
+/// How many records [`FILE`] has now, and those that were read.
+type Done = (usize, Vec<Vec<u8>>);
 
 impl DepartedFile {
     /// Gives `desk` what earlier processes have saved in `folder`.
     pub async fn open(folder: Option<PathBuf>, desk: &mut Desk) -> Self {
-        let Some(at) = folder.clone() else { return Self { folder, count: 0 } };
-        let files = spawn_blocking(move || [EARLIER_FILE, FILE].map(|name| read(&at.join(name))));
-        let files = files.await.unwrap_or_default();
-        files.iter().flatten().for_each(|record| desk.recall_departure(record));
-        Self { folder, count: files[1].len() }
+        let load = |at: PathBuf| {
+            spawn_blocking(move || {
+                let files = [EARLIER_FILE, FILE].map(|name| read(&at.join(name)));
+                (files[1].len(), files.concat())
+            })
+        };
+        let mut file =
+            Self { job: folder.clone().map(load), folder, count: 0, unsaved: Vec::new() };
+        file.finish_job(desk).await;
+        file
     }
 
-    /// It must end before the desk's next write begins. If the disk fails, they last as long as the process: a light
-    /// site needs no disk, and a list that could give up no id would refuse every bid.
+    /// It must end before the desk's next write begins. If the disk fails or hangs, they last as long as the process:
+    /// a light site needs no disk, and a list that could give up no id would refuse every bid.
     pub async fn save(&mut self, desk: &mut Desk) {
-        let records = desk.poll_departures();
-        let Some(folder) = self.folder.clone().filter(|_| !records.is_empty()) else { return };
-        let (count, is_full) = (records.len(), self.count >= DEPARTED_MAX);
-        match spawn_blocking(move || append(&folder, is_full, &records)).await {
-            Ok(Ok(())) => self.count = count + if is_full { 0 } else { self.count },
-            Ok(Err(error)) => tracing::warn!(
-                "cannot save the ids that the list has no room for, so a restart forgets them: {error}"
-            ),
-            Err(_) => {}
+        self.unsaved.append(&mut desk.poll_departures());
+        self.unsaved.drain(..self.unsaved.len().saturating_sub(DEPARTED_MAX));
+        if self.job.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_job(desk).await;
         }
+        let is_due = self.job.is_none() && !self.unsaved.is_empty();
+        let Some(folder) = self.folder.clone().filter(|_| is_due) else { return };
+        let (records, count) = (std::mem::take(&mut self.unsaved), self.count);
+        self.job = Some(spawn_blocking(move || {
+            let is_full = count >= DEPARTED_MAX;
+            match append(&folder, is_full, &records) {
+                Ok(()) => (records.len() + if is_full { 0 } else { count }, Vec::new()),
+                Err(error) => {
+                    tracing::warn!(
+                        "cannot save the ids that the list has no room for, so a restart forgets them: {error}"
+                    );
+                    (count, Vec::new())
+                }
+            }
+        }));
+        self.finish_job(desk).await;
+    }
+
+    async fn finish_job(&mut self, desk: &mut Desk) {
+        let Some(job) = &mut self.job else { return };
+        let Ok(done) = timeout(DISK_PATIENCE, job).await else { return };
+        let recalled;
+        (self.job, (self.count, recalled)) = (None, done.unwrap_or((self.count, Vec::new())));
+        recalled.iter().for_each(|record| desk.recall_departure(record));
     }
 }
 

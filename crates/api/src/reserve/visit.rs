@@ -71,6 +71,16 @@ impl<'a> Visit<'a> {
         self.start + self.limit
     }
 
+    /// What the `work` gives, unless the call's time is up first.
+    pub async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
+        match timeout_at(self.deadline(), work).await {
+            Ok(done) => Ok(done),
+            Err(_) => {
+                Err(late(self.app, format!("The call did not end in {:?}.", self.limit)).await)
+            }
+        }
+    }
+
     /// The body as JSON, whatever its content type: `curl -d` names another.
     pub async fn read<T: DeserializeOwned>(&self, upload: Upload) -> Result<T, Failure> {
         let (body, ..) =

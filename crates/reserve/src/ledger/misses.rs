@@ -322,14 +322,13 @@ impl<'a> Step<'a> {
         // A site forgets its spent bids, and all lapses, as it writes its list for wire version 8.
         let gone = old.named().filter(|it| self.passes_version_8 && !new.bids.contains_key(it.0));
         places.extend(gone.flat_map(|(_, bid)| bid.legs.held()).map(|(place, _)| place));
-        // One that was undecided may have been granted before that.
-        let asked = old
-            .bids
-            .iter()
-            .filter(|it| has_new_key && self.absence.is_some() && it.1.stage.since().is_some());
-        for (name, bid) in asked {
-            let is_gone =
-                |place: &Place| new.bids.get(name).and_then(|it| it.legs.at(*place)).is_none();
+        // One that was undecided may have been granted before it went. That takes no turn, so no lapse says so.
+        for (name, bid) in old.bids.iter().filter(|it| it.1.stage.since().is_some()) {
+            let is_gone = |place: &Place| {
+                let is_unlisted = new.bids.get(name).and_then(|it| it.legs.at(*place)).is_none();
+                new.has_dropped(*place) && !old.has_dropped(*place)
+                    || is_unlisted && has_new_key && self.absence.is_some()
+            };
             places.extend(bid.legs.places().map(|(place, _)| place).filter(is_gone));
         }
         places

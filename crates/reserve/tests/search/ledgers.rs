@@ -12,7 +12,7 @@ use stillframe_reserve::ledger::{
 };
 use stillframe_reserve::{Amount, Keep, Name, Period, Request as Asked, Seen};
 
-use crate::selling::{market, take};
+use crate::selling::{fill, market, take};
 use crate::waves::Fleet;
 use crate::world::Change::{Disaster, Rekey, Retire, Version};
 use crate::world::Step::{self, Backup, Certify, Change, Clock, Crash, Hear, Sign, Surface};
@@ -494,4 +494,17 @@ fn an_undecided_bid_that_was_merged_before_a_disaster_brought_it_back_has_proofs
     ledger.look(&fleet);
     assert_eq!(ledger.balance(0, 5).undecided, 500);
     ledger.check_proofs(5..6);
+}
+
+#[test]
+fn a_bid_that_was_granted_and_dropped_while_the_ledger_was_away_is_marked() {
+    let (mut fleet, mut ledger) = (market(), Ledger::default());
+    take(&mut fleet, [bid(0, 1, &[(0, 5, &[500; 40])]), Sign(0), Certify(0)]);
+    ledger.look(&fleet);
+    fleet.finish();
+    fleet.take(Clock(0, 100));
+    fill(&mut fleet, 0, 100);
+    ledger.is_away = true;
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), None);
 }

@@ -130,6 +130,20 @@ fn a_mark_that_a_new_roster_overtakes_is_judged_again() {
 }
 
 #[test]
+fn a_saved_mark_that_a_new_roster_leaves_no_room_for_is_withdrawn_before_its_refusal() {
+    let ((mut fleet, call), mut ledger) = (about_to_mark(with_no_calendar()), Ledger::default());
+    take(&mut fleet, [Sign(0), Certify(0), Step::Change(Change::Rating(500), Some(0)), Look(0)]);
+    while fleet.world.calls[&call].1.is_none() {
+        ledger.look(&fleet);
+        fleet.wave();
+    }
+    assert_eq!((fleet.world.calls[&call].1, fleet.free(5)), (Some(Refused(Rating)), 1000));
+    ledger.look(&fleet);
+    assert_eq!(ledger.amounts(0, 5), Some([0, 0]));
+    ledger.check_proofs(0..10);
+}
+
+#[test]
 fn a_mark_is_judged_again_after_a_standby_may_have_withdrawn_its_claim() {
     let (mut fleet, call) = about_to_mark(with_no_calendar());
     let (asked, change) = (fleet.world.view.slots[0].clone(), Step::Change(Periods(100), None));

@@ -250,6 +250,22 @@ fn a_light_site_grants_nothing_new_under_wire_version_8() {
 }
 
 #[test]
+fn the_way_back_forgets_no_id_that_was_given_back() {
+    let (mut fleet, day) = (Fleet::of(World::with_bids(3, Terms::new("line", 1000, 600))), || {
+        bid(0, 1, &[(0, 5, &[600])])
+    });
+    assert_eq!(
+        [day(), cancel(0, 1), keep_reserved(2, 0)].map(|it| fleet.call(it)),
+        [Granted, Kept(0), Kept(0)]
+    );
+    for version in [8, 9] {
+        fleet.take(Change(Version(version), None));
+        assert_eq!(fleet.call(reserve(0, 9, version.into(), 1)), Granted);
+    }
+    assert_eq!([day(), reserve(0, 5, 2, 1)].map(|it| fleet.call(it)), [Refused(GivenBack); 2]);
+}
+
+#[test]
 fn a_grant_keeps_its_past_through_a_crash_just_after_its_answer() {
     let mut fleet = market();
     let call = fleet.take(bid(0, 1, &[(0, 5, &[600; 4])]));
