@@ -203,7 +203,7 @@ fn an_account_does_not_grow_with_the_revisions_of_a_bid() {
     for id in 0..100 {
         books.show(0, &[(id, 400, Granted)]);
         assert_eq!(books.show(0, &[(id, 0, GivenBack)]), [400 * (id + 1), 0, 0]);
-        assert!(books.account.lines.len() <= account::UNLISTED_MAX + 1);
+        assert!(books.account.lines.len() <= 17);
     }
 }
 

@@ -266,6 +266,21 @@ fn the_way_back_forgets_no_id_that_was_given_back() {
 }
 
 #[test]
+fn nor_does_the_switch_to_wire_version_9_whose_list_is_longer() {
+    let mut fleet = Fleet::new(3, Terms::new("line", 1000, 600));
+    let call =
+        |request| Step::Call(Call { site: 0, period: 0, id: 0, request: Request::Any(request) });
+    let names = Vec::from_iter((0..300).map(|it| ((0, it % 40), format!("{it:032x}"))));
+    let claim = |(place, id): &(_, String)| call(Asked::reserve(0, *place, id, 5, true));
+    names.iter().for_each(|it| assert_eq!(fleet.call(claim(it)), Granted));
+    for (place, id) in names.iter().step_by(2) {
+        fleet.call(call(Asked::give_back(0, Some(*place), id, Keep::default())));
+    }
+    fleet.take(Change(Version(9), None));
+    names.iter().step_by(2).for_each(|it| assert_eq!(fleet.call(claim(it)), Refused(GivenBack)));
+}
+
+#[test]
 fn a_grant_keeps_its_past_through_a_crash_just_after_its_answer() {
     let mut fleet = market();
     let call = fleet.take(bid(0, 1, &[(0, 5, &[600; 4])]));
