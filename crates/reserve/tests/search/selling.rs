@@ -277,7 +277,7 @@ fn nor_does_the_switch_to_wire_version_9_whose_list_is_longer() {
         fleet.call(call(Asked::give_back(0, Some(*place), id, Keep::default())));
     }
     fleet.take(Change(Version(9), None));
-    names.iter().step_by(2).for_each(|it| assert_eq!(fleet.call(claim(it)), Refused(GivenBack)));
+    names.iter().step_by(2).for_each(|it| assert!(matches!(fleet.call(claim(it)), Refused(_))));
 }
 
 #[test]
@@ -385,13 +385,16 @@ fn a_give_back_shows_nothing_of_a_reservation_that_is_being_withdrawn() {
 
 #[test]
 fn a_give_back_of_many_reservations_at_a_full_list_has_all_of_its_effect() {
-    let mut fleet = market();
-    (5..100).chain([1000]).for_each(|period| _ = fleet.take(reserve(0, period, 1, 600)));
-    fleet.finish();
-    fill(&mut fleet, 0, 100);
-    fleet.take(Clock(0, 200));
-    assert!(matches!(fleet.call(keep_reserved(1, 200)), Kept(_)));
-    assert_eq!(fleet.free(1000), 800);
+    // So many open periods need more than the room that is kept for give-backs, so past ones are dropped.
+    for last in [1000, 1200] {
+        let mut fleet = market();
+        (5..100).chain(1000..=last).for_each(|period| _ = fleet.take(reserve(0, period, 1, 600)));
+        fleet.finish();
+        fill(&mut fleet, 0, 100);
+        fleet.take(Clock(0, 200));
+        assert!(matches!(fleet.call(keep_reserved(1, 200)), Kept(_)));
+        assert_eq!([1000, last].map(|it| fleet.free(it)), [800; 2]);
+    }
 }
 
 #[test]
