@@ -168,7 +168,7 @@ PLANS = {
         needs="bid granted, bid limit, bid given_back, lies, roster rekey",
     ),
     "full-lists": Plan(
-        "restart pause cut blackout rekey_light rekey_light retire_light",
+        "restart pause cut blackout rekey_light retire_light",
         voters=4,
         followers=1,
         light=4,

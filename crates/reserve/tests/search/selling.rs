@@ -385,16 +385,24 @@ fn a_give_back_shows_nothing_of_a_reservation_that_is_being_withdrawn() {
 
 #[test]
 fn a_give_back_of_many_reservations_at_a_full_list_has_all_of_its_effect() {
-    // So many open periods need more than the room that is kept for give-backs, so past ones are dropped.
-    for last in [1000, 1200] {
-        let mut fleet = market();
-        (5..100).chain(1000..=last).for_each(|period| _ = fleet.take(reserve(0, period, 1, 600)));
-        fleet.finish();
-        fill(&mut fleet, 0, 100);
-        fleet.take(Clock(0, 200));
-        assert!(matches!(fleet.call(keep_reserved(1, 200)), Kept(_)));
-        assert_eq!([1000, last].map(|it| fleet.free(it)), [800; 2]);
-    }
+    let mut fleet = market();
+    (5..100).chain([1000]).for_each(|period| _ = fleet.take(reserve(0, period, 1, 600)));
+    fleet.finish();
+    fill(&mut fleet, 0, 100);
+    fleet.take(Clock(0, 200));
+    assert!(matches!(fleet.call(keep_reserved(1, 200)), Kept(_)));
+    assert_eq!(fleet.free(1000), 800);
+}
+
+#[test]
+fn a_repeat_whose_period_was_dropped_is_not_refused_as_a_new_claim() {
+    let (mut fleet, claims) = (market(), || [reserve(0, 5, 1, 100), bid(0, 2, &[(0, 5, &[100])])]);
+    assert_eq!(claims().map(|it| fleet.call(it)), [Granted; 2]);
+    fleet.take(Clock(0, 10));
+    fill(&mut fleet, 0, 100);
+    take(&mut fleet, [Crash(0), Clock(0, 10)]);
+    assert_eq!(claims().map(|it| fleet.call(it)), [Refused(Dropped); 2]);
+    assert_eq!(fleet.call(reserve(0, 7, 3, 1)), Refused(Over));
 }
 
 #[test]
