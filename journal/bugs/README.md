@@ -725,3 +725,4 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [way-back-forgets-ids](way-back-forgets-ids.md) | The way back to wire version 8 forgot given-back ids |
 | [missed-grant-stays-undecided](missed-grant-stays-undecided.md) | A grant that an archive missed had no mark |
 | [hung-disk-stops-selling](hung-disk-stops-selling.md) | The clerk waited for a hung disk |
+| [dropped-grant-is-called-over](dropped-grant-is-called-over.md) | The repeat of a grant whose period was dropped got `over` |

@@ -122,8 +122,14 @@ impl Desk {
         }
         let ended = self.is_cancelled(*name, id).then_some(Refusal::GivenBack);
         let ended = ended.or(self.departed.refusal(*name, legs));
-        if let Some(why) = ended.or_else(|| self.off_sale(seen, legs)) {
-            return Err(Outcome::Refused(why));
+        // C4: a period that is listed counts for no more than it lists.
+        let is_dropped = legs.held().iter().any(|it| self.claims.has_dropped(it.0))
+            || is_repeatable && has_lost_ids;
+        match ended.or_else(|| self.off_sale(seen, legs)) {
+            // It may repeat a grant, and `over` would say that there was none.
+            Some(Refusal::Over) if is_dropped => return Err(Outcome::Refused(Refusal::Dropped)),
+            Some(why) => return Err(Outcome::Refused(why)),
+            None => {}
         }
         if name.place.is_none() && !seen.roster.has_takes() || !may_grant(seen, self.me) {
             return Err(Outcome::NeedsNewerVersion);
@@ -133,9 +139,7 @@ impl Desk {
         if legs.held().iter().any(|it| doubts.cover(it.0)) {
             return Err(Outcome::Refused(Refusal::InDoubt));
         }
-        // C4: a period that is listed counts for no more than it lists.
-        let is_dropped = legs.held().iter().any(|it| self.claims.has_dropped(it.0));
-        match is_dropped || is_repeatable && has_lost_ids {
+        match is_dropped {
             true => Err(Outcome::Refused(Refusal::Dropped)),
             false => Ok(()),
         }
