@@ -75,9 +75,12 @@ impl<'a> Visit<'a> {
     pub async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T, Failure> {
         match timeout_at(self.deadline(), work).await {
             Ok(done) => Ok(done),
-            Err(_) => {
-                Err(late(self.app, format!("The call did not end in {:?}.", self.limit)).await)
-            }
+            Err(_) => Err(late(
+                self.app,
+                self.deadline(),
+                format!("The call did not end in {:?}.", self.limit),
+            )
+            .await),
         }
     }
 
