@@ -70,6 +70,11 @@ pub trait Machine {
         false
     }
 
+    /// What a [`Checker`](crate::Checker) could do to spare a later turn the work. No driver need ask.
+    fn take_unchecked(&mut self) -> Option<crate::Unchecked> {
+        None
+    }
+
     fn handle_scan(&mut self, now: Time, request: RequestId);
 
     /// Forgets a request whose client gave up. An update may still take effect.

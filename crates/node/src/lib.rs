@@ -8,6 +8,7 @@ mod alarm;
 mod allowance;
 mod away_note;
 mod budget;
+mod checking;
 mod clients;
 mod crossing;
 mod daemon;

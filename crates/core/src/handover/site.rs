@@ -337,6 +337,10 @@ impl Machine for Site {
         kernel.waiting_bytes().is_some() && (kernel.has_unsigned_update() || !kernel.may_sign())
     }
 
+    fn take_unchecked(&mut self) -> Option<crate::Unchecked> {
+        self.node.take_unchecked()
+    }
+
     fn handle_scan(&mut self, now: Time, request: RequestId) {
         self.reader
             .as_mut()

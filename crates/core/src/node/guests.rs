@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Node;
-use crate::spread::is_light_round_due;
+use crate::spread::{Unchecked, is_light_round_due};
 
 impl Node {
     /// Takes the light sites' entries. Says whether one of them needs the current round to end.
@@ -16,6 +16,11 @@ impl Node {
             desk.wanted_round
         };
         self.base.round() <= wanted_round && is_light_round_due(&mut self.base)
+    }
+
+    pub(crate) fn take_unchecked(&mut self) -> Option<Unchecked> {
+        let entries = self.lights.take_unchecked();
+        (!entries.is_empty()).then(|| Unchecked { roster: self.base.cx.roster.clone(), entries })
     }
 
     /// Gives the gateway any new proofs of equivocation. It copies them all, so call it rarely.
