@@ -92,6 +92,7 @@ pub use log::Write;
 pub use marks::MarksPolls;
 pub use opening::{Fate, Listed, RosterProof};
 pub use owner::SlotNote;
+pub use rebuild::StoredBase;
 pub use recovery::{Answer, Standing};
 pub use restart::{RestartError, held_in, restart_edit, restart_record, unused_restart};
 pub use roster::{NodeId, Roster};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::crypto::Digest;
-use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Seq, View};
+use crate::lattice::{Batch, Certificate, Coding, Entry, Height, Round, Seq, View};
 use crate::log::{CodedBatch, StoredSeal};
 use crate::{Code, NodeId, Roster, Salvage, Sealed, Shard, Snapshot};
 
@@ -15,7 +15,8 @@ struct Coded {
     id: Digest,
     coding: Coding,
     places: Vec<(NodeId, Seq)>,
-    /// Those of them that are worth decoding it for. In a batch of the snapshot, no later one has replaced them.
+    /// Those of them that are worth decoding it for. In a batch of the snapshot, no later one has replaced them, and
+    /// no record has their values.
     needed: Vec<(NodeId, Seq)>,
 }
 
@@ -33,6 +34,23 @@ pub(crate) struct Rebuild {
     /// Those gathered for the batch with this root.
     shards: (Digest, BTreeMap<u16, Shard>),
     pub progress: Progress,
+    pub base: Option<StoredBase>,
+}
+
+/// Tells a member that rebuilds which peers' views are worth fetching, and what it need not be sent of them.
+#[derive(Clone)]
+pub struct StoredBase {
+    /// The records hold every value that the member needs of this round's view, or of an earlier one.
+    pub round: Round,
+    /// Any view of a later round covers this, and the records hold its values.
+    pub view: View,
+}
+
+/// It decides nothing that the member signs, so it is no part of a fingerprint.
+impl std::fmt::Debug for StoredBase {
+    fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+        to.debug_struct("StoredBase").finish_non_exhaustive()
+    }
 }
 
 /// What the records and the rebuild have given so far, in case it never ends (R16).
@@ -70,11 +88,18 @@ impl Rebuild {
             coded(stored.seal.warrant.batch(), stored.seal.warrant.coding()?, &stored.places)
         });
         let locked = locked.collect::<Option<_>>()?;
-        let mut seqs = BTreeMap::from_iter(view.entries().map(|entry| (entry.slot, entry.seq)));
-        for &(cell, seq) in certified.iter().flat_map(|coded| &coded.places) {
+        // Each turn looks for the next batch, and the records name every one since their checkpoint.
+        for coded in &mut certified {
+            coded.needed.retain(|&(cell, seq)| seq > view.version(cell).seq);
+        }
+        let mut seqs = BTreeMap::new();
+        for &(cell, seq) in certified.iter().flat_map(|coded| &coded.needed) {
             seqs.entry(cell).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
         }
-        certified.iter_mut().for_each(|it| it.needed.retain(|(cell, seq)| *seq == seqs[cell]));
+        for coded in &mut certified {
+            coded.needed.retain(|(cell, seq)| *seq == seqs[cell]);
+            coded.needed.shrink_to_fit();
+        }
         let sealed = lock.iter().flat_map(|stored| stored.entries.iter().flatten().copied());
         let with_value = |entry: Entry| Some((entry.in_cell(), find(&entry)?));
         let values = view.entries().chain(sealed).flat_map(with_value).collect();
@@ -87,6 +112,7 @@ impl Rebuild {
             values,
             shards: Default::default(),
             progress: Progress::default(),
+            base: None,
         })
     }
 
@@ -191,4 +217,25 @@ impl Rebuild {
         }
         (joined == claimed).then_some((snapshot, seals))
     }
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn the_search_for_the_next_batch_passes_over_no_entry_that_has_settled() {
+    use crate::lattice::{Places, seq_of};
+
+    let (roster, digest) = (Roster::stand_in(100, 1).0, Digest([1; 32]));
+    let entry = |slot| Entry { slot, seq: seq_of(1 + Round::from(slot)), digest };
+    let batch = |slot| CodedBatch {
+        id: Digest([slot as u8; 32]),
+        coding: Coding { round: 1 + Round::from(slot), root: digest },
+        places: Places::of([&entry(slot)]),
+    };
+    let mut view = View::empty(100);
+    (0..98).for_each(|slot| _ = view.join(&entry(slot)));
+    let (target, batches) = (Certificate::genesis(&roster), (0..100).map(batch).collect());
+    let rebuild = Rebuild::new(&roster, target, view, batches, Vec::new(), |_| None).unwrap();
+    let searched = rebuild.certified.iter().flat_map(|it| &it.needed).map(|(cell, _)| *cell);
+    assert_eq!(Vec::from_iter(searched), [98, 99]);
+    assert_eq!(rebuild.wanted(&View::empty(100)).unwrap().0.round, 100);
 }

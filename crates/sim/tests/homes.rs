@@ -101,6 +101,30 @@ fn a_voter_that_rebuilds_fetches_no_value_that_its_records_have() {
 }
 
 #[test]
+fn voters_that_all_rebuild_send_each_other_no_entry_that_their_records_have() {
+    let mut world = fleet(16, 3000);
+    let load =
+        Load { updates_per_second: 4.0, values: ValueKind::Random(16_000), ..Load::default() };
+    world.clients.loads.fill(load);
+    world.run_for(ms(2000)).unwrap();
+    // Its checkpoint is then newer than the others', and lacks only the last values of slots 0 to 3.
+    world.clients.loads[4..].fill(Load::default());
+    world.run_for(ms(1000)).unwrap();
+    world.crash(15);
+    world.start(15);
+    world.run_for(ms(12_000)).unwrap();
+    (0..16).for_each(|pid| world.crash(pid));
+    let is_known = |it: &Message| {
+        matches!(it, Message::Supply { goods: Goods::Changes(_, all), .. }
+            if all.iter().any(|it| (4..15).contains(&it.slot)))
+    };
+    let bytes = meter(&mut world, is_known, |_, _| Verdict::Pass);
+    world.start_all();
+    world.serve(&[0, 15]).unwrap();
+    assert_eq!(bytes.borrow().iter().sum::<usize>(), 0);
+}
+
+#[test]
 fn a_voter_whom_no_changes_fit_asks_for_a_whole_view() {
     let mut world = fleet(7, 3000);
     world.crash(6);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Header;
+use super::inventory::SETTLE_AFTER_ROUNDS;
 use super::record::{Record, State, Trust};
 use crate::crypto::Digest;
 use crate::lattice::{Certificate, Coding, Entry, Height, StoredBodies, View};
-use crate::rebuild::{Progress, Rebuild};
+use crate::rebuild::{Progress, Rebuild, StoredBase};
 use crate::roster::number_at;
 use crate::salvage::{Coded, Packed};
 use crate::{NodeId, Roster, Salvage, Shard, Snapshot};
@@ -131,7 +132,12 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let snapshot =
         Snapshot { certificate, values: view.values(find).ok()?, view: view.clone(), part: None };
     let (kept, mut whole) = (Salvage::unpack(kept, find)?, whole_in(roster, &states, find));
-    states.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
+    let round = states.last()?.snapshot.ballot.round.saturating_sub(SETTLE_AFTER_ROUNDS);
+    let (older, newer) =
+        states.split_at(states.iter().take_while(|it| it.snapshot.ballot.round <= round).count());
+    older.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
+    let base = (!older.is_empty()).then(|| StoredBase { round, view: view.clone() });
+    newer.iter().flat_map(|state| &state.entries).for_each(|entry| _ = view.join(entry));
     let coded = states.iter_mut().flat_map(|state| std::mem::take(&mut state.coded)).collect();
     let seals = states.iter().flat_map(|state| &state.lock).filter(|it| it.entries.is_none());
     let seals = Vec::from_iter(seals.cloned());
@@ -141,7 +147,7 @@ fn read(roster: &Roster, me: NodeId, records: Vec<Vec<u8>>) -> Option<Stored> {
     let (sound, is_copy) = (trust != Trust::Blank, is_copy.unwrap_or(trust == Trust::Copy));
     let best = best.or(Some(target.clone()));
     let mut rebuild = Rebuild::new(roster, target, view, coded, lock, find)?;
-    rebuild.progress = progress;
+    (rebuild.progress, rebuild.base) = (progress, base);
     let rebuild = Some(rebuild);
     Some(Stored { sound, is_copy, voted, best, snapshot, shards, rebuild, closed_for, kept })
 }
