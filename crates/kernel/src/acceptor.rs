@@ -28,6 +28,14 @@ pub enum NoVote {
     Bound,
 }
 
+/// A join that has been made ahead of its vote. Among 100,000 slots it takes a tenth of a round's work.
+#[derive(Clone, Debug)]
+struct Draft {
+    snapshot: Arc<Snapshot>,
+    batches: Vec<Arc<Filled>>,
+    contents: Arc<Contents>,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Acceptor {
     pub snapshot: Arc<Snapshot>,
@@ -45,6 +53,7 @@ pub(crate) struct Acceptor {
     pub inherited: Vec<(Height, Sealed)>,
     pub last_ballot: Option<Ballot>,
     earlier: VecDeque<Arc<Contents>>,
+    draft: Option<Draft>,
     pub closed_for: Option<Digest>,
     /// The highest round of a certificate that it has checked.
     pub checked_round: Round,
@@ -62,6 +71,7 @@ impl Acceptor {
             inherited: Vec::new(),
             last_ballot: None,
             earlier: VecDeque::new(),
+            draft: None,
             closed_for,
             checked_round: 0,
         }
@@ -94,6 +104,7 @@ impl Acceptor {
             Some(_) => !sealed.warrant().is_dead_in(height.round + 1),
             None => is_needed(sealed),
         });
+        self.draft.take_if(|it| !Arc::ptr_eq(&it.snapshot, &self.snapshot));
         self.earlier.retain(|contents| contents.view().weight() > height.weight);
     }
 
@@ -104,6 +115,18 @@ impl Acceptor {
     fn live(&self) -> impl Iterator<Item = &Sealed> {
         let round = self.snapshot.round() + 1;
         self.seals.iter().filter(move |sealed| sealed.warrant().is_live_in(round))
+    }
+
+    /// The snapshot joined with the live seals.
+    fn contents(&self) -> Arc<Contents> {
+        let is_same = |it: &&Draft| {
+            let live = self.live().map(|sealed| Arc::as_ptr(sealed.filled()));
+            Arc::ptr_eq(&it.snapshot, &self.snapshot) && live.eq(it.batches.iter().map(Arc::as_ptr))
+        };
+        match self.draft.as_ref().filter(is_same) {
+            Some(draft) => draft.contents.clone(),
+            None => Contents::join(&self.snapshot, self.live()).into(),
+        }
     }
 
     fn joined<'a>(&self, seals: impl Iterator<Item = &'a Sealed>) -> View {
@@ -134,9 +157,13 @@ impl Kernel {
     }
 
     /// What it would vote for if `filled` were sealed too.
-    pub fn joined_with(&self, filled: &Filled) -> Contents {
-        let sealed = self.acceptor.live().map(|sealed| &**sealed.filled());
-        Contents::join_batches(self.snapshot(), sealed.chain([filled]))
+    pub fn joined_with(&mut self, filled: &Arc<Filled>) -> Arc<Contents> {
+        let sealed = self.acceptor.live().map(Sealed::filled);
+        let (snapshot, batches) =
+            (self.snapshot().clone(), Vec::from_iter(sealed.chain([filled]).cloned()));
+        let contents = Arc::new(Contents::join_batches(&snapshot, batches.iter().map(Arc::as_ref)));
+        self.acceptor.draft = Some(Draft { snapshot, batches, contents: contents.clone() });
+        contents
     }
 
     /// The snapshot joined with the seals that never lapse. Another of those needs values only for
@@ -179,7 +206,7 @@ impl Kernel {
         if !self.may_share() || is_last(round) && acceptor.closed_for.is_none() {
             return Err(NoVote::NotYet);
         }
-        let contents = Contents::join(&acceptor.snapshot, acceptor.live());
+        let contents = acceptor.contents();
         let ballot =
             Ballot::new(round, contents.hash(), contents.view().weight(), acceptor.closed_for)
                 .under(&self.roster);
@@ -203,7 +230,7 @@ impl Kernel {
         (acceptor.lock, acceptor.last_ballot) = (lock, Some(ballot));
         acceptor.voted = acceptor.voted.max(ballot.height());
         acceptor.earlier.truncate(EARLIER_MAX - 1);
-        acceptor.earlier.push_front(Arc::new(contents));
+        acceptor.earlier.push_front(contents);
         // R8.
         let write = self.save_state();
         self.sign_after(write, Subject::Ballot(ballot));

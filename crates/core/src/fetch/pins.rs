@@ -30,7 +30,8 @@ struct Pin {
 
 #[derive(Default)]
 pub(super) struct Pins {
-    recent: VecDeque<Arc<Snapshot>>,
+    /// Each with the bytes of its values that the next snapshot has replaced.
+    recent: VecDeque<(Arc<Snapshot>, usize)>,
     pins: VecDeque<Pin>,
     next_at: Time,
 }
@@ -46,13 +47,11 @@ fn affordable(bytes: usize) -> usize {
 
 impl Pins {
     pub fn note_passed(&mut self, base: &Base, old: Arc<Snapshot>) {
-        self.recent.push_front(old);
-        let most = if base.peers.slow.is_empty() { RECENT_MAX } else { RECENT_FOR_SLOW_MAX };
         // Snapshots share the values that have not changed, which among many homes are nearly all.
-        let newer = std::iter::once(base.kernel.snapshot()).chain(&self.recent);
-        let apart =
-            self.recent.iter().zip(newer).map(|(a, b)| a.values.bytes_apart_from(&b.values));
-        let each = apart.max().unwrap_or(0);
+        let apart = old.values.bytes_apart_from(&base.kernel.snapshot().values);
+        self.recent.push_front((old, apart));
+        let most = if base.peers.slow.is_empty() { RECENT_MAX } else { RECENT_FOR_SLOW_MAX };
+        let each = self.recent.iter().map(|(_, apart)| *apart).max().unwrap_or(0);
         self.recent.truncate(base.cx.cap(most.min(affordable(each)), 0));
         self.release(base, None);
     }
@@ -96,6 +95,7 @@ impl Pins {
     pub fn snapshots(&self, is_for_view: bool) -> impl Iterator<Item = &Arc<Snapshot>> {
         self.recent
             .iter()
+            .map(|(snapshot, _)| snapshot)
             .take(if is_for_view { usize::MAX } else { RECENT_MAX })
             .chain(self.pins.iter().map(|pin| &pin.snapshot))
     }

@@ -87,14 +87,19 @@ impl Fleet {
         Arc::new(Filled::new(bodies.map(entry).collect()).unwrap())
     }
 
-    /// Runs one round, in which `filled` is coded and cut.
-    pub fn certify(&mut self, filled: &Arc<Filled>) {
+    /// Has `filled` coded, cut and sealed.
+    pub fn seal(&mut self, filled: &Arc<Filled>) {
         let (round, root) = (self.kernel.round(), self.kernel.code(filled));
         let cut = Cut { round, batch: filled.batch().id(), root, renewed: false };
         self.kernel.vouch(&cut, filled).unwrap();
         let vouchers = self.signed_by_all(Subject::Cut(cut).topic(&self.roster));
         let seal = Quorate::check(&self.roster, &Seal { warrant: Warrant::Cut(cut), vouchers });
         assert!(self.kernel.join(seal.unwrap().fill(&self.roster, filled.clone()).unwrap()));
+    }
+
+    /// Runs one round, in which `filled` is sealed.
+    pub fn certify(&mut self, filled: &Arc<Filled>) {
+        self.seal(filled);
         let ballot = self.kernel.vote().unwrap();
         self.sync();
         let votes = self.signed_by_all(Statement::Vote(&ballot).topic(&self.roster));

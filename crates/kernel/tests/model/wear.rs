@@ -34,3 +34,17 @@ fn settled_values_are_read_back_without_shards_and_version_9_stores_them_in_half
     });
     assert!(packed * 2 < plain, "{packed} bytes a value, against {plain}");
 }
+
+#[test]
+fn a_vote_takes_over_the_join_of_its_draft_only_if_it_has_the_same_seals() {
+    for (drafted, sealed) in [(0, &[0][..]), (0, &[1]), (0, &[1, 0]), (1, &[1, 0])] {
+        let (mut fleet, mut rng) = (Fleet::new(SLOTS, 9, 1 << 40), Rng::with_seed(1));
+        let batches = [40, 50].map(|slot| fleet.sign([(slot, reading(&mut rng))].into_iter()));
+        let draft = fleet.kernel.joined_with(&batches[drafted]);
+        sealed.iter().for_each(|at| fleet.seal(&batches[*at]));
+        let ballot = fleet.kernel.vote().unwrap();
+        let voted = fleet.kernel.contents_of(&ballot).unwrap();
+        assert_eq!(*voted.view(), fleet.kernel.joined_view());
+        assert_eq!(std::sync::Arc::ptr_eq(&voted, &draft), sealed == [drafted]);
+    }
+}
