@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::tray::Offer;
 use crate::crypto::Digest;
-use crate::lattice::{Path, Version, View, ViewTree, slot_of};
+use crate::lattice::{CELLS_A_SLOT, Path, Version, View, ViewTree, cells_of};
 use crate::message::feed::{Cell, CellBody};
 use crate::spread::{Delta, Packer};
 use crate::{NodeId, Snapshot, fields};
@@ -57,15 +57,21 @@ impl Differences {
             return known.clone();
         }
         let empty = View::empty(0);
-        let changed = new.view.changes_from(old.map_or(&empty, |it| &it.view));
+        let last = old.map_or(&empty, |it| &it.view);
         let main = (!is_whole).then(|| offer.roster.main_slots());
-        let changed = changed.filter(|(cell, _)| main.iter().all(|it| it.contains(slot_of(*cell))));
+        let changed: Vec<_> = match &main {
+            Some(main) => (0..CELLS_A_SLOT)
+                .flat_map(|kind| main.iter().map(move |slot| cells_of(slot)[kind]))
+                .filter(|cell| new.view.version(*cell) != last.version(*cell))
+                .collect(),
+            None => new.view.changes_from(last).map(|(cell, _)| cell).collect(),
+        };
         let path = main.as_ref().map(|main| match &new.part {
             Some(part) => part.path.clone(),
             None => ViewTree::new(&new.view).path(main),
         });
         let mut before = &[][..];
-        let cells = Vec::from_iter(changed.map(|(cell, _)| {
+        let cells = Vec::from_iter(changed.into_iter().map(|cell| {
             let last = old.map_or(&[][..], |it| it.body(cell));
             let before = std::mem::replace(&mut before, new.body(cell));
             let fits = |it: &&Delta| {

@@ -32,8 +32,8 @@ impl Subscription {
         base: Option<Digest>,
         is_whole: bool,
     ) -> Self {
-        let earlier = earlier.iter().filter(|it| !is_whole || it.part.is_none());
-        let mut views = offer.recent.iter().chain(&offer.draft).chain(earlier);
+        let views = offer.recent.iter().chain(&offer.draft).chain(earlier);
+        let mut views = views.filter(|it| !is_whole || it.part.is_none());
         let last = views.find(|it| Some(hash_of(it)) == base);
         let sent = last.map(|it| hash_of(it)).into_iter().collect();
         Self { is_whole, last: last.cloned(), sent, ..Self::default() }

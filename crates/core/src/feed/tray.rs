@@ -11,7 +11,8 @@ use stillframe_kernel::{Contents, Held, Nonce};
 use super::difference::Difference;
 use crate::crypto::MultiSignature;
 use crate::gateway::GuestReport;
-use crate::lattice::{Ballot, Certificate};
+use crate::lattice::{Ballot, Certificate, Part, Path, Values, View, cells_of};
+use crate::members::Members;
 use crate::spread::Delta;
 use crate::{NodeId, Roster, Snapshot, Time};
 
@@ -96,7 +97,7 @@ impl Offer {
         Self { roster, recent, draft, packed, received, beat }
     }
 
-    /// Whether its views have only the main slots. Either all do, or none.
+    /// Whether its views have only the main slots. If not, the older ones may all the same.
     pub fn is_partial(&self) -> bool {
         self.recent.front().is_some_and(|it| it.part.is_some())
     }
@@ -120,9 +121,17 @@ impl Tray {
     pub fn offer_snapshot(&mut self, snapshot: Arc<Snapshot>, beat: (Time, Duration)) {
         let Offer { roster, recent, draft, .. } = &mut self.offer;
         if snapshot.round() > roster.first_round() {
-            let bytes = snapshot.values.bytes().max(1);
-            let recent = Arc::make_mut(recent);
-            recent.truncate((self.recent_max - 1).min(RECENT_BYTES_MAX / bytes));
+            let (recent, most) = (Arc::make_mut(recent), self.recent_max - 1);
+            let affordable = |it: &Snapshot| most.min(RECENT_BYTES_MAX / it.values.bytes().max(1));
+            // Among many light sites few whole views fit, but followers need only the main slots of theirs.
+            let whole = affordable(&snapshot);
+            if whole < most && roster.light_sites() > 0 {
+                let main = roster.main_slots();
+                let older = recent.iter_mut().skip(whole).filter(|it| it.part.is_none());
+                older.for_each(|it| *it = only(it, &main).into());
+            }
+            let oldest = recent.back().filter(|it| it.part.is_some());
+            recent.truncate(oldest.map_or(whole, |it| affordable(it).max(whole)));
             recent.push_front(snapshot);
             (*draft, self.offer.beat) = (None, beat);
             self.ring();
@@ -158,8 +167,56 @@ impl Tray {
     }
 }
 
+/// A base for differences in those `slots`. It has no path, so it can prove nothing.
+fn only(snapshot: &Snapshot, slots: &Members) -> Snapshot {
+    let count = snapshot.view.slots();
+    let (mut view, mut values) = (View::empty(count), Values::empty(count));
+    for cell in slots.iter().flat_map(cells_of).filter(|it| snapshot.view.version(*it).seq > 0) {
+        view.set(cell, snapshot.view.version(cell));
+        values.set(cell, Some(snapshot.body(cell).clone()));
+    }
+    let part = Some(Part { slots: slots.clone(), path: Path::default() }.into());
+    Snapshot { certificate: snapshot.certificate.clone(), view, values, part }
+}
+
 /// Only the hash in its certificate means anything.
 pub(crate) fn draft_of(contents: &Contents) -> Snapshot {
     let ballot = Ballot::new(0, contents.hash(), 0, None);
     contents.to_snapshot(Certificate { ballot, votes: MultiSignature::none() })
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn among_large_views_a_follower_that_is_many_rounds_behind_is_fed_only_what_has_changed() {
+    use super::difference::{Differences, hash_of};
+    use super::subscription::Subscription;
+    use crate::crypto::Digest;
+    use crate::lattice::{Published, seq_of};
+    use crate::roster::{GuestEdit, GuestKeys, Limits};
+
+    let keys = (4..304_u32).map(|slot| Digest::plain(&slot.to_le_bytes()).0);
+    let keys = keys.map(|key| GuestKeys { signing: key, exchange: key }).collect();
+    let roster = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]);
+    let (tray, value) =
+        (SharedTray::for_voters(roster.0.into()), bytes::Bytes::from(vec![0; 60_000]));
+    let held = |slot, round| {
+        let (seq, value) = (seq_of(round), value.clone());
+        Held::new(Published { slot, seq, signature: [0; 64], value }).unwrap()
+    };
+    let first = Contents::made_of(None, 304, &Vec::from_iter((0..304).map(|it| held(it, 1))), None);
+    let view = |round| {
+        let mut view =
+            draft_of(&first.as_ref().unwrap().with(&[held(2, round), held(9, round)]).unwrap());
+        view.certificate.ballot.round = round;
+        Arc::new(view)
+    };
+    (1..=30).for_each(|round| tray.lock().offer_snapshot(view(round), Default::default()));
+    let offer = tray.lock().offer.clone();
+    let begin = |is_whole| {
+        Subscription::from_base(&offer, &VecDeque::new(), Some(hash_of(&view(10))), is_whole)
+    };
+    let fed = Differences::default().between(&offer, begin(false).last(), &view(30), false);
+    assert_eq!(Vec::from_iter(fed.cells.iter().map(|it| it.cell)), [2]);
+    assert!(begin(true).last().is_none() && !offer.is_partial());
+    assert_eq!(offer.recent.iter().filter(|it| it.part.is_none()).count(), 2);
 }
