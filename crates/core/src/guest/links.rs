@@ -362,7 +362,7 @@ impl Links {
 
     fn open_link(&mut self, now: Time, voter: NodeId) {
         let id = self.next_id();
-        self.dials.spend(now, self.dial_gap(now));
+        self.dials.spend(now, self.dial_gap());
         // A guest that expects to be disowned again waits for the answer, however hasty its search is.
         self.pause.0 = self.pause.0.max(now + self.pause.1.min(WAIT_MAX));
         self.vain_dials = self.vain_dials.saturating_add(1);
@@ -385,15 +385,10 @@ impl Links {
     /// A guest that no voter answers slows down, but only while it still tries them all within [`HANDSHAKE_MAX`].
     /// Each gap is drawn anew, so that guests who lost their links together do not return together.
     /// A large crowd slows down further and sooner, until it dials eight times as fast as gateways can seat it.
-    /// If its dials are not even refused, they may be what fills the network, so it goes on to only as fast.
-    fn dial_gap(&self, now: Time) -> Duration {
+    fn dial_gap(&self) -> Duration {
         let most = DIAL_EVERY.max(HANDSHAKE_MAX / self.order.len().max(LINKS_MAX) as u32);
         let longest = doubled(DIAL_EVERY, self.vain_dials / DIALS_SAVED, most);
-        let is_lost =
-            |it: &Link| !it.is_answered && !it.is_connected && now >= it.heard_at + WAIT_MAX;
-        let is_choked = self.is_crowded() && self.open.iter().any(is_lost);
-        let slowest = if is_choked { self.crowd * 2 } else { self.crowd / 4 };
-        let longest = longest.max(doubled(DIAL_EVERY, self.vain_dials / 4, slowest));
+        let longest = longest.max(doubled(DIAL_EVERY, self.vain_dials / 4, self.crowd / 4));
         DIAL_EVERY + self.part_of(longest - DIAL_EVERY)
     }
 

@@ -9,17 +9,14 @@ fn dials_among(sites: u32) -> Vec<Time> {
     dials_of(sites, false)
 }
 
-fn site_among(sites: u32) -> Guest {
+fn dials_of(sites: u32, do_connect: bool) -> Vec<Time> {
     let keys = SecretKeys::stand_in(31, 0);
     let others = (1..sites).map(|it| Digest::plain(&it.to_le_bytes()).0);
     let others = others.map(|key| GuestKeys { signing: key, exchange: key });
     let all = [(&keys.public()).into()].into_iter().chain(others).collect();
     let roster = Roster::stand_in_with(31, 1, vec![GuestEdit::Admit(all, Some(Limits::default()))]);
-    Guest::new(roster.0.into(), 31, keys, [0; 32])
-}
-
-fn dials_of(sites: u32, do_connect: bool) -> Vec<Time> {
-    let (mut guest, mut now, mut dials) = (site_among(sites), Time::ZERO, Vec::new());
+    let mut guest = Guest::new(roster.0.into(), 31, keys, [0; 32]);
+    let (mut now, mut dials) = (Time::ZERO, Vec::new());
     guest.served_at = Some(now);
     while now < Time::from_secs(300) {
         guest.advance(now);
@@ -54,20 +51,4 @@ fn a_crowd_that_is_turned_away_dials_about_as_fast_as_it_can_be_seated() {
     let seated = 31 * 100;
     assert!(each_second(&refused) > seated * 4, "{}", each_second(&refused));
     assert!((seated / 2..seated * 3 / 2).contains(&each_second(&turned_away)), "{turned_away:?}");
-}
-
-/// No dial gets any answer, as when the crowd's own packets fill the network.
-#[test]
-fn a_crowd_whose_dials_are_lost_dials_about_as_fast_as_it_can_be_seated() {
-    const SITES: u32 = 12_400;
-    let (mut guest, mut now, mut dials) = (site_among(SITES), Time::ZERO, 0);
-    guest.handle_scan(0, None);
-    while now < Time::from_secs(300) {
-        guest.advance(now);
-        let outputs = std::iter::from_fn(|| guest.poll_output());
-        dials += outputs.filter(|it| matches!(it, GuestOutput::Dial { .. })).count() as u32;
-        now = guest.deadline().max(now + Time::from_millis(1));
-    }
-    let seated = 31 * 100;
-    assert!((seated / 2..seated * 2).contains(&(dials * SITES / 300)), "{dials}");
 }
