@@ -273,7 +273,9 @@ impl Taker {
         let look_up = || {
             let (holding, base) = self.app.holdings.look_up(self.wish.token);
             self.base = base.filter(|base| Some(base.held.id) == self.wish.since);
-            let bytes = Holding::bytes_max(self.app.handle.roster().slots());
+            let slots =
+                self.chosen.as_ref().map_or(self.app.handle.roster().slots(), |it| it.len());
+            let bytes = holding.bytes_max(slots);
             (holding, self.account.charge_bytes(bytes))
         };
         &mut self.holding.get_or_insert_with(look_up).0

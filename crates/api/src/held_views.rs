@@ -1,7 +1,7 @@
 //! Counts the memory of the views that connections hold, for the [ledger](crate::ledger).
 //!
-//! A view counts once however many hold it. Views of different rounds share the values that did not
-//! change, so each counts only for those that the view before it lacks.
+//! A view counts once however many hold it. Views of different rounds share the values and the pages
+//! of slots that did not change, so each counts only for those that the view before it lacks.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
@@ -15,7 +15,12 @@ const SLOT_BYTES: usize = 100;
 pub(crate) type ViewKey = (usize, usize);
 
 pub(crate) fn key_of(snapshot: &Arc<Snapshot>) -> ViewKey {
-    (Arc::as_ptr(snapshot).addr(), snapshot.values.bytes() + SLOT_BYTES * snapshot.view.slots())
+    (Arc::as_ptr(snapshot).addr(), snapshot.values.bytes() + SLOT_BYTES * slots_in(snapshot))
+}
+
+/// The slots that a part leaves out take no memory.
+fn slots_in(snapshot: &Snapshot) -> usize {
+    snapshot.part.as_ref().map_or(snapshot.view.slots(), |it| it.slots.len())
 }
 
 #[derive(Default)]
@@ -85,7 +90,8 @@ impl HeldViews {
         // A view can be freed a moment before its charge.
         let before = self.chain.range(..link).rev().find_map(|(_, (_, it))| it.upgrade());
         let shared = own.upgrade().zip(before).map_or(0, |(own, before)| {
-            own.values.bytes() - own.values.bytes_apart_from(&before.values)
+            let slots = slots_in(&own).saturating_sub(own.values.cells_apart_from(&before.values));
+            own.values.bytes() - own.values.bytes_apart_from(&before.values) + SLOT_BYTES * slots
         });
         let hold = self.all.get_mut(key).expect("a held view is listed");
         self.bytes -= std::mem::replace(&mut hold.bytes, key.1 - shared);
@@ -111,4 +117,24 @@ fn values_that_views_share_count_once_for_as_long_as_any_holds_them() {
         held.release(key_of(view));
     }
     assert_eq!(held.bytes(), 0);
+}
+
+#[test]
+fn a_large_view_counts_only_for_the_pages_that_it_has_to_itself() {
+    use stillframe_core::lattice::{Part, Values, View};
+
+    let (view, values) = (View::empty(100_000), Values::empty(100_000));
+    let genesis = Snapshot::genesis(&stillframe_core::Roster::stand_in(4, 1).0);
+    let mut view = Snapshot { view, values, ..genesis };
+    (0..100_000).for_each(|slot| view.values.set(slot, Some("".into())));
+    let next = |round: u32| {
+        (0..600).for_each(|slot| view.values.set(slot * round, Some("".into())));
+        Arc::new(view.clone())
+    };
+    let (views, mut held) = (Vec::from_iter((1..=10).map(next)), HeldViews::default());
+    views.iter().for_each(|it| held.hold(key_of(it), Some(it)));
+    assert!((11_000_000..15_000_000).contains(&held.bytes()), "{}", held.bytes());
+
+    let part = Some(Part { slots: (0..600).collect(), path: Default::default() }.into());
+    assert_eq!(key_of(&Snapshot { part, ..view }.into()).1, 600 * SLOT_BYTES);
 }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stillframe_client::{Client, Error, FloorKeeping, View};
-use stillframe_core::Snapshot;
+use stillframe_core::crypto::Digest;
 use stillframe_core::kernel::{Filled, Held};
 use stillframe_core::lattice::{Body, Published};
+use stillframe_core::roster::{GuestEdit, GuestKeys, Limits};
+use stillframe_core::{Roster, Snapshot};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -112,6 +114,29 @@ async fn values_come_once_and_only_during_a_scan_whose_end_names_them() {
     node.inbox.advanced(third);
     metered.client.metrics().await.unwrap();
     assert!(metered.take() < 1000);
+}
+
+#[tokio::test]
+async fn scans_of_a_few_slots_can_overlap_among_very_many() {
+    let keys = (0..100_000_u32).map(|at| Digest::plain(&at.to_le_bytes()).0);
+    let keys = keys.map(|key| GuestKeys { signing: key, exchange: key }).collect();
+    let roster = Roster::stand_in_with(4, 1, vec![GuestEdit::Admit(keys, Some(Limits::default()))]);
+    let address = ([127, 0, 0, 1], 0).into();
+    let mut node = Served::of(0, roster.0.into(), address, Default::default()).await;
+    let mut view = after(&node.genesis, (0..4).map(|slot| (slot, random(30_000))));
+    node.inbox.advanced(view.clone());
+    let mut metered = Metered::to(&node).await;
+    metered.client = metered.client.with_slots("0-3".parse().unwrap());
+    let mut open = Vec::new();
+    for _ in 0..6 {
+        open.push((metered.begin_scan(), node.next_scan().await));
+        metered.settle().await;
+    }
+    for (scan, request) in open {
+        view = after(&view, [(0, random(30_000))]);
+        node.inbox.scanned(request, view.clone());
+        assert_eq!(scan.await.unwrap().round, view.round());
+    }
 }
 
 #[tokio::test]

@@ -65,6 +65,11 @@ impl Values {
         apart.map(Bytes::len).sum()
     }
 
+    /// How many cells have their places in pages that `other` does not share.
+    pub fn cells_apart_from(&self, other: &Self) -> usize {
+        self.bodies.beside(Some(&other.bodies)).filter(|(_, [own, _])| own.is_some()).count()
+    }
+
     /// In the order of [`View::cells`].
     pub fn iter(&self) -> impl Iterator<Item = &Bytes> {
         let slots = (0..self.bodies.slots()).map(|slot| &self[slot]);
