@@ -204,6 +204,7 @@ That core had a lead, and was replaced whole. [no-lead](no-lead.md) says why.
 | [penalties](penalties.md) | Each penalty fits its lie, and liars are still served | Replaced by [no-lead](no-lead.md) |
 | [recovery](recovery.md) | Why service was slow to return after a cut or a blackout | Replaced by [blackouts](blackouts.md) |
 | [overload](overload.md) | Timeouts grow when a node is short of processor | Replaced by [lateness](lateness.md) |
+| [homes-beside-600](homes-beside-600.md) | Profiles of 100,000 homes beside 600 sites, their cures, and the last runs of the mixed fleet | In use |
 | [limits-on-600-sites](limits-on-600-sites.md) | Overload and recovery on the mixed fleet, beside 0.5.0 | Measurements |
 | [checks-changed-for-overload](checks-changed-for-overload.md) | A second reader's verdict on each check that those fixes changed | Record |
 | [full-processors](full-processors.md) | Serving a starved voter's clients in batches | Lost |

@@ -726,3 +726,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [missed-grant-stays-undecided](missed-grant-stays-undecided.md) | A grant that an archive missed had no mark |
 | [hung-disk-stops-selling](hung-disk-stops-selling.md) | The clerk waited for a hung disk |
 | [dropped-grant-is-called-over](dropped-grant-is-called-over.md) | The repeat of a grant whose period was dropped got `over` |
+| [few-slots-charged-as-all](few-slots-charged-as-all.md) | Among 100,000 slots, scans that overlapped had their connection reset |
+| [rebuild-fetches-old-checkpoints](rebuild-fetches-old-checkpoints.md) | After a restart among 100,000 homes, voters fetched each other's checkpoints |
