@@ -143,6 +143,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | Entry | Holds |
 |---|---|
 | [fixes-after-0.5](fixes-after-0.5.md) | What the first fixes after 0.5.0 cost together, and the testers' scripts on them |
+| [steps-and-memory-checked](steps-and-memory-checked.md) | 200 seeds of changes of roles, a roll from 0.5.0 and back, and each role's memory under attack |
 | [checks-changed-after-0.5](checks-changed-after-0.5.md) | A second reading of each check that those fixes changed |
 | [leads-after-0.5](leads-after-0.5.md) | What testers suspected, and had no time for |
 | [second-reading-of-open-losses](second-reading-of-open-losses.md) | Which open losses and wrong answers have a fix left to try |

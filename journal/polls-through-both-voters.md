@@ -96,7 +96,14 @@ Of the slowest 2%, half had a slow poll. A quarter met voters in the middle of a
 
 ## A model tester's leads
 
-Neither was reproduced or traced.
-
-- While a view is being unpacked, a follower can hold about eight decoded pieces that nothing has checked. By reading, a lying upstream could so make it take over 300 MiB among 100,000 slots.
+- While a view is being unpacked, a follower can hold about eight decoded pieces that nothing has checked. By reading, a lying upstream could so make it take over 300 MiB among 100,000 slots. That is [fixed](bugs/unchecked-pieces-fill-follower.md).
 - On a very busy machine, followers changed upstream more often than those of 0.5.0.
+
+The second is so. Twelve followers wrote and scanned for 60 s, beside a fleet of 0.5.0 on the same 32 cores, with about 300 runnable threads. These are their moves in three runs, by a gauge that misses any within a second of the last:
+
+| Voters | 0.5.0 | 7b012d54 |
+|---|---|---|
+| 7 | 3, 3, 4 | 6, 7, 4 |
+| 13 | 12, 6, 7 | 20, 12, 24 |
+
+No follower moved over five times, and no call failed. The new fleets finished about as many calls. Among over 12 voters a follower now leaves one that keeps losing by 10 ms, which probably explains most of it. We did not trace that, and changed nothing.

@@ -40,6 +40,9 @@ class Changes(Faults):
         if self.shelved:
             self.shelved.has_archive = True
             self.shelved.start()
+        self.read_archives()
+
+    def read_archives(self) -> None:
         if self.archives():
             self.fleet.mood.value = Mood.AT_REST
             self.wait(SETTLE_SECONDS)

@@ -139,3 +139,9 @@ class RollAndBack(Rolling):
             self.roll(self.rng.sample(self.live(), len(self.live())), is_next)
         for site in list(self.ready_since):
             self.end_calm(site)
+        self.read_archives()
+
+    def restart_on(self, site: Site, is_next: bool) -> None:
+        """Its archive then starts on that release too."""
+        site.kill_archive()
+        super().restart_on(site, is_next)
