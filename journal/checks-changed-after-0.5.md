@@ -36,7 +36,7 @@ Three of a tester's scripts on reused ids now restart the site first, since a ru
 ## A last reading
 
 Another model reader, which wrote none of the changes, listed every assertion and test of 0.5.0 that is changed or gone, in unit tests and `tests/open` too. It left out what the table above and [the reading for overload](checks-changed-for-overload.md) have judged.
-It found that the checks which that reading asked for are back: the light site's rate under version 8, the voter's grant under both versions, the hubs' bound of 1 s, and the further seeds. It ran only the one script that it changed.
+It found that the checks which that reading asked for are back: the light site's rate under version 8, the voter's grant under both versions, the hubs' bound of 1 s, and the further seeds. It ran only the one script that it changed, and three of the model's searches.
 
 ### Checks of the release
 
@@ -56,6 +56,11 @@ It found that the checks which that reading asked for are back: the light site's
 | `test_the_table_of_pools_shows_their_use` | Exact cells for the new columns | Yes |
 | Unit tests of tickets, ages, packed fields and the roster's file, and the bound on a guest's messages | New arguments, types or names, with the same expected values | Yes |
 | `enter-twice` and the other reworded lines of `scripts/weaken` | They follow the code. `claims-starve-values` names another test of the same rule | Yes, as read. `note-stands-still` is coarser: it breaks a function, and no longer one call of it |
+| The audit's planted stale scan | It takes its update from the later half of a run, and not from the 50th on | Yes. The plant and the rule that must catch it are the same |
+| Three tests in the kernel's model of takes | Each has three more rounds, for which a new process's claims now wait | Yes. The assertions are the same, and two demand that the second process is granted |
+| The model's other three searches | They keep their bounds, so they end before some of those later writes | Nearly. With and without the wait they reach the same outcomes, in 0.01%, 3% and 8% fewer states. With three more rounds, none ended in 80 s of processor time |
+| `a_refused_claim_leaves_nothing_and_may_be_tried_with_another_amount`, and the test of a liar's amounts | A claim that waits is no longer `undecided` | Yes, for the new rule. One that is only asked for still is, and the first test has both |
+| The audit's `bid-kept` | An answer that says `partial` need not keep a past period | Yes, by the manual's rule, if it excuses only a period that the answer leaves out |
 
 ### Checks that are newer than the release
 
@@ -63,6 +68,7 @@ It found that the checks which that reading asked for are back: the light site's
 |---|---|---|
 | The four scripts on promotions, and four on reused ids | They share their steps. A site must lose its saved ids before it can forget one | Yes. Their waits and verdicts are the same |
 | The page's eleven expected failures | Plain tests with exact texts. The frozen follower is in an idle fleet, and the test does not time the 10 s | Stricter. Each of the eleven has its case |
+| `restored_archive_reports_no_damage` | It must now hold, also for a restore in place | Stricter |
 | The slow disk that was at times not listed | Plain, with one more speed | Stricter |
 | `of_a_crowd_of_small_updates_only_the_first_and_the_newest_are_sent` | Under 600 of 1,000, where its first form had 200 | Yes, for the new rule: a crowd begins at 512 updates, and not at 128 |
 
