@@ -60,7 +60,7 @@ It found that the checks which that reading asked for are back: the light site's
 | Three tests in the kernel's model of takes | Each has three more rounds, for which a new process's claims now wait | Yes. The assertions are the same, and two demand that the second process is granted |
 | The model's other three searches | They keep their bounds, so they end before some of those later writes | Nearly. With and without the wait they reach the same outcomes, in 0.01%, 3% and 8% fewer states. With three more rounds, none ended in 80 s of processor time |
 | `a_refused_claim_leaves_nothing_and_may_be_tried_with_another_amount`, and the test of a liar's amounts | A claim that waits is no longer `undecided` | Yes, for the new rule. One that is only asked for still is, and the first test has both |
-| The audit's `bid-kept` | An answer that says `partial` need not keep a past period | Yes, by the manual's rule, if it excuses only a period that the answer leaves out |
+| The audit's `bid-kept` | An answer that says `partial` need not keep a past period | Yes, by the manual's rule. Its first form also excused a period that the answer lists, and was narrowed |
 
 ### Checks that are newer than the release
 
@@ -81,9 +81,9 @@ Six other rows left that page for the known issues, so they count as bugs again.
 ### The testers' loads, adapted once more
 
 These copies follow the new rules, and are not part of the project. Each rule is in the manual. Three are demanded as well as allowed: a give-back leaves a past period, such a period has nothing free, and a replaced key's value is not added.
-Only a lost folder now excuses a forgotten id, and such a grant still fails the run. Four excuses were wider than their rules:
+Only a lost folder now excuses a forgotten id, and such a grant still fails the run. Four excuses were wider than their rules. Their author then narrowed each, and the reader read those changes but saw no run with them:
 
-| The excuse | What it can hide |
+| The excuse | What it could hide |
 |---|---|
 | A reservation with no id stands for a missing one, by the largest amount and not the sum, and even if no list is full | One of two lost reservations in a period |
 | `partial` excuses the present period, and any period at a site whose clock can be set | A give-back that keeps too little there. The tester's load had no such check at all |
