@@ -43,8 +43,6 @@ const VIEW_BYTES_USUAL: usize = HELD_BYTES_SOFT / 4;
 
 /// How long a connection must be quiet before it gives its place to a new one.
 const QUIET_IDLE: Duration = Duration::from_millis(250);
-/// One that a client keeps in a pool. If a newcomer took its place between two calls, that client would only dial again.
-const QUIET_REUSED: Duration = Duration::from_millis(1500);
 const QUIET_AWAITING: Duration = Duration::from_secs(6);
 /// How long a connection keeps its place while its kind floods the port, whatever it does.
 pub(crate) const TENURE_MIN: Duration = Duration::from_millis(100);
@@ -82,7 +80,6 @@ struct Balance {
     /// The rights that its requests have had, each once.
     shown: Vec<Rights>,
     waits: usize,
-    answered: u64,
     backlog: usize,
     in_line: usize,
     chunks: usize,
@@ -180,14 +177,8 @@ impl Balance {
     }
 
     fn yields_at(&self) -> Instant {
-        let quiet = if self.waits > 0 || self.waits_for_others() {
-            QUIET_AWAITING
-        } else if self.answered > 1 && !self.has_answer() {
-            QUIET_REUSED
-        } else {
-            QUIET_IDLE
-        };
-        self.progressed + quiet
+        let is_awaiting = self.waits > 0 || self.waits_for_others();
+        self.progressed + if is_awaiting { QUIET_AWAITING } else { QUIET_IDLE }
     }
 }
 
@@ -208,7 +199,6 @@ impl Ledger {
             pause: Duration::ZERO,
             shown: Vec::new(),
             waits: 0,
-            answered: 0,
             backlog: 0,
             in_line: 0,
             chunks: 0,
@@ -364,10 +354,7 @@ impl Ledger {
         let is_open = self.edit(id, |balance| {
             balance.progressed = Instant::now();
             match item {
-                Item::Wait => {
-                    balance.waits -= 1;
-                    balance.answered += 1;
-                }
+                Item::Wait => balance.waits -= 1,
                 Item::Backlog => balance.backlog -= 1,
                 Item::InLine => balance.in_line -= 1,
                 Item::Turn => balance.is_queued = false,
@@ -533,20 +520,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_connection_that_is_used_again_keeps_its_place_for_longer() {
-        for calls in [1, 2] {
-            let mut ledger = Ledger::default();
-            let id = connect(&mut ledger, Item::Bytes(0));
-            for _ in 0..calls {
-                ledger.add(id, Item::Wait);
-                ledger.release(id, Item::Wait);
-            }
-            let mut admits = || ledger.admit(1, [127, 0, 0, 1].into(), &Arc::default()).is_some();
-            tokio::time::advance(QUIET_REUSED / 2).await;
-            assert_eq!(admits(), calls == 1);
-            tokio::time::advance(QUIET_REUSED / 2).await;
-            assert!(admits());
+    async fn a_connection_that_calls_once_a_second_gives_way_to_a_newcomer() {
+        let mut ledger = Ledger::default();
+        let id = connect(&mut ledger, Item::Bytes(0));
+        for _ in 0..3 {
+            ledger.add(id, Item::Wait);
+            ledger.release(id, Item::Wait);
+            tokio::time::advance(Duration::from_millis(900)).await;
         }
+        assert!(ledger.admit(1, [127, 0, 0, 1].into(), &Arc::default()).is_some());
     }
 
     /// Whether a new reader outlasts a crowd from host 1 that comes just after it.
