@@ -104,6 +104,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [a-thousand-sites-on-one-machine](a-thousand-sites-on-one-machine.md) | Where one machine's cycles go, updates that follow each other's ticket, and why 1,000 sites do not fit | Stands |
 | [values-ahead](values-ahead.md) | Handing a client its values while its scan waits | Stands |
 | [goodput](goodput.md) | What a node serves at up to four times its capacity, and how late it answers | Stands |
+| [overload-measured-again](overload-measured-again.md) | Late scans share an encoding, and crowded updates yield. Goodput, starved voters, 600 sites and an hour's soak | Stands |
 | [late-scans](late-scans.md) | Clients share scans that overlap, and a node sends the newest first | Stands |
 | [chosen-slots](chosen-slots.md) | Proving part of a view, and checking histories of parts | Stands |
 | [totals](totals.md) | Adding up a field exactly, dating values, and labelling light sites | Stands |

@@ -1,5 +1,7 @@
 # Goodput at the client port
 
+[A later entry](overload-measured-again.md) has newer figures, and corrects the collapse of updates over HTTP/1.1 below.
+
 **The aim.** At four times what a node can serve, for 20 s, at least 80% of that succeeds, the rest is refused within its timeout, and no call fails from 2 s after. Both clients' scans all succeed at every rate that was offered. The aim is **not met over plain HTTP/1.1, nor for the Rust client's updates** at four times capacity.
 
 **How it was measured.** `scripts/bench/goodput` holds one node of 20 to a part of a core, and doubles its load. A view has 1.2 MB, an update 2 KiB. Each figure is one run, on a crowded virtual machine with a high share of its processors. "Old" is 0.5.0's release build. "New" is an optimised debug build, so its capacity is lower.

@@ -728,3 +728,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [dropped-grant-is-called-over](dropped-grant-is-called-over.md) | The repeat of a grant whose period was dropped got `over` |
 | [few-slots-charged-as-all](few-slots-charged-as-all.md) | Among 100,000 slots, scans that overlapped had their connection reset |
 | [rebuild-fetches-old-checkpoints](rebuild-fetches-old-checkpoints.md) | After a restart among 100,000 homes, voters fetched each other's checkpoints |
+| [line-refuses-a-closed-loop](line-refuses-a-closed-loop.md) | 200 HTTP/1.1 clients that all read promptly had scans refused |
+| [pooled-clients-lock-out-a-newcomer](pooled-clients-lock-out-a-newcomer.md) | A change since 0.5.0 let 1,024 pooled connections keep every new one out |

@@ -6,4 +6,6 @@
 
 **Fix.** The feeder lets go of the tray first. None of 100 such runs then failed. There is no cost.
 
-**Test.** `test_the_fleet_carries_on` in `tests/releases`, which shows it only by chance. The simulator has one thread, and cannot.
+**Test.** `test_the_fleet_carries_on` in `tests/releases`, which shows it only by chance. So the nine locks that the core's and the kernel's threads share now have ranks (`kernel/src/lock.rs`), and a debug build panics if one thread takes two out of order. The simulator's one thread then shows this kind of mistake wherever it runs the code. `one_thread_shows_an_order_that_could_deadlock_two` tests the check.
+
+**The same mistake elsewhere.** A build that noted each nesting in about 250 of the simulator's tests found eleven, with no cycle. One held a tray while it locked the other tray, and now lets go first. The locks of `node` and the watches of `api` have no ranks. We read their uses, and found no nesting but under the driver's lock, and of watches that one thread writes.

@@ -10,6 +10,6 @@
 
 **Cost.** Many calls through one slow link share it, as in 0.5.0, and so all end late.
 
-**What is left.** The 200 local clients, which pause before they read, still have a tenth of their scans refused. We take that for the cap on memory at work, and have not traced it. The far clients have none refused.
+**What is left.** The 200 local clients, which pause before they read, still have a tenth of their scans refused. [The line's order was the cause](line-refuses-a-closed-loop.md). The far clients have none refused.
 
 **Test.** `slow_readers_hold_up_a_neighbour`.
