@@ -5,7 +5,7 @@
 | Aim | Result |
 |---|---|
 | Four times capacity, through either client | Nearly met. Of 60 loads, three of the Python client's updates lost under 3%, and one of the Rust client's lost 22% |
-| The same over HTTP/1.1 | **Missed.** Scans keep 58 to 82% of the best rate, and not all others are refused in time. Updates keep 82% or more, but the rest time out |
+| The same over HTTP/1.1 | **Missed.** Scans keep 58 to 82% of the best rate, and not all others are refused in time. Updates keep 79% or more, but the rest time out |
 | At most 1% of healthy sites' calls fail beside starved voters | Met: none did |
 | No answer comes over 1 s after its timeout | Met for `curl` under the main job. **Missed** on a connection with 1,000 open calls |
 | 600 sites on 32 cores, through a pause | Met in six runs of six |
