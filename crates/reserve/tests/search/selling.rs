@@ -304,6 +304,17 @@ fn a_repeat_of_a_bid_that_a_crash_left_undecided_is_refused_only_once_that_count
 }
 
 #[test]
+fn so_is_one_of_a_bid_whose_caller_has_hung_up() {
+    let (mut fleet, day) = (market(), || bid(0, 1, &[(0, 5, &[600; 4])]));
+    take(&mut fleet, [day(), Sign(0), Certify(0), Cancel(0), Clock(0, 7)]);
+    let call = fleet.take(day());
+    while fleet.world.calls[&call].1.is_none() {
+        fleet.wave();
+    }
+    assert_eq!((fleet.world.calls[&call].1, fleet.free(8)), (Some(Refused(Over)), 1000));
+}
+
+#[test]
 fn a_bid_that_was_never_granted_keeps_no_past() {
     let mut fleet = market();
     take(&mut fleet, [bid(0, 1, &[(0, 5, &[600; 4])]), Sign(0), Certify(0), Crash(0), Clock(0, 7)]);
