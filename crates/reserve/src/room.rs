@@ -126,8 +126,6 @@ impl Room<'_> {
         let is_over = |place: Place, step| match self.calendar(place.0) {
             // The last period stays, in case the clock is a little fast.
             Some(calendar) => place.1.saturating_add(1) < *calendar.on_sale(self.now).start(),
-            // With no calendar no period is known to be over, so the new claim is refused.
-            None if need != Need::List => false,
             None => {
                 [fronts, sold].iter().all(|it| self.is_behind(it, place, step)) && {
                     let window = self.periods(place.0).saturating_mul(step);
@@ -146,7 +144,7 @@ impl Room<'_> {
             || close_a_gap(claims)
             || !is_for_bid && self.merge_nameless(claims, None)
             || !is_for_bid && self.drop_wild(claims, guessed, |now, it| it / 2 > now)
-            || need == Need::List && self.close_lowest(claims, guessed, need)
+            || !is_for_bid && self.close_lowest(claims, guessed, need)
             || self.forget_given_back(claims, 0)
             || claims.forgotten.shorten()
             || self.merge_bid(claims, |place| self.is_behind(guessed, place, 1))
