@@ -12,3 +12,10 @@ With no calendar, selling further and further ahead [looks just like the passing
 With no calendar, a reservation that finds no room also merges those of earlier periods that may be open, which then cannot be given back. That is open too: refusing it would stop a site that reserves each next period many times.
 
 **Tests.** `full_list_forgets_given_back_bid`, `selling_ahead_drops_open_periods`, `known_issue_a_full_list_merges_a_reservation_for_an_open_period`.
+
+## Refusing instead
+
+The commit "Try refusing at a full list, where no calendar says that a period is over" dropped and merged nothing for a new claim in such a pool. Every seller then stopped for good once its list was full, and 21 of the 42 tests of lists that were run failed.
+A site that holds two days and revises them was refused within a week, and so was a home that reserves each next period. It was reverted.
+
+No finer rule can do better. The first 40 calls of `selling_ahead_drops_open_periods` are the very calls of a site that sells one day each day, and only a calendar says how much time a period stands for.

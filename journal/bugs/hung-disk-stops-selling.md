@@ -8,6 +8,8 @@
 
 **Fix.** The clerk waits a second for the file, and not at all while that write is under way. Later ids wait behind it, up to as many as are kept. The list of bids keeps its call's deadline.
 
-**Test.** `hung_disk_stops_selling`.
+At first only the next call wrote those later ids, so a site that then idled lost them at its stop. A second model tester found that. The end of a write now wakes the clerk.
+
+**Tests.** `hung_disk_stops_selling`, `slow_disk_forgets_given_back_ids`.
 
 **Cost.** A site whose disk takes over a second can forget the last of those ids in a crash, and lacks the earlier ones until it has read them.

@@ -8,6 +8,8 @@
 
 **Fix.** A queue of over 64 KiB of any kind ends the present values. It leaves the retained copies, and fetches none again. A value that the broker has just sent as its copy stays under `retained`.
 
-**Tests.** `a_drop_behind_retained_copies_ends_the_present_value`, `a_present_value_that_retained_copies_end_keeps_its_own_copy`.
+A model tester then showed that with overlapping filters each copy came twice, so that a fetch which fits the slot ended every value. The bridge now subscribes to no filter that another covers. Two that only overlap in part can still do that.
+
+**Tests.** `a_filter_that_another_covers_is_left_out`, `a_drop_behind_retained_copies_ends_the_present_value`, `a_present_value_that_retained_copies_end_keeps_its_own_copy`.
 
 **Cost.** If a site's retained messages do not fit its slot, each fetch ends its present values until their next messages.

@@ -6,8 +6,10 @@
 
 **Cause.** The new process withdraws such a claim in memory, and refused a call that had no effect on the list without waiting for any write.
 
-**Fix.** No call is refused on arrival until that withdrawal is saved. A new claim is listed at once, and shares the write.
+**Fix.** No call for that claim is refused on arrival until its withdrawal is saved. A new claim is listed at once, and shares the write.
 
-**Test.** `a_repeat_of_a_bid_that_a_crash_left_undecided_is_refused_only_once_that_counts_no_more`.
+The first fix covered only a crash. The tester then showed the same for a claim whose caller had hung up.
+
+**Tests.** `a_repeat_of_a_bid_that_a_crash_left_undecided_is_refused_only_once_that_counts_no_more`, `so_is_one_of_a_bid_whose_caller_has_hung_up`.
 
 **Cost.** One more acknowledgment for such a refusal.

@@ -31,9 +31,37 @@ pub(crate) fn matches(filter: &str, topic: &str) -> bool {
     levels.next().is_none()
 }
 
+/// Those that no other covers. A broker sends each retained copy once for each filter that it matches.
+pub(crate) fn widest(filters: &[String]) -> Vec<String> {
+    // A wildcard that is read as a level is matched only by a wildcard, but `+` stands for less than `#`.
+    let covers = |outer: &str, inner: &str| {
+        let depth = |it: &str| it.split('/').count();
+        let has_rest = outer.ends_with('#') && depth(outer) <= depth(inner);
+        matches(outer, inner) && (has_rest || !inner.ends_with('#'))
+    };
+    let mut widest = Vec::<String>::new();
+    for filter in filters {
+        if !widest.iter().any(|it| covers(it, filter)) {
+            widest.retain(|it| !covers(filter, it));
+            widest.push(filter.clone());
+        }
+    }
+    widest
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filter_that_another_covers_is_left_out() {
+        let widest =
+            |all: &str| widest(&Vec::from_iter(all.split(' ').map(String::from))).join(" ");
+        assert_eq!(widest("site/cell/+ site/# site/# site a/b a/+"), "site/# a/+");
+        assert_eq!(widest("a/+ a/# b/+/# b/#"), "a/# b/#");
+        assert_eq!(widest("# $SYS/#"), "# $SYS/#");
+        assert_eq!(widest("a/+/c a/b/+"), "a/+/c a/b/+");
+    }
 
     #[test]
     fn filters_match_whole_levels() {

@@ -12,6 +12,7 @@ use rumqttc::{Packet, Publish, QoS, Subscribe, SubscribeFilter, SubscribeReasonC
 use stillframe_client::wire::VALUE_BYTES_MAX;
 
 use crate::backlog::{Backlog, Queue};
+use crate::filter;
 use crate::link::client_id;
 use crate::table::Arrival;
 
@@ -80,8 +81,9 @@ struct Batch {
 
 impl Session {
     pub fn new(filters: &[String]) -> Self {
-        let mut session = Self { filters: filters.into(), ..Self::default() };
-        session.subscribe(filters);
+        let filters = filter::widest(filters);
+        let mut session = Self { filters: filters.clone(), ..Self::default() };
+        session.subscribe(&filters);
         session
     }
 

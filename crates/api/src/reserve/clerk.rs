@@ -170,6 +170,7 @@ async fn run(
                 highest = higher(highest, snapshot);
                 writes.pop_front();
             }
+            Some(()) = departed.finish_job(&mut desk) => {}
             // C1: a new roster voids a write that is under way, and the desk then needs two more.
             Ok(()) = newest.changed(), if !replies.is_empty() || !writes.is_empty() => {}
         }

@@ -41,7 +41,7 @@ impl DepartedFile {
         };
         let mut file =
             Self { job: folder.clone().map(load), folder, count: 0, unsaved: Vec::new() };
-        file.finish_job(desk).await;
+        timeout(DISK_PATIENCE, file.finish_job(desk)).await.ok();
         file
     }
 
@@ -50,9 +50,6 @@ impl DepartedFile {
     pub async fn save(&mut self, desk: &mut Desk) {
         self.unsaved.append(&mut desk.poll_departures());
         self.unsaved.drain(..self.unsaved.len().saturating_sub(DEPARTED_MAX));
-        if self.job.as_ref().is_some_and(JoinHandle::is_finished) {
-            self.finish_job(desk).await;
-        }
         let is_due = self.job.is_none() && !self.unsaved.is_empty();
         let Some(folder) = self.folder.clone().filter(|_| is_due) else { return };
         let (records, count) = (std::mem::take(&mut self.unsaved), self.count);
@@ -68,15 +65,16 @@ impl DepartedFile {
                 }
             }
         }));
-        self.finish_job(desk).await;
+        timeout(DISK_PATIENCE, self.finish_job(desk)).await.ok();
     }
 
-    async fn finish_job(&mut self, desk: &mut Desk) {
-        let Some(job) = &mut self.job else { return };
-        let Ok(done) = timeout(DISK_PATIENCE, job).await else { return };
+    /// Waits for what the disk has been given, if anything. Call [`DepartedFile::save`] for the records behind it.
+    pub async fn finish_job(&mut self, desk: &mut Desk) -> Option<()> {
+        let done = self.job.as_mut()?.await;
         let recalled;
         (self.job, (self.count, recalled)) = (None, done.unwrap_or((self.count, Vec::new())));
         recalled.iter().for_each(|record| desk.recall_departure(record));
+        Some(())
     }
 }
 

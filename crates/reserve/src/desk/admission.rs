@@ -33,7 +33,7 @@ impl Desk {
                 Some(Ok(())) => self.refuse_overtaken(&arrival.request, &mut waiting),
                 // The calls before it may make room. C3: or it may repeat a claim that rivals still count.
                 Some(Err(outcome))
-                    if self.withdrawal.is_none()
+                    if !self.withdrawals.contains_key(&name)
                         && (outcome != Outcome::Full || !self.is_busy() || !may_wait) =>
                 {
                     self.answer(arrival.call, outcome);
