@@ -50,8 +50,9 @@ def tally(events: record.Events, fleet: Fleet) -> Counter[str]:
     counts.update({kind: len(events[kind]) for kind in ("verified", "expected", "ages", "terms")})
     counts.update(f"proof at {it['role']}" for it in events["scan"] if "has_proof" in it and "slots" in it)
     # A light site's 2 KiB hold ten of those ids.
-    sold = {(it["site"], it["id"]) for it in events["bid"] if it.get("granted") and it["role"] == "light"}
-    by_site = Counter(site for site, _ in sold if fleet.plan.full_lists)
+    listed = [it for it in events["bid"] if it.get("granted") or it.get("reason") == "given_back"]
+    ids = {(it["site"], it["id"]) for it in listed if it["role"] == "light" and fleet.plan.full_lists}
+    by_site = Counter(site for site, _ in ids)
     counts["full list"] = sum(count > 10 for count in by_site.values())
     counts["list in a give-back"] = sum("races" in it and "bids" in it for it in events["bid-list"])
     counts["all slots"] = sum("slots" in it and it.get("asks_all", 0) for it in events["scan"])
