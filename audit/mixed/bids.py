@@ -104,7 +104,8 @@ class Bids:
             yield "bid-kept", left
         for place, amount, calls in self.calls(call["id"]):
             ceiling = min(as_claim(call, place, amount)["keep"], most(calls, call))
-            is_past = call.get("partial") and place[1] < call["end"] // PERIOD_SECONDS
+            is_left_out = call.get("partial") and place not in amounts(call["left"])
+            is_past = is_left_out and place[1] < call["end"] // PERIOD_SECONDS
             floor = least(calls, call) if call["end"] < self.doubts_from and not is_past else 0
             if not floor <= left.get(place, 0) <= ceiling:
                 yield "bid-kept", (place, calls)

@@ -289,6 +289,8 @@ impl Account {
             return proofs;
         }
         let has_lost_mark = follows && self.unmark(&listed);
+        // Another account's proof may show the mark, so this one stays for the sake of its own.
+        has_lost_mark.then(|| self.settled.get_or_insert_default());
         self.unlist(&listed, follows);
         // Two claims with one id may look the same in the views that prove their amounts.
         if self.list(&listed, view, follows) || has_lost_mark {

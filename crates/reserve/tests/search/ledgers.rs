@@ -70,8 +70,10 @@ impl Ledger {
     pub fn check_proofs(&self, periods: Range<Period>) {
         let is_wanted = |key: &Key| periods.contains(&key.period);
         let wanted = || self.accounts.iter().filter(|it| is_wanted(it.0));
-        let names =
-            wanted().flat_map(|(_, (it, more))| it.proofs().into_iter().chain(more.clone()));
+        // An empty account has no row in which to name any.
+        let names = wanted()
+            .filter(|it| !it.1.0.is_empty())
+            .flat_map(|(_, (it, more))| it.proofs().into_iter().chain(more.clone()));
         let views = BTreeSet::from_iter(names).into_iter().map(|it| &self.views[it as usize]);
         let again = replay(views.map(|it| (it, 0)), is_wanted);
         for (key, (account, _)) in wanted() {

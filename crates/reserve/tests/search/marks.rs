@@ -132,6 +132,9 @@ fn a_mark_that_a_new_roster_overtakes_is_judged_again() {
 #[test]
 fn a_saved_mark_that_a_new_roster_leaves_no_room_for_is_withdrawn_before_its_refusal() {
     let ((mut fleet, call), mut ledger) = (about_to_mark(with_no_calendar()), Ledger::default());
+    // The proof of this sale shows the mark too.
+    fleet.take(bid(1, 1, &[(0, 8, &[100])]));
+    (0..2).for_each(|_| take(&mut fleet, [Sign(1), Certify(1), Hear(1)]));
     take(&mut fleet, [Sign(0), Certify(0), Step::Change(Change::Rating(500), Some(0)), Look(0)]);
     while fleet.world.calls[&call].1.is_none() {
         ledger.look(&fleet);
