@@ -6,6 +6,8 @@
 
 **Fix.** The wait is twice what the last poll took, from 1 to 4 s.
 
+**A regression.** The client port still gave up on any status after 2 s. So at round trips of a second, the first fix cost a guest its `/v1/status` too, as a second model tester found. The port now allows for the poll.
+
 **Cost.** After a slow poll, a status in an outage takes up to 4 s, where it took 1.
 
-**Test.** `far_guest_is_never_ready`.
+**Tests.** `far_guest_is_never_ready` and `far_guest_gives_no_status`.

@@ -23,6 +23,7 @@ Only a follower's own two voters know of it. So a voter that is asked for its st
 
 **Cost.** In a fleet with followers, three small messages with each other voter for each scrape, and at most once in 3 s while all answer. `/v1/status`, the page and `/metrics` wait up to 1 s for them. `/readyz` does not.
 
-**What is left.** One lying voter can list a dead follower as heard. If a voter that is heard leaves the roll call unanswered, its result shows only at the next request.
+**What is left.** One lying voter can list a dead follower as heard. If a voter that is heard leaves the roll call unanswered, its result shows only at the next request. A model tester showed that at round trips of 1.1 s (`far_status_misses_dead_follower`).
+The same tester found that a voter which is cut off named every follower. One that is not ready now names none (`cut_off_voter_blames_followers`).
 
 **Tests.** `a_frozen_follower_is_unheard_in_the_status_and_the_metrics_until_it_wakes`, and the first four in `tests/web/test_page_followers_and_pools.py`.

@@ -10,6 +10,7 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use stillframe_client::Status;
 use stillframe_client::wire::JSON;
+use stillframe_core::STATUS_POLL_MAX;
 use tokio::time::timeout;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -59,7 +60,9 @@ pub(crate) struct App {
 
 impl App {
     pub async fn status(&self) -> Result<Status, Failure> {
-        let condition = timeout(STATUS_WAIT, self.handle.status()).await.map_err(|_| {
+        // A guest polls first.
+        let wait = STATUS_WAIT + STATUS_POLL_MAX * u32::from(self.handle.check_votes().is_err());
+        let condition = timeout(wait, self.handle.status()).await.map_err(|_| {
             let message = "the node is too busy to describe itself: check its processor and log";
             Failure::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
         })??;

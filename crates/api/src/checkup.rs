@@ -29,8 +29,10 @@ pub(crate) struct Checkups {
 
 /// The node's status, with what the checkups have found.
 pub(crate) async fn status(app: &Arc<App>) -> Result<Status, Failure> {
-    let (unheard, pools) = tokio::join!(unheard_followers(app), pool_warnings(app));
+    let (mut unheard, pools) = tokio::join!(unheard_followers(app), pool_warnings(app));
     let mut report = app.status().await?;
+    // A voter that is out of touch cannot tell whom the others hear.
+    unheard.retain(|_| report.ready);
     if app.handle.retirement().is_none() {
         report.warnings.extend(nodes(&app.handle.roster(), &unheard).map(|nodes| {
             format!(

@@ -30,6 +30,7 @@ pub(crate) use self::links::{BUSY_EVERY, Links, distance, order_of};
 pub use self::links::{DIAL_EVERY, DIALLED_MAX, LinkId, UNLISTED_PAUSE_MAX};
 pub(crate) use self::pace::poll_gathering;
 use self::pace::{Pace, WAIT_MAX};
+pub use self::status::STATUS_POLL_MAX;
 use crate::context::Budget;
 use crate::crypto::SecretKeys;
 use crate::io::Halt;

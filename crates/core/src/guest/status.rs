@@ -10,8 +10,9 @@ use crate::io::Standing;
 use crate::stall::Wait;
 use crate::{Salvage, Snapshot, Status, Time};
 
-/// The bounds of [`Guest::recent`]. The upper one leaves a status within a call's default timeout.
-const RECENT: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+const RECENT_MIN: Duration = Duration::from_secs(1);
+/// The longest that a guest's status waits for a poll. It stays within a call's default timeout.
+pub const STATUS_POLL_MAX: Duration = Duration::from_secs(4);
 
 impl Guest {
     /// Notes that the poll which began at `began_at` has just been served.
@@ -24,7 +25,7 @@ impl Guest {
     /// A status rests on a poll that began at most this long ago, or waits as long for a new one.
     /// It follows the last poll, since on a far link every one would otherwise count as late.
     fn recent(&self) -> Duration {
-        (self.poll_took * 2).clamp(RECENT[0], RECENT[1])
+        (self.poll_took * 2).clamp(RECENT_MIN, STATUS_POLL_MAX)
     }
 
     /// Has a poll begin unless one was served just now. Returns until when [`Guest::status`] is worth
