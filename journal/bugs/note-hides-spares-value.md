@@ -48,4 +48,7 @@ Each was then shown on real processes, with 200 for both calls. The first two ha
 So the first update of each new spare, and of a node on a new disk, failed with no other copy running. Three fault tests demand that it is saved: `an_early_value_gives_way_only_to_one_from_another_folder`, `a_displaced_voters_updates_end_and_leave_the_standbys_value` and `a_take_adds_no_round_to_those_in_which_a_voter_catches_up`.
 That would fail a call after an ordinary fault, to order two calls that overlap at two running copies. It was committed and taken back. Left to try: to open the client port only once such a process has caught up.
 
-**Also left,** by reading. A copy of a running spare of 0.5.0 takes that spare's take for its own, as that release notes nothing else. And a fleet that was set back can pass the note again while an update waits.
+**Also left,** by reading. A copy of a running spare of 0.5.0 takes that spare's take for its own, as that release notes nothing else.
+
+**After a set-back,** a model tester showed two more ways. The fleet passes the note again while the update waits, which 0.5.0 survived. Now a note is also dropped if it is above the slot's value and another folder's take stands there (`passed_set_back_hides_spares_value`). That can fail a waiting update needlessly if a last value never landed, and the note no longer names its take, as after a power cut. The first draft asked that the note have a take, which the restored site lacked.
+Or the roster changes meanwhile, which erases the take, so that the view looks as after any crash that lost a last value. That is **open,** as in 0.5.0, and there was no time for an attempt (`change_after_set_back_hides_spares_value`).
