@@ -66,9 +66,10 @@ It found that the checks which that reading asked for are back: the light site's
 
 | The check | What changed | As strict? |
 |---|---|---|
-| The four scripts on promotions, and four on reused ids | They share their steps. A site must lose its saved ids before it can forget one | Yes. Their waits and verdicts are the same |
+| The four scripts on promotions, four on reused ids, and one on a set-back | They share their steps. A site must lose its saved ids before it can forget one | Yes. Their waits and verdicts are the same |
 | The page's eleven expected failures | Plain tests with exact texts. The frozen follower is in an idle fleet, and the test does not time the 10 s | Stricter. Each of the eleven has its case |
 | `restored_archive_reports_no_damage` | It must now hold, also for a restore in place | Stricter |
+| `a_connection_that_is_used_again_keeps_its_place_for_longer` | It went with its rule, which locked newcomers out | Yes. A new test demands the rule of 0.5.0 again |
 | The slow disk that was at times not listed | Plain, with one more speed | Stricter |
 | `of_a_crowd_of_small_updates_only_the_first_and_the_newest_are_sent` | Under 600 of 1,000, where its first form had 200 | Yes, for the new rule: a crowd begins at 512 updates, and not at 128 |
 

@@ -10,3 +10,8 @@ Also, a packed cell keeps its whole message in memory until its view ends, and t
 **Tests.** `a_large_piece_is_checked_before_the_next_is_taken`, `nothing_may_follow_the_last_cell`.
 
 **Cost.** A view of tens of thousands of tiny cells takes twice the hand-overs between threads.
+
+## What is left
+
+A view's room counts only the bytes of values, so void cells are free. With those, a model tester's liar took a follower among 100,000 slots from 65 MiB to between 156 and 308, in four starts of four.
+The roster's size bounds it. Release 0.5.0 has it too, and it has no fix or expected failure.
