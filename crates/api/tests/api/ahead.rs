@@ -70,13 +70,17 @@ impl Metered {
 
     /// Waits until the values of so many views have come.
     pub async fn receive(&self, views: usize) {
+        self.receive_bytes(views * (VIEW_BYTES + 39 * SLOTS)).await;
+        assert!(self.take() < views * (VIEW_BYTES + END_BYTES));
+    }
+
+    async fn receive_bytes(&self, bytes: usize) {
         let arrival = async {
-            while self.received.load(Ordering::SeqCst) < views * (VIEW_BYTES + 39 * SLOTS) {
+            while self.received.load(Ordering::SeqCst) < bytes {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         };
         tokio::time::timeout(Duration::from_secs(30), arrival).await.expect("they must come ahead");
-        assert!(self.take() < views * (VIEW_BYTES + END_BYTES));
     }
 }
 
@@ -128,8 +132,10 @@ async fn scans_of_a_few_slots_can_overlap_among_very_many() {
     let mut metered = Metered::to(&node).await;
     metered.client = metered.client.with_slots("0-3".parse().unwrap());
     let mut open = Vec::new();
-    for _ in 0..6 {
+    for count in 1..=6 {
         open.push((metered.begin_scan(), node.next_scan().await));
+        // Two scans get values ahead, unless the ledger takes memory to be short.
+        metered.receive_bytes(count.min(2) * 4 * 30_000).await;
         metered.settle().await;
     }
     for (scan, request) in open {
