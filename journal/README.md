@@ -213,3 +213,4 @@ That core had a lead, and was replaced whole. [no-lead](no-lead.md) says why.
 | [backing-off](backing-off.md) | Polls make way for rounds that are late, by one measure that every node takes | In use |
 | [one-machine](one-machine.md) | Where the time goes when 100 or 600 nodes share 32 cores, and what did not help | Replaced by [threads-and-cost](threads-and-cost.md) |
 | [spare-thread](spare-thread.md) | Pairings and coding run behind all else | Replaced by [threads-and-cost](threads-and-cost.md) |
+| [selling-and-archive-checked](selling-and-archive-checked.md) | The loads, tests and audit runs that check the fixes of selling and of the archive | Record |
