@@ -50,5 +50,7 @@ That would fail a call after an ordinary fault, to order two calls that overlap 
 
 **Also left,** by reading. A copy of a running spare of 0.5.0 takes that spare's take for its own, as that release notes nothing else.
 
-**After a set-back,** a model tester showed two more ways. The fleet passes the note again while the update waits, which 0.5.0 survived. Now a note is also dropped if it is above the slot's value and another folder's take stands there (`passed_set_back_hides_spares_value`). That can fail a waiting update needlessly if a last value never landed, and the note no longer names its take, as after a power cut. The first draft asked that the note have a take, which the restored site lacked.
-Or the roster changes meanwhile, which erases the take, so that the view looks as after any crash that lost a last value. That is **open,** as in 0.5.0, and there was no time for an attempt (`change_after_set_back_hides_spares_value`).
+**After a set-back,** a model tester showed two more ways, and both are **open.** The fleet passes the note again while the update waits, which 0.5.0 survived (`passed_set_back_hides_spares_value`). Or the roster changes meanwhile, which 0.5.0 did not (`change_after_set_back_hides_spares_value`).
+
+The attempt (2fb2c827) also dropped a note that is above the slot's value while a take stands there that the note does not name. That cured the first script. But a crash that loses a last value looks the same whenever the note lacks the take, so seeds of 17 tests had a lone node blame another process, and it was taken back.
+Asking that the note have a take did not cure the script, whose restored site had none. Left to try: to note a certified value's digest, which a set-back contradicts and a crash does not.

@@ -30,8 +30,6 @@ pub(super) struct Heritage {
     inherited: Option<Seq>,
     digest: Option<Digest>,
     is_inherited_shown: bool,
-    /// Whether that view has a take that is neither the note's nor this process's.
-    is_foreign_shown: bool,
     /// The note's value as it was at the start, until the floor is known.
     found: Option<Seq>,
     /// That of the highest view so far, and the seq of the slot's value there.
@@ -78,9 +76,7 @@ impl Heritage {
         let inherited = self.inherited.take();
         // The fleet has been set back behind the note, whose seqs it will use again.
         let is_ahead = |seq| seq >= seq_of(floor) && number_at(seq) == number_at(seq_of(floor));
-        // It may have passed the note since. Only the folder's own take explains a value that the view lacks.
-        let is_lost = |seq| seq > self.value && self.is_foreign_shown;
-        if self.found.take().is_some_and(|seq| is_ahead(seq) || is_lost(seq)) {
+        if self.found.take().is_some_and(is_ahead) {
             self.note = SlotNote { known: self.value, ..SlotNote::default() };
             return self.value > 0;
         }
@@ -97,8 +93,6 @@ impl Heritage {
             && self.digest.is_none_or(|it| it == view.version(take_of(slot)).digest);
         if round >= self.round {
             (self.round, self.value, self.is_inherited_shown) = (round, value, is_inherited);
-            let is_own = self.note.digest == Some(view.version(take_of(slot)).digest);
-            self.is_foreign_shown = take > 0 && !is_inherited && !is_own;
         }
         self.is_wary |= self.young_until.is_some_and(|it| now > it);
         let is_new = value > self.note.known;
@@ -161,17 +155,6 @@ mod tests {
         };
         let notes = [(seq_of(51), 40), (seq_of(52), 40), (seq_of(52), 0)];
         assert_eq!(notes.map(found), [(false, seq_of(51)), (true, 40), (false, 0)]);
-    }
-
-    #[test]
-    fn a_note_that_the_fleet_has_lost_and_passed_hides_no_value_under_another_take() {
-        let has_hidden = |seqs| {
-            let mut heritage = Heritage::new(Some(LAGGING), Time::ZERO);
-            assert!(!overtakes(&mut heritage, 0, 50, seqs));
-            heritage.note_floor(Some(52))
-        };
-        // The rest are the noted value itself, and a last value of the folder's own that never landed.
-        assert_eq!([[11, 25], [35, 30], [21, 25]].map(has_hidden), [true, false, false]);
     }
 
     #[test]
