@@ -29,5 +29,5 @@ mod window;
 pub use feeder::Feeder;
 pub(crate) use gateway::POLLS_MAX;
 pub(crate) use shares::SHARE_COSTS;
-pub(crate) use stream::{Received, Stream, bytes_of};
+pub(crate) use stream::{Received, Room, Stream, bytes_of};
 pub(crate) use tray::{SharedTray, draft_of};

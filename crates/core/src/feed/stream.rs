@@ -25,6 +25,15 @@ pub(crate) fn bytes_of(view: &Contents) -> usize {
     view.values().bytes()
 }
 
+/// What an upstream may send that no certificate has proved.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    /// The bytes of a view's values.
+    pub bytes: usize,
+    /// Cells that neither bring a value nor remove one. They take memory all the same.
+    pub voids: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Stream {
     /// The last few whole views, newest first.
@@ -38,6 +47,8 @@ pub(crate) struct Stream {
     items: Vec<Arc<Held>>,
     /// What the values of the last view take, with those cells in it.
     bytes: usize,
+    /// The [voids](Room::voids) that have come since the last certificate.
+    voids: usize,
 }
 
 impl Stream {
@@ -50,8 +61,8 @@ impl Stream {
         self.views.iter()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn fits(&self, room: Room) -> bool {
+        self.bytes <= room.bytes && self.voids <= room.voids
     }
 
     /// `None` if no path is due.
@@ -59,8 +70,8 @@ impl Stream {
         (self.chosen.is_some() && self.path.replace(path).is_none()).then_some(())
     }
 
-    /// `None` if no view can have these cells next, or if its values outgrow the `room`.
-    pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>, room: usize) -> Option<()> {
+    /// `None` if no view can have these cells next, or if they outgrow the `room`.
+    pub fn add(&mut self, roster: &Roster, cells: Vec<Cell>, room: Room) -> Option<()> {
         let mut unpacked: Vec<(_, _, Option<Bytes>)> = Vec::with_capacity(cells.len());
         for change in cells {
             let Cell { cell, seq, .. } = change;
@@ -84,7 +95,9 @@ impl Stream {
                 .then_some(())?;
             self.bytes =
                 self.bytes.saturating_sub(old.len()) + value.as_ref().map_or(0, |it| it.len());
-            (self.bytes <= room).then_some(())?;
+            // A change of the roster removes every take at once, so removals are free.
+            self.voids += usize::from(value.is_none() && old.is_empty());
+            self.fits(room).then_some(())?;
             unpacked.push((cell, seq, value));
             self.cells.push(change);
         }
@@ -112,7 +125,7 @@ impl Stream {
 
     /// The view of a ballot that the upstream has shown to be certified. `None` if it has not sent that.
     pub fn certify(&mut self, ballot: &Ballot) -> Option<Arc<Contents>> {
-        self.uncertified = 0;
+        (self.uncertified, self.voids) = (0, 0);
         self.views.iter().find(|it| it.is_in_view_of(ballot)).cloned()
     }
 }
@@ -123,7 +136,8 @@ fn views_that_outgrow_their_room_are_refused_however_many_they_take() {
     let (roster, mut stream) = (Roster::stand_in(4, 1).0, Stream::default());
     let mut add = |cell| {
         let cell = Cell { cell, seq: 4, body: CellBody::Whole(vec![1; 1000].into()) };
-        stream.add(&roster, vec![cell], 2500).and_then(|()| stream.end_view(&roster)).is_some()
+        let room = Room { bytes: 2500, voids: 0 };
+        stream.add(&roster, vec![cell], room).and_then(|()| stream.end_view(&roster)).is_some()
     };
     assert_eq!([0, 1, 0, 2].map(&mut add), [true, true, true, false]);
 }
@@ -133,6 +147,34 @@ fn views_that_outgrow_their_room_are_refused_however_many_they_take() {
 fn a_part_holds_no_cell_of_another_slot_even_for_a_while() {
     let roster = Roster::stand_in(4, 1).0;
     let mut stream = Stream::from_base(None, Some([0, 1].into_iter().collect()));
-    let add = |cell| stream.add(&roster, vec![Cell { cell, seq: 5, body: CellBody::None }], 0);
+    let room = Room { bytes: 0, voids: 2 };
+    let add = |cell| stream.add(&roster, vec![Cell { cell, seq: 5, body: CellBody::None }], room);
     assert_eq!([1, 2].map(add), [Some(()), None]);
+}
+
+/// Whether a stream takes each of these views, which give three cells the same body, with room for five voids.
+#[cfg(all(test, feature = "stand-in"))]
+fn takes<const N: usize>(views: [(u64, Option<&'static [u8]>); N]) -> [bool; N] {
+    let (roster, mut stream) = (Roster::stand_in(4, 1).0, Stream::default());
+    views.map(|(seq, body)| {
+        let body = || body.map_or(CellBody::None, |it| CellBody::Whole(it.into()));
+        let cells = Vec::from_iter((0..3).map(|cell| Cell { cell, seq, body: body() }));
+        let room = Room { bytes: 100, voids: 5 };
+        stream.add(&roster, cells, room).and_then(|()| stream.end_view(&roster)).is_some()
+    })
+}
+
+#[cfg(feature = "stand-in")]
+#[test]
+fn void_cells_outgrow_their_room_but_removals_do_not() {
+    assert_eq!(takes([(5, None), (7, None)]), [true, false]);
+    assert_eq!(takes([(4, Some(b"a")), (0, None), (5, None)]), [true; 3]);
+}
+
+/// A cell takes hundreds of bytes of memory, so no three should fit in 100.
+#[cfg(feature = "stand-in")]
+#[test]
+#[should_panic(expected = "tiny values have room")]
+fn known_issue_tiny_values_take_more_memory_than_their_room() {
+    assert!(!takes([(4, Some(b"a"))])[0], "tiny values have room");
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::LinkId;
-use crate::feed::{Received, Stream};
+use crate::feed::{Received, Room, Stream};
 use crate::message::feed::{Cell, Down};
 use crate::message::guest::ToGuest;
 use crate::{Guest, Roster, Time};
@@ -16,8 +16,8 @@ pub struct ViewUnpacking {
     pub(super) roster: Arc<Roster>,
     pub(super) stream: Stream,
     pub(super) cells: Vec<Cell>,
-    /// What the view's values may take, and whether the cells end it.
-    pub(super) room: usize,
+    /// What the view may take, and whether the cells end it.
+    pub(super) room: Room,
     pub(super) is_last: bool,
 }
 
@@ -38,7 +38,7 @@ impl ViewUnpacking {
             Some(()) if is_last => stream.end_view(&roster).map(Some),
             added => added.map(|()| None),
         };
-        UnpackedView { source, needs_more_room: stream.bytes() > room, stream, view }
+        UnpackedView { source, needs_more_room: !stream.fits(room), stream, view }
     }
 }
 

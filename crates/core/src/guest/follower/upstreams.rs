@@ -18,8 +18,8 @@ use super::standard::Standard;
 use super::unpacking::{UnpackedView, ViewUnpacking};
 use super::{Context, GuestOutput, LinkId, Links};
 use crate::context::{Budget, doubled};
-use crate::feed::{Received, Stream, bytes_of};
-use crate::guest::coming::UNPROVEN_BYTES_MAX;
+use crate::feed::{Received, Room, Stream, bytes_of};
+use crate::guest::coming::{UNPROVEN_BYTES_MAX, VOID_BYTES};
 use crate::guest::pace::WAIT_MAX;
 use crate::lattice::{Height, Round};
 use crate::message::Nonce;
@@ -229,7 +229,8 @@ impl Upstreams {
         // Nothing proves a view until it has all come. Each upstream that needs more room leaves the next twice as much.
         let roster = cx.kernel.roster();
         let light = roster.light_wave_bytes() * usize::from(self.chosen.is_none());
-        let room = self.base_bytes * 2 + light + (UNPROVEN_BYTES_MAX << self.overflows.min(16));
+        let slack = UNPROVEN_BYTES_MAX << self.overflows.min(16);
+        let room = Room { bytes: self.base_bytes * 2 + light + slack, voids: slack / VOID_BYTES };
         if self.current.as_ref().is_some_and(|it| it.link == link) {
             self.gauge.note_piece(cx.now, cells.iter().map(Cell::bytes).sum(), is_last);
         }
