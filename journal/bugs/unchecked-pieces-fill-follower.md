@@ -13,5 +13,4 @@ Also, a packed cell keeps its whole message in memory until its view ends, and t
 
 ## What is left
 
-A view's room counts only the bytes of values, so void cells are free. With those, a model tester's liar took a follower among 100,000 slots from 65 MiB to between 156 and 308, in four starts of four.
-The roster's size bounds it. Release 0.5.0 has it too, and it has no fix or expected failure.
+A view's room counted only the bytes of values, so [void cells were free](void-cells-fill-guests.md).
