@@ -12,11 +12,12 @@ A follower that was fed all slots went from 65 MiB to between 156 and 308, where
 - A scan charges them to its one room. Past that it keeps only their entries, and asks again if those prove the view.
 
 **Tests.** `void_cells_outgrow_their_room_but_removals_do_not`, `void_cells_past_the_room_are_dropped_and_fit_the_room_that_they_prove`. Both fail without the fix.
+With it, the tester's script found 68 MiB at the follower, in the one start that met the liar, and up to 73 at the light site, in three.
 
 **Cost.** A true view with over 16,384 new void cells takes a further upstream for each doubling, or a second ask.
 
 ## What is left
 
-A liar can send an empty or one-byte value in place of each void cell, and that is still charged only its length. The roster's size bounds the memory.
+A liar can send an empty or one-byte value in place of each void cell, and that is still charged only its length. With empty values, the same script still took the follower to 215 and 236 MiB. That was not tried on a light site. The roster's size bounds the memory.
 Charging every cell was considered, and not built: a true view among 100,000 has a value and a take for each site, so it would outgrow its room, and a new follower would leave several correct upstreams.
 A cure needs a proof for each piece of a view, or a leaner form for unproven cells. `known_issue_tiny_values_take_more_memory_than_their_room` shows the gap.
