@@ -41,7 +41,7 @@ We first blamed the feed for the thin links' failures, and had a follower's upst
 | The same: cellular, thin | | 852, 26,971 | 14, 4,309 |
 | A follower's peak by then, MiB: median, most | | 63, 80 | **167, 225** |
 | Failed calls in the load's first minute: sites, homes | None | 249,129, 214,144 | **66,292, 70,558** |
-| In the next 25 s, failed scans / updates: fibre | None | 10% / 15% | **1.1% / 1.5%** |
+| In the next 25 s, failed scans / updates: fibre | None | 10% / 15% | **1.1% / 1.6%** |
 | The same: cellular; thin | None | 2% / 6%; 8% / 27% | None; 0 / 0.1% |
 | The same: homes | None | 58% / 27% | **12 of 116,569 calls** |
 | Medians on fibre, ms | 1.5 times calm, which is 42 / 290 | 170 / 2,300 | 52 / **620** |
@@ -56,12 +56,12 @@ The earlier sets agree in kind. With the first set's build, fibre failed under 1
 The homes are now served, but **both aims are missed**:
 
 - **The load's first minute.** Rounds take about 0.8 s while the homes connect and write for the first time. We cured nothing there but the signatures.
-- **Failures on fibre** were on 24 of 113 machines. The worst had two voters on their two cores, or lost a fifth to a half of their time. About 1% still failed a minute after the restart. A voter needs 0.62 of a core, with no large part left to cut.
+- **The sites' failures** were nearly all at voters, which failed 4% of their scans and 6% of their updates. Followers failed 16 calls. They were on 23 of 150 machines, which include all eight that had two voters on their two cores. Most of the rest lost a fifth to a half of their time. About 1% still failed a minute after the restart. A voter still takes 0.62 of a core, against 0.67.
 - **The admission.** The voters that failed calls were on seven machines, which lost 27 to 45% of their time. Thin followers' updates fail at 2% throughout.
 - **The restart.** Each voter derives 100,000 keys, at about 55 µs each, and shakes hands with its homes, while rounds begin. We take that for the second dip, from the second set's profile.
-- **Memory has grown, and is not traced.** A follower's peak in an admission is past the 128 MiB that the manual gave, and was so before these cures. It settles at about 92.
+- **Memory has grown, and is not traced.** A follower's peak in an admission is past the 128 MiB that the manual gave, and was so before these cures. On an earlier set it settled at about 92.
 
-Each machine's history passed alone, and the homes' passed together. @@SITES@@
+Each machine's history passed alone with both builds. The final build's also passed in two groups, the sites' and the homes', at a slack of 100 ms. The groups were **not checked against each other**: the sites' generators had read the roster just before its last change.
 
 ## The other aims, on the third set
 
