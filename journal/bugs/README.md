@@ -731,3 +731,5 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [line-refuses-a-closed-loop](line-refuses-a-closed-loop.md) | 200 HTTP/1.1 clients that all read promptly had scans refused |
 | [pooled-clients-lock-out-a-newcomer](pooled-clients-lock-out-a-newcomer.md) | A change since 0.5.0 let 1,024 pooled connections keep every new one out |
 | [void-cells-fill-guests](void-cells-fill-guests.md) | One liar's void cells took a follower among 100,000 slots to 308 MiB |
+| [own-roster-fills-archives-memory](own-roster-fills-archives-memory.md) | A roster that a liar signed itself filled its archive's memory |
+| [long-error-fills-memory](long-error-fills-memory.md) | A long error filled an archive's memory |

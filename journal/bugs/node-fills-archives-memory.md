@@ -12,9 +12,4 @@
 
 **Cost.** A roster is checked twice for each connection, and may take 64 MiB. A liar can still make it hold the largest view of the true roster, about 100 KB for each slot.
 
-## What is left
-
-A model tester later found two more ways, each in three runs of three. Release 0.5.0 has both, and neither has a fix or an expected failure.
-
-- A roster that the liar signs with an operator's key of its own is decoded before the archive compares it with the one that it has. One of 12 MB took 1.1 GB, and one of 66 MB 5.7 GB.
-- The Rust client reads an error's body whole. One of 1.2 GB took as much memory.
+A model tester later found two more ways: [a roster of the liar's own](own-roster-fills-archives-memory.md), and [a long error](long-error-fills-memory.md).

@@ -140,6 +140,17 @@ def test_a_value_that_is_too_large_for_a_proxy_is_refused() -> None:
         node.update("long")
 
 
+def test_a_long_error_is_not_read_to_its_end() -> None:
+    # The server hangs up before the end, which a client that read on would report.
+    unfinished = reply(500, bytes(3 << 20))[: 2 << 20]
+    with (
+        scripted(unfinished) as (url, _),
+        stillframe.Client(url) as node,
+        pytest.raises(stillframe.Unavailable, match="HTTP 500"),
+    ):
+        node.status()
+
+
 def test_errors_and_urls_are_judged_as_in_rust() -> None:
     cases = json.loads((Path(__file__).parents[2] / "tests/fixtures/clients.json").read_text())
     for status, code, kind in cases["updates"]:

@@ -169,6 +169,13 @@ impl RosterHistory {
         }
     }
 
+    /// Whether it has the same first roster and operator. If not, its signatures prove nothing.
+    pub fn begins_like(&self, roster: &Roster) -> bool {
+        let first = roster.first();
+        self.operator == roster.first_operator()
+            && encode(&(&self.first, &self.guests)) == encode(&(first, &first.guests))
+    }
+
     /// Checks the operator's signatures, but not the proofs of the keys.
     pub fn into_roster(self) -> Result<Roster, RosterError> {
         let Self { first, guests, operator, founding, changes } = self;

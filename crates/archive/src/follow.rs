@@ -30,6 +30,8 @@ const RETRY_GAP: Duration = Duration::from_millis(250);
 const QUIET: Duration = Duration::from_millis(750);
 /// Enough for the keys, names and labels of the largest fleet.
 const ROSTER_BYTES_MAX: usize = 64 << 20;
+/// Enough for a scan of one slot, which lists every retired and lost slot of the largest fleet.
+const SCAN_BYTES_MAX: usize = 3 << 20;
 /// The first byte of a roster's piece.
 const ROSTER_TAG: u8 = 1;
 
@@ -103,10 +105,8 @@ async fn read_views(
                     continue;
                 }
                 Piece::Roster(history) => {
-                    let roster = history.into_roster()?;
                     // It bounds the cells that are held, so it is checked before any view is.
-                    store.check_roster(&roster)?;
-                    (newest, current) = (Some(roster), None);
+                    (newest, current) = (Some(store.build_roster(*history)?), None);
                     continue;
                 }
             };
@@ -166,6 +166,7 @@ async fn confirm_when_quiet(
     events: &SyncSender<Event>,
 ) -> Result<Infallible> {
     let client = client.with_slots(Choice::from_iter([0])).with_values_ahead(false);
+    let client = client.with_answer_bytes_max(SCAN_BYTES_MAX);
     loop {
         tokio::select! {
             () = until_quiet(last) => {}
@@ -183,10 +184,122 @@ async fn confirm_when_quiet(
 
 #[cfg(test)]
 mod tests {
-    use stillframe_core::crypto::encode;
+    use axum::body::Body;
+    use axum::http::{Response, StatusCode};
+    use bytes::Bytes;
+    use futures_util::stream::{self, StreamExt};
+    use hyper::server::conn::http2;
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+    use stillframe_core::crypto::{SecretKeys, encode};
     use stillframe_core::lattice::annex_of;
+    use stillframe_core::roster::{Edit, GuestEdit, Listing, Member};
+    use tokio::net::TcpListener;
+    use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
     use super::*;
+
+    const FLOOD_MIB: usize = 256;
+
+    /// Reports how many MiB of an answer were taken, once that has ended.
+    struct Taken(usize, UnboundedSender<usize>);
+
+    impl Taken {
+        fn add_one(&mut self) {
+            self.0 += 1;
+        }
+    }
+
+    impl Drop for Taken {
+        fn drop(&mut self) {
+            _ = self.1.send(self.0);
+        }
+    }
+
+    /// How many MiB `ask` takes of an answer with that `status` and [`FLOOD_MIB`].
+    async fn taken_by(status: StatusCode, ask: impl AsyncFnOnce(Client)) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        let (report, mut reports) = unbounded_channel();
+        let service = hyper::service::service_fn(move |_| {
+            let (mut taken, part) = (Taken(0, report.clone()), Bytes::from(vec![0; 1 << 20]));
+            let parts = stream::iter(0..FLOOD_MIB).map(move |_| {
+                taken.add_one();
+                Ok::<_, Infallible>(part.clone())
+            });
+            async move { Response::builder().status(status).body(Body::from_stream(parts)) }
+        });
+        tokio::spawn(async move {
+            loop {
+                let line = TokioIo::new(listener.accept().await.unwrap().0);
+                let server = http2::Builder::new(TokioExecutor::new());
+                tokio::spawn(server.serve_connection(line, service.clone()));
+            }
+        });
+        let client = client.with_floors(FloorKeeping::Off).with_timeout(Duration::from_secs(600));
+        tokio::select! {
+            _ = async { ask(client).await; std::future::pending::<()>().await } => unreachable!(),
+            taken = reports.recv() => taken.unwrap(),
+        }
+    }
+
+    #[tokio::test]
+    async fn it_takes_little_of_a_long_error() {
+        let ask = async |client: Client| assert!(client.watch_cells().await.is_err());
+        assert!(taken_by(StatusCode::INTERNAL_SERVER_ERROR, ask).await < FLOOD_MIB / 2);
+    }
+
+    #[tokio::test]
+    async fn it_takes_little_of_a_long_scan() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, last) = (Store::open(dir.path()).unwrap(), Last::default());
+        let (events, _unread) = std::sync::mpsc::sync_channel(1);
+        store.asked.notify_one();
+        let ask = async |client| _ = confirm_when_quiet(client, &last, &store, &events).await;
+        assert!(taken_by(StatusCode::OK, ask).await < FLOOD_MIB / 2);
+    }
+
+    fn first(cluster: u8, operator: &SecretKeys) -> Roster {
+        let keys = SecretKeys::from_seed(&[9; 32]).public();
+        let member = Member { keys, address: "site.example.net:1".into(), region: String::new() };
+        let (cluster, members) = ([cluster; 16], [member].into_iter().collect());
+        let listing = Listing { cluster, number: 0, faults: 0, members, guests: vec![] };
+        Roster::new(listing, Some(operator.public().signing)).unwrap()
+    }
+
+    /// That of [`first`] and one change, encoded.
+    fn history(cluster: u8, operator: &SecretKeys, edits: Vec<Edit>) -> Vec<u8> {
+        let roster = first(cluster, operator);
+        let changes = vec![roster.propose(edits).sign(operator)];
+        let (guests, founding) = (Vec::<GuestEdit>::new(), None::<()>);
+        encode(&(roster.first(), guests, roster.first_operator(), founding, changes))
+    }
+
+    #[test]
+    fn a_history_with_another_beginning_is_refused_before_any_edit_is_applied() {
+        let [operator, liar] = [1, 2].map(|seed| SecretKeys::from_seed(&[seed; 32]));
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path()).unwrap();
+        store.save_roster(first(1, &operator).into()).unwrap();
+        // The edit's own error shows that it was read.
+        let refusal = |cluster, key| {
+            let history = budget::decode(&history(cluster, key, vec![Edit::Retire(7)])).unwrap();
+            store.build_roster(history).unwrap_err().to_string()
+        };
+        assert!(refusal(1, &operator).contains("slot 7 has no member"));
+        assert!(refusal(1, &liar).contains("another cluster"));
+        assert!(refusal(2, &operator).contains("another cluster"));
+    }
+
+    #[test]
+    #[should_panic(expected = "times its length")]
+    fn known_issue_a_dense_history_fills_a_new_archive() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path()).unwrap();
+        let sent = history(1, &SecretKeys::from_seed(&[2; 32]), vec![Edit::Version(8); 20_000]);
+        let Ok(roster) = store.build_roster(budget::decode(&sent).unwrap()) else { return };
+        let times = size_of_val(&roster.changes()[0].change.edits[..]) / sent.len();
+        assert!(times <= 8, "a history takes {times} times its length");
+    }
 
     #[test]
     fn it_holds_no_cell_or_piece_that_no_view_has_room_for() {

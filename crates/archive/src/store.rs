@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result, bail, ensure};
+use stillframe_api::cells::RosterHistory;
 use stillframe_client::history::{Gap, Time};
 use stillframe_config::{ROSTER_FILE, create_folder, read_roster, replace_roster, replace_text};
 use stillframe_core::Roster;
@@ -27,6 +28,8 @@ pub const SILENCE_MS_MAX: u64 = 3000;
 /// Recording stops while less than this is free, or less than a twentieth of a small disk. So the index
 /// seldom meets a full disk, on which it cannot be opened again.
 const FREE_BYTES_MIN: u64 = 64 << 20;
+const FOREIGN: &str = "the node is of another cluster, or its roster does not follow from the \
+                       archive's: give it an archive with another --dir";
 
 /// How far the recorder has come.
 #[derive(Clone, Default)]
@@ -157,6 +160,14 @@ impl Store {
         Ok(true)
     }
 
+    /// The roster of a node's `history`, if [`Store::check_roster`] takes it.
+    pub fn build_roster(&self, history: RosterHistory) -> Result<Roster> {
+        // A liar can sign with an operator's key of its own, and signed edits take 90 times their length.
+        ensure!(self.roster().is_none_or(|own| history.begins_like(&own)), FOREIGN);
+        let roster = history.into_roster()?;
+        self.check_roster(&roster).map(|()| roster)
+    }
+
     /// Refuses a roster that is not this fleet's. It believes the first.
     pub fn check_roster(&self, roster: &Roster) -> Result<()> {
         match self.roster() {
@@ -165,10 +176,7 @@ impl Store {
             Some(own) if roster.descends_from(&own) => {
                 own.follow(&roster.changes()[own.changes().len()..])?;
             }
-            Some(_) => bail!(
-                "the node is of another cluster, or its roster does not follow from the \
-                 archive's: give it an archive with another --dir"
-            ),
+            Some(_) => bail!(FOREIGN),
         }
         Ok(())
     }

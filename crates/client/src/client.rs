@@ -30,6 +30,8 @@ use crate::{Ack, Choice, Error, Format, Scanner, Status, View, Watch};
 
 /// The node is told to give up this much before the deadline, so that its reason arrives in time.
 const EXPLANATION_MAX: Duration = Duration::from_millis(250);
+/// Far more than any of a node's refusals takes.
+const REFUSAL_BYTES_MAX: usize = 1 << 20;
 
 /// A connection to one node. Clones share it, and any number of calls may be in flight.
 ///
@@ -51,6 +53,7 @@ pub struct Client {
     held: Option<HeaderValue>,
     authorization: Option<Arc<Authorize>>,
     pub(crate) timeout: Duration,
+    answer_bytes_max: usize,
     proofs: bool,
     earlier_values: bool,
     /// The query's key for the chosen slots, or nothing.
@@ -95,6 +98,7 @@ impl Client {
             held: None,
             authorization: None,
             timeout,
+            answer_bytes_max: usize::MAX,
             proofs: false,
             earlier_values: false,
             slots: Arc::default(),
@@ -107,6 +111,11 @@ impl Client {
     /// The deadline of each call, ten minutes at most. The default is 5 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(Duration::from_millis(TIMEOUT_MS_MAX)), ..self }
+    }
+
+    /// A call fails as soon as its answer is longer. This does not concern streams, such as watches.
+    pub fn with_answer_bytes_max(self, answer_bytes_max: usize) -> Self {
+        Self { answer_bytes_max, sharing: Arc::default(), ..self }
     }
 
     pub fn with_token(self, token: &str) -> Result<Self, Error> {
@@ -454,8 +463,9 @@ impl Client {
             named.map_or(Ok(()), |shown| self.floors.accept(&demand, shown))?;
             return Ok((body, named, head.headers));
         }
+        let wary = Self { answer_bytes_max: REFUSAL_BYTES_MAX, ..self.clone() };
         let Problem { error, message } =
-            match serde_json::from_slice(&self.read(body, deadline).await?) {
+            match serde_json::from_slice(&wary.read(body, deadline).await?) {
                 Ok(problem) => problem,
                 // A proxy that says so has not passed the whole value on. Its other words prove nothing.
                 Err(_) if head.status == 413 => Problem {
@@ -479,10 +489,12 @@ impl Client {
         deadline: impl Fn() -> Instant,
         mut sink: S,
     ) -> Result<S, Error> {
-        sink.expect(body.size_hint().lower());
+        let mut room = self.answer_bytes_max;
+        sink.expect(body.size_hint().lower().min(room as u64));
         let timed_out = |_| self.transport.timed_out();
         while let Some(frame) = timeout_at(deadline(), body.frame()).await.map_err(timed_out)? {
             let bytes = frame.map_err(Error::broken)?.into_data().unwrap_or_default();
+            room = room.checked_sub(bytes.len()).ok_or_else(|| Error::garbled("it is too long"))?;
             crate::sharing::note_progress(bytes.len());
             sink.take(bytes);
         }

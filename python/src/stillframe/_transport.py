@@ -28,6 +28,8 @@ _CBOR = "application/cbor"
 
 # With aiohttp's default, a large view stops and starts the socket at every read.
 _BUFFER_BYTES = 1 << 20
+# Far more than any of a node's refusals takes.
+_REFUSAL_BYTES_MAX = 1 << 20
 
 
 class Transport:
@@ -117,7 +119,7 @@ class Transport:
         )
         if response.status != 200:
             try:
-                problem = msgspec.json.decode(await response.read(), type=Problem)
+                problem = msgspec.json.decode(await _read_refusal(response), type=Problem)
             except msgspec.DecodeError:
                 # A proxy that says so has not passed the whole value on.
                 if response.status == 413:
@@ -181,6 +183,16 @@ class Transport:
         except msgspec.DecodeError as error:
             message = f"the answer from {self._url} is not a Stillframe node's: {error}"
             raise doubt("bad_answer", message) from error
+
+
+async def _read_refusal(response: aiohttp.ClientResponse) -> bytearray:
+    body = bytearray()
+    async with response:
+        async for chunk in response.content.iter_any():
+            body += chunk
+            if len(body) > _REFUSAL_BYTES_MAX:
+                raise msgspec.DecodeError("it is too long")
+    return body
 
 
 async def read_as(answer: type[T], response: aiohttp.ClientResponse) -> T:

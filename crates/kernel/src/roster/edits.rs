@@ -100,6 +100,7 @@ impl BorshSerialize for Edits {
 }
 
 /// Another party's are read one at a time, to find their end and their one true encoding.
+/// They are no longer than any true change, since whoever names the operator's key can also sign.
 impl BorshDeserialize for Edits {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         if !budget::is_in_force() {
@@ -107,8 +108,8 @@ impl BorshDeserialize for Edits {
         }
         let count = u32::deserialize_reader(reader)?;
         let mut encoded = encode(&count);
+        let mut reader = reader.take(CHANGE_BYTES_MAX as u64);
         for _ in 0..count {
-            let mut reader = reader.take(CHANGE_BYTES_MAX as u64);
             budget::refunded(|| Edit::deserialize_reader(&mut reader)?.serialize(&mut encoded))?;
         }
         encoded.shrink_to_fit();
@@ -122,6 +123,14 @@ mod tests {
     use crate::Roster;
     use crate::crypto::SecretKeys;
     use crate::roster::SignedChange;
+
+    #[test]
+    fn another_partys_edits_are_no_longer_than_the_longest_change() {
+        let encoded = |count| encode(&vec![Edit::Version(9); count]);
+        let (longest, longer) = (encoded(CHANGE_BYTES_MAX / 3), encoded(CHANGE_BYTES_MAX / 3 + 1));
+        assert!(budget::decode::<Edits>(&longest).is_ok());
+        assert!(budget::decode::<Edits>(&longer).is_err());
+    }
 
     #[test]
     fn only_a_change_that_the_operator_has_signed_is_decoded() {
