@@ -142,7 +142,7 @@ def test_a_value_that_is_too_large_for_a_proxy_is_refused() -> None:
 
 def test_a_long_error_is_not_read_to_its_end() -> None:
     # The server hangs up before the end, which a client that read on would report.
-    unfinished = reply(500, bytes(3 << 20))[: 2 << 20]
+    unfinished = reply(500, bytes(16 << 20))[:-1]
     with (
         scripted(unfinished) as (url, _),
         stillframe.Client(url) as node,
