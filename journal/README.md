@@ -158,6 +158,7 @@ Each entry uses the code, words and settings of its time. Today's rules are in [
 | [hundred-thousand-seeds](hundred-thousand-seeds.md) | Large sweeps under wire version 9, and what they found |
 | [fixes-after-0.4](fixes-after-0.4.md) | What the fixes after 0.4.0 cost, and what has yet to be checked |
 | [results-of-0.5](results-of-0.5.md) | Every aim of 0.5.0 with its result, and each run on 600 sites |
+| [results-after-0.5](results-after-0.5.md) | Every aim of the fixes after 0.5.0 with its result, and the testers' scripts that do not hold |
 | [figures-of-0.5](figures-of-0.5.md) | Faults, more load and the even fleet in 0.5.0 |
 | [figures-of-0.4](figures-of-0.4.md) | The figures of 0.4.0 |
 | [figures-before-0.4](figures-before-0.4.md) | The figures of 0.2.0, 0.3.0 and a draft of 0.4.0 |
