@@ -48,3 +48,21 @@ All 600 vote. These machines were busy: the median one lost 3 to 11% of its time
 | The same in 0.4.1 | 59 / 703 | 526 / 1,723 | 144 / 1,284 | 0, 26 and 85 |
 
 With these random values, the median calm voter takes 0.14 of a core and sends 40 Mbit/s. The busiest sends up to 96.
+
+## Homes beside 600 sites
+
+**Beside 600 sites, 100,000 homes are not served.** This is the mixed fleet with 121 voters, and homes that each make every check, on 80 further cores. Each row is one run of a draft of 0.5.0, within the first minutes of the homes' load. No answer was wrong.
+The voters' machines had two cores for four sites, and were full. [An earlier run](homes.md#beside-the-600), with a longer warm-up and an earlier draft, failed only 5 of the homes' 145,000 calls, and 0.7% of the sites'.
+
+| | Medians | p99s | Failed calls |
+|---|---|---|---|
+| Followers on fibre, before the homes | 46 / 265 | 125 / 493 | None |
+| The same in one region, beside them | 133 / 3,234 | | **12%** |
+| Homes | | | **47%** |
+| Homes, while a region hangs | | | **30%** |
+| Homes that have just started, among 40 lying gateways | | | **40%** |
+| Homes, 100 s after all voters were restarted | | | **Nearly all** |
+| Voters, in the 290 s of the homes' admission | 39 / 231 | 308 / 1,585 | **0.4%** |
+| Followers meanwhile: on fibre, cellular and thin links | | | **2%, 3% and 46%** |
+
+A total took 113 ms at the median, and a scan of one slot 98. Their p99s were 326 and 283. The median voter took 0.72 of a core and 318 MiB. The highest peak was 207 MiB in the admission, 477 under load, and 542 after the restart. A follower took up to 103. [The journal](homes-at-the-limit.md) has more.
