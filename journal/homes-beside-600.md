@@ -59,7 +59,7 @@ The homes are now served, but **both aims are missed**:
 - **The sites' failures** were nearly all at voters, which failed 4% of their scans and 6% of their updates. Followers failed 16 calls. They were on 23 of 150 machines, which include all eight that had two voters on their two cores. Most of the rest lost a fifth to a half of their time. About 1% still failed a minute after the restart. A voter still takes 0.62 of a core, against 0.67.
 - **The admission.** The voters that failed calls were on seven machines, which lost 27 to 45% of their time. Thin followers' updates fail at 2% throughout.
 - **The restart.** Each voter derives 100,000 keys, at about 55 µs each, and shakes hands with its homes, while rounds begin. We take that for the second dip, from the second set's profile.
-- **Memory has grown, and is not traced.** A follower's peak in an admission is past the 128 MiB that the manual gave, and was so before these cures. On an earlier set it settled at about 92.
+- **Memory has grown, and is not traced.** A follower's peak in an admission is past the 128 MiB that the manual gave, and was so before these cures. On an earlier set it settled at about 92. Among four voters with a light load, a follower peaked at only 61 MiB in such an admission, so the cause needs more.
 
 Each machine's history passed alone with both builds. The final build's also passed in two groups, the sites' and the homes', at a slack of 100 ms. The groups were **not checked against each other**: the sites' generators had read the roster just before its last change.
 

@@ -33,9 +33,13 @@ An [hour's soak](overload-measured-again.md#an-hours-soak) kept its memory flat 
 | `twin_stops_original`, `restarted_standby_stops_original` | As on 0.5.0: a copy that writes takes the slot |
 | `salvage_erases_claims`, `agent_sells_after_give_back`, `refusal_is_below_floor`, `dead_rival_is_called_limit`, `guest_takes_mark_back`, `liar_lets_marked_light_site_write`, `second_begin_overwrites_log`, `second_copy_erases_grant` | No verdict, [as on 0.5.0](old-finds-on-0.5.md) |
 | `odd_bodies` | It missed its case, and held in a second run |
-@@REST@@
+| `thin_voter_times_out`, `liars_keep_thin_voter_in` | **Calls failed on the crowded machine.** Both held at c81ff861 on a quiet one |
+| `alerts_fire_below_their_bounds`, `guests_never_return_after_outage` | No verdict on the crowded machine. Both held on the quiet one |
+| `storms` | No verdict, since `begin` refused at a site that held more than the restart. It held in a second run |
 
-The last recorded loads ran at c81ff861, with a model tester's own checker: liars, spares, NAT, nodes of 0.5.0, pauses and power cuts. All seven held, with about 35,000 acknowledgments and 107,000 views. Two fixes for memory came after them.
+The other 19, on waits, load, overload and recovery, need a quiet machine. All held there at c81ff861.
+
+The last recorded loads ran at c81ff861, with a model tester's own checker: liars, spares, NAT, nodes of 0.5.0, pauses and power cuts. All seven, and a scripted run on convictions, held, with about 35,000 acknowledgments and 107,000 views. Two fixes for memory came after them.
 
 ## The manual's contradictions
 

@@ -20,5 +20,6 @@ Every open bug should have [a test that is expected to fail](../docs/dev/testing
 | 600 sites on one machine, whose clients share no scans | It needs a quiet machine of 32 cores |
 | What the fixers of bids, roles and the archive left, each marked "read" | They were found by reading, and there was no time to script them |
 | A node of 0.5.0 that misses an equal write | Its script needs that release |
-| Thin voters among 600 at a load's start or after empty disks, and thin followers' slower tails | They have shown only on the mixed fleet |
-| Overload over HTTP/1.1, homes that stay down on full processors, gateways that all say "busy", a spare beside an idle light site, and a read-only follower that was off for its promotion | There was no time to script them |
+| Thin voters among 600 at a load's start or after empty disks, and a follower's memory in a large admission | They have shown only on the mixed fleet |
+| The soak's timeouts while 45 nodes pause | It needs an hour near capacity. Not made smaller |
+| Overload over HTTP/1.1, homes that stay down on full processors, gateways that all say "busy", and a read-only follower that was off for its promotion | There was no time to script them |
