@@ -20,6 +20,8 @@ This entry gathers every aim with its result, the model testers' scripts, and wh
 | [500 sites on one machine](a-thousand-sites-on-one-machine.md#in-turn-with-050-and-etcd) | Half of etcd's scans, and half of 0.5.0's acknowledgments | **Missed:** 116 / 752, against etcd's 114 and 178, and 0.5.0's 1,065 |
 | The most sites on that machine | 1,000 | **Missed:** 800 |
 
+On one idle machine those last fixes cost nothing. With 31 voters and 369 followers, 7b012d54 had 83 / 604, 88 / 604 and 74 / 556, and in turn with it 588f877e had 89 / 643, 75 / 593 and 78 / 511. Neither had link-time optimization.
+
 An [hour's soak](overload-measured-again.md#an-hours-soak) kept its memory flat and gave no wrong answer, but 2% of its updates timed out. The sweep of 100,000 seeds, the whole of `scripts/weaken` and `audit full` were **not run** after the last changes to the kernel. Its model checks, CI's seeds and CI's sample of weakenings were.
 
 ## The model testers' scripts
@@ -39,7 +41,7 @@ An [hour's soak](overload-measured-again.md#an-hours-soak) kept its memory flat 
 
 The other 19, on waits, load, overload and recovery, need a quiet machine. All held there at c81ff861.
 
-The last recorded loads ran at c81ff861, with a model tester's own checker: liars, spares, NAT, nodes of 0.5.0, pauses and power cuts. All seven, and a scripted run on convictions, held, with about 35,000 acknowledgments and 107,000 views. Two fixes for memory came after them.
+The last recorded loads ran at c81ff861, with a model tester's own checker: liars, spares, NAT, nodes of 0.5.0, pauses and power cuts. All seven, and a scripted run on convictions, held, with about 35,000 acknowledgments and 107,000 views. Two fixes for memory, and one in the Rust client, came after them.
 
 ## The manual's contradictions
 

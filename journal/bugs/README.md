@@ -308,6 +308,7 @@ There is one file for each bug that was found after 0.2.0, listed here by its ca
 | [rating-follows-the-pools](rating-follows-the-pools.md) | A listed rating that equalled the pool's own rose with it |
 | [repeat-renews-dead-value](repeat-renews-dead-value.md) | Old bytes that were saved again counted as news |
 | [reports-go-to-whoever-names-the-nonce](reports-go-to-whoever-names-the-nonce.md) | A lying gateway took a guest's reports at the correct ones |
+| [resent-update-gets-a-higher-seq](resent-update-gets-a-higher-seq.md) | An update that was sent again got a higher seq than a later one |
 | [restart-renews-old-value](restart-renews-old-value.md) | A restart gave an old value the date of the lost one |
 | [read-only-site-cannot-begin](read-only-site-cannot-begin.md) | `begin` failed at a promoted site that can write only to `data/` |
 | [far-guest-is-never-ready](far-guest-is-never-ready.md) | An idle guest on a far link was never ready |

@@ -7,7 +7,8 @@
 //! An update that begins while the last is under way asks for none, and **follows** that one: it sends the
 //! same ticket with the next step. The node takes it only straight after that step, and only if it has issued no
 //! higher ticket. Otherwise the update has had no effect, nor has any that follows it. It still counts as
-//! waiting for a ticket, so the one with which it is sent again is below those of all later updates.
+//! waiting for a ticket, so the one with which it is sent again is below those of all later updates. It is
+//! sent again only if no later one has begun, and otherwise yields to that.
 //!
 //! Updates also leave in that order, so that their acknowledgments' seqs do not fall. Only a few large
 //! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
@@ -101,6 +102,11 @@ pub(crate) struct Line {
 impl Line {
     pub fn acknowledge(self, ack: Ack) {
         self.earlier.send(ack).ok();
+    }
+
+    /// Waits for the next update's acknowledgment. `None` if none has begun, or it fails.
+    pub async fn next_ack(&mut self) -> Option<Ack> {
+        self.next.try_recv().ok()?.await.ok()
     }
 }
 

@@ -139,13 +139,18 @@ async fn overlapping_updates_take_one_ticket_until_another_client_writes() {
     assert!(other.ends_with(".2"), "{other}");
     save(&mut node, &format!("ticket={other}"), "another's", "another's").await;
 
-    // These are refused together, and sent again. None may give way to the other client's value.
+    // These are refused together. The last is sent again, and none may give way to the other client's value.
     (20..30).for_each(|number| begin(number.to_string()));
-    let mut queued = Vec::new();
+    let (request, value) = node.next_update().await;
+    assert_eq!(value, "29");
+    node.inbox.updated(request, 7, false, after(&node.genesis, [(0, value)]));
+    let mut superseded = 0;
     for _ in 20..30 {
-        queued.push(str::from_utf8(&node.next_update().await.1).unwrap().parse::<u32>().unwrap());
+        let ack = calls.join_next().await.unwrap().unwrap().unwrap();
+        assert_eq!(ack.seq, 7);
+        superseded += usize::from(ack.superseded);
     }
-    assert!(queued.is_sorted() && queued.ends_with(&[29]), "{queued:?}");
+    assert_eq!(superseded, 9);
 }
 
 #[tokio::test]

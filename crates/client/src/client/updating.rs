@@ -75,7 +75,14 @@ impl Client {
         };
         let room = match room {
             Some(room) => room,
-            None => timeout_at(deadline, turn.wait(value.len())).await.map_err(timed_out)?,
+            None => {
+                // Its turn has passed. Behind a later update, the node would give it a higher seq than that one's.
+                let next = timeout_at(deadline, line.next_ack()).await.map_err(timed_out)?;
+                if let Some(newer) = next {
+                    return Ok(Ack { superseded: true, ..newer });
+                }
+                timeout_at(deadline, turn.wait(value.len())).await.map_err(timed_out)?
+            }
         };
         place.note_left(&ticket);
         self.put(room, value, &self.order_keys(&ticket), deadline).await
