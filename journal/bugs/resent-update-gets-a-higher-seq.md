@@ -4,8 +4,10 @@
 
 **Cause.** It came with updates that follow each other's ticket. The 129th takes a ticket of its own, and if that request overtakes those that follow, the node refuses them. They were sent again behind later updates. The node answers a late update by saving the newer value again, at a higher seq.
 
-**Fix.** A refused update takes the next one's acknowledgment. It is sent again only if no next has begun, or that fails.
+**The attempt that lost** (303dc5dc) had a refused update take the next one's acknowledgment. That test then passed 112 times in 112. But the same race also failed `updates_leave_in_the_order_in_which_they_were_first_polled`, since refused updates still missed their place.
 
-**Cost.** None. Fewer updates are sent.
+**Fix.** The Rust client no longer follows, so each update that it sends asks for a ticket, as in 0.5.0. The two tests of its following went with it.
 
-**Tests.** The test above then passed 112 times in 112. `overlapping_updates_take_one_ticket_until_another_client_writes` had expected all ten refused updates to arrive again, in any order. It now demands that only the last does, and that all ten get its seq.
+**Cost.** Overlapping updates take two requests again. The load generator uses this client, and [the figures of one machine](../a-thousand-sites-on-one-machine.md) and of the fleet were taken while it followed. They were not taken again.
+
+**Tests.** The two above, which are unchanged since 0.5.0.

@@ -4,12 +4,6 @@
 //! after an update began will do for it. So the first answer serves every earlier update that has
 //! none yet.
 //!
-//! An update that begins while the last is under way asks for none, and **follows** that one: it sends the
-//! same ticket with the next step. The node takes it only straight after that step, and only if it has issued no
-//! higher ticket. Otherwise the update has had no effect, nor has any that follows it. It still counts as
-//! waiting for a ticket, so the one with which it is sent again is below those of all later updates. It is
-//! sent again only if no later one has begun, and otherwise yields to that.
-//!
 //! Updates also leave in that order, so that their acknowledgments' seqs do not fall. Only a few large
 //! values leave at a time: HTTP/2 interleaves bodies, so a node would have to hold a whole backlog in
 //! part before it could take the first. A value that finds no room yields to the next, so that the newest
@@ -32,12 +26,8 @@ use crate::{Ack, Error};
 
 /// This is far more than a node takes in a round trip.
 const LEAVING_BYTES_MAX: usize = 128 << 10;
-/// Each that follows may have to be sent twice. With more updates under way, the node may be overloaded.
-const FOLLOWING_MAX: usize = 128;
 /// This is half of the requests that a node takes on one connection.
 const CROWDED_FROM: usize = 512;
-/// After an update has failed or could not follow, so many take tickets. Another client may be writing too.
-const CAREFUL_STEPS: u64 = 32;
 
 pub(crate) struct Order {
     calls: Mutex<Calls>,
@@ -62,12 +52,6 @@ struct Calls {
     highest: HashMap<String, u64>,
     /// The steps that are under way.
     open: BTreeSet<u64>,
-    /// The last step that has left, and its ticket without that, if the next may follow it.
-    left: Option<(u64, String)>,
-    /// Whether the node has said that updates may follow each other.
-    may_follow: bool,
-    /// None up to this step does.
-    careful_through: u64,
     /// Ends once the last update has left or failed.
     last: Option<oneshot::Receiver<()>>,
     /// Offers the last update to wait for the next one's acknowledgment.
@@ -103,11 +87,6 @@ impl Line {
     pub fn acknowledge(self, ack: Ack) {
         self.earlier.send(ack).ok();
     }
-
-    /// Waits for the next update's acknowledgment. `None` if none has begun, or it fails.
-    pub async fn next_ack(&mut self) -> Option<Ack> {
-        self.next.try_recv().ok()?.await.ok()
-    }
 }
 
 impl Order {
@@ -117,11 +96,6 @@ impl Order {
         let step = calls.steps;
         calls.waiting.insert(step);
         let is_crowded = series.is_some() && calls.open.len() >= CROWDED_FROM;
-        let follows = matches!(series, Some(Series::Plain))
-            && calls.may_follow
-            && step > calls.careful_through
-            && calls.open.contains(&(step - 1))
-            && calls.open.len() < FOLLOWING_MAX;
         calls.open.insert(step);
         let (own, left) = oneshot::channel();
         let turn = Turn {
@@ -134,7 +108,7 @@ impl Order {
         if let Some((_, offer)) = last.filter(|last| series.is_some_and(|it| it.follows(last.0))) {
             offer.send(ack).ok();
         }
-        (Place { order: self.clone(), step, follows, is_crowded }, turn, Line { earlier, next })
+        (Place { order: self.clone(), step, is_crowded }, turn, Line { earlier, next })
     }
 
     fn calls(&self) -> MutexGuard<'_, Calls> {
@@ -202,8 +176,8 @@ impl Turn {
 pub(crate) struct Place {
     order: Arc<Order>,
     step: u64,
-    pub follows: bool,
-    is_crowded: bool,
+    /// It asks for no ticket before its turn has come.
+    pub is_crowded: bool,
 }
 
 /// A ticket as the node has issued it, and a step.
@@ -216,11 +190,6 @@ impl Display for Ticket {
 }
 
 impl Place {
-    /// Whether it should ask for no ticket before its turn has come.
-    pub fn may_need_no_ticket(&self) -> bool {
-        self.follows || self.is_crowded
-    }
-
     /// The update's ticket, given one that was asked for after it began. Call it only once.
     pub fn ticket(&self, issued: &Issued) -> Result<Ticket, Error> {
         let (run, number) = (issued.ticket.split_once('.'))
@@ -228,7 +197,6 @@ impl Place {
             .and_then(|(run, number)| Some((run, number.parse().ok()?)))
             .ok_or_else(|| Error::garbled("its ticket is malformed"))?;
         let calls = &mut *self.order.calls();
-        calls.may_follow = issued.may_follow;
         let highest = calls.highest.entry(run.into()).or_default();
         *highest = u64::max(*highest, number);
         let later = calls.waiting.split_off(&(self.step + 1));
@@ -236,28 +204,6 @@ impl Place {
             calls.served.insert(step, format!("{run}.{highest}"));
         }
         Ok(Ticket(calls.served.remove(&self.step).expect("it was waiting or served"), self.step))
-    }
-
-    /// For an update that leaves now, with a [`Place::ticket`].
-    pub fn note_left(&self, ticket: &Ticket) {
-        let calls = &mut *self.order.calls();
-        if calls.left.as_ref().is_none_or(|(step, _)| *step < self.step) {
-            calls.left = Some((self.step, ticket.0.clone()));
-        }
-    }
-
-    /// The ticket with which the update leaves now, if it can follow the step before.
-    pub fn follow(&self) -> Option<Ticket> {
-        let calls = &mut *self.order.calls();
-        let (step, issued) = calls.left.as_mut().filter(|(step, _)| step + 1 == self.step)?;
-        *step = self.step;
-        Some(Ticket(issued.clone(), self.step))
-    }
-
-    /// The update has failed, or could not follow.
-    pub fn note_trouble(&self) {
-        let calls = &mut *self.order.calls();
-        calls.careful_through = calls.steps + CAREFUL_STEPS;
     }
 }
 
@@ -276,26 +222,6 @@ impl Drop for Place {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn an_update_that_could_not_follow_gets_no_ticket_above_a_later_ones() {
-        let order = Arc::<Order>::default();
-        let begin = || order.begin(Some(Series::Plain)).0;
-        let issued = |ticket: &str| Issued { ticket: ticket.into(), may_follow: true };
-        let first = begin();
-        first.note_left(&first.ticket(&issued("a.1")).unwrap());
-        let [second, third] = [begin(), begin()];
-        assert!(third.follows && third.follow().is_none());
-        assert_eq!(
-            [&second, &third].map(|it| it.follow().unwrap().to_string()),
-            ["a.1.2", "a.1.3"]
-        );
-        second.note_trouble();
-        let fourth = begin();
-        assert!(!fourth.follows);
-        assert_eq!(fourth.ticket(&issued("a.2")).unwrap().to_string(), "a.2.4");
-        assert_eq!(third.ticket(&issued("a.3")).unwrap().to_string(), "a.2.3");
-    }
 
     #[test]
     fn tickets_rise_with_the_steps_however_the_answers_come() {

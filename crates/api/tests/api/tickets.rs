@@ -3,7 +3,6 @@
 use futures_util::FutureExt;
 use serde_json::Value;
 use stillframe_api::Command;
-use tokio::task::JoinSet;
 
 use crate::fences::{drive, with_writer_eight};
 use crate::fixture::{Served, ask, healthy};
@@ -121,36 +120,6 @@ async fn an_update_follows_only_the_step_before_it_on_the_newest_ticket() {
     node.inbox.displaced(20);
     assert_cannot_follow(&mut node, &own, 2).await;
     assert_cannot_follow(&mut node.restarted().await, &own, 2).await;
-}
-
-#[tokio::test]
-async fn overlapping_updates_take_one_ticket_until_another_client_writes() {
-    let mut node = Served::start(4).await;
-    let (client, mut calls) = (node.client.clone(), JoinSet::new());
-    let mut begin = |value: String| {
-        let client = client.clone();
-        calls.spawn(async move { client.update(value).await });
-    };
-    for number in 0..20 {
-        begin(number.to_string());
-        assert_eq!(node.next_update().await.1, number.to_string());
-    }
-    let other = ticket(&node).await;
-    assert!(other.ends_with(".2"), "{other}");
-    save(&mut node, &format!("ticket={other}"), "another's", "another's").await;
-
-    // These are refused together. The last is sent again, and none may give way to the other client's value.
-    (20..30).for_each(|number| begin(number.to_string()));
-    let (request, value) = node.next_update().await;
-    assert_eq!(value, "29");
-    node.inbox.updated(request, 7, false, after(&node.genesis, [(0, value)]));
-    let mut superseded = 0;
-    for _ in 20..30 {
-        let ack = calls.join_next().await.unwrap().unwrap().unwrap();
-        assert_eq!(ack.seq, 7);
-        superseded += usize::from(ack.superseded);
-    }
-    assert_eq!(superseded, 9);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use super::Client;
 use crate::order::{Line, Place, Room, Series, Ticket, Turn};
 use crate::sink::Sink;
 use crate::transport::Payload;
-use crate::wire::{CANNOT_FOLLOW, Issued, JSON};
+use crate::wire::{Issued, JSON};
 use crate::{Ack, Error};
 
 impl Client {
@@ -25,8 +25,7 @@ impl Client {
         let (place, turn, mut line) = self.order.begin(self.series());
         let (client, value, deadline) = (self.clone(), value.into(), Instant::now() + self.timeout);
         alone(async move {
-            let saved = client.save(&place, turn, &mut line, value, deadline).await;
-            let ack = saved.inspect_err(|_| place.note_trouble())?;
+            let ack = client.save(&place, turn, &mut line, value, deadline).await?;
             client.floors.raise_seqs([(ack.slot, ack.seq)]);
             line.acknowledge(ack);
             Ok(ack)
@@ -43,48 +42,19 @@ impl Client {
         deadline: Instant,
     ) -> Result<Ack, Error> {
         let timed_out = |_| self.transport.timed_out();
-        let own = if place.may_need_no_ticket() {
-            None
-        } else {
-            Some(self.take_ticket(place, deadline).await?)
+        let own = match place.is_crowded {
+            true => None,
+            false => Some(self.take_ticket(place, deadline).await?),
         };
         let wait = timeout_at(deadline, turn.wait_or_yield(place, value.len(), line));
-        let mut room = match wait.await.map_err(timed_out)? {
-            Either::Left(room) => Some(room),
+        let room = match wait.await.map_err(timed_out)? {
+            Either::Left(room) => room,
             Either::Right(newer) => return Ok(Ack { superseded: true, ..newer }),
         };
-        if let Some(ticket) = place.follows.then(|| place.follow()).flatten()
-            && let Some(room) = room.take()
-        {
-            match self
-                .put(room, value.clone(), &format!("&ticket={ticket}&follows=true"), deadline)
-                .await
-            {
-                // A node that has gone back to 0.5.0 does not know the key.
-                Err(Error::Refused { status, code, .. })
-                    if code == CANNOT_FOLLOW || status == 400 => {}
-                outcome => return outcome,
-            }
-        }
         let ticket = match own {
             Some(own) => own,
-            None => {
-                place.note_trouble();
-                self.take_ticket(place, deadline).await?
-            }
+            None => self.take_ticket(place, deadline).await?,
         };
-        let room = match room {
-            Some(room) => room,
-            None => {
-                // Its turn has passed. Behind a later update, the node would give it a higher seq than that one's.
-                let next = timeout_at(deadline, line.next_ack()).await.map_err(timed_out)?;
-                if let Some(newer) = next {
-                    return Ok(Ack { superseded: true, ..newer });
-                }
-                timeout_at(deadline, turn.wait(value.len())).await.map_err(timed_out)?
-            }
-        };
-        place.note_left(&ticket);
         self.put(room, value, &self.order_keys(&ticket), deadline).await
     }
 
@@ -118,7 +88,6 @@ impl Client {
             let ticket = client.take_ticket(&place, deadline).await?;
             let room = timeout_at(deadline, turn.wait(value.len())).await;
             let room = room.map_err(|_| client.transport.timed_out())?;
-            place.note_left(&ticket);
             let keys = client.order_keys(&ticket);
             let call = |rest: Self, body| async move {
                 rest.call_into(method, &(target(&rest) + &keys), accept, body, sink).await
